@@ -5,7 +5,7 @@ import math
 
 import numpy as np
 import pytest
-from scipy.stats import binom
+from scipy.stats import binom, nbinom
 
 from benchmarks.estimation.exact_rates import (
     build_late_code,
@@ -36,6 +36,22 @@ def build_uneven_codes(*codes):
         is_failing = functools.reduce(np.add.outer, margins) > 0
         rate += functools.reduce(np.multiply.outer, probabilities)[is_failing].sum()
     return "\n".join(lines), rate
+
+
+def compile_racing_code(rival, pair_count):
+    """A 9-qubit code is prepared after `pair_count` pairs, and waits for `rival` on qubit 2."""
+    data = " ".join(map(str, range(4, 13)))
+    lines = [f"I[barrier] 0 1 2 3 {data}", rival, *["CX 0 1", "H 0 1"] * pair_count, "H 3"]
+    lines += [f"I[barrier] 1 {data}", f"RX {data}", f"I[barrier] 2 {data}"]
+    lines += [f"I[delay=50us] {data}", f"MX {data}", "OBSERVABLE_INCLUDE(0) rec[-1]"]
+    lines += [f"DETECTOR rec[{-index}] rec[{-index - 1}]" for index in range(1, 9)]
+    layer = {"network": {"qpu_count": 4}, "plan": {"partition": [1, 0, 2, 3] + [0] * 9}}
+    return compile_text("\n".join(lines), build_late_code(9, 0.02, 0, 0)[1], layer)
+
+
+def compute_racing_failures(wait_attempts):
+    """Return the failure probability of `compile_racing_code` after waits of 1 ms per attempt."""
+    return binom.sf(4, 9, -np.expm1(-(np.maximum(wait_attempts, 0) * 1e-3 + 5e-5) / 0.02) / 2)
 
 
 def check_estimate(estimator, expected_rate, precision=1.5):
@@ -104,6 +120,22 @@ def test_large_code_hides_no_failures_of_shots_with_a_late_pair(t2, delay_s, idl
     lines += [f"DETECTOR rec[{-index}] rec[{-index - 1}]" for index in range(1, 41)]
     layer = {"plan": {"partition": [1] + [0] * 45}, "network": {"data_qubits": 200}}
     compiled = compile_text("\n".join(lines), sections, layer)
+    check_estimate(create_estimator(compiled, tmp_path), expected_rate)
+
+
+def test_pair_that_is_later_than_many_pairs_of_another_link_is_found(tmp_path):
+    attempts = np.arange(1500)
+    failures = compute_racing_failures(attempts[:, None] - attempts)
+    expected_rate = (
+        nbinom.pmf(attempts - 1, 1, 0.05) @ failures @ nbinom.pmf(attempts - 20, 20, 0.05)
+    )
+    check_estimate(create_estimator(compile_racing_code("CX 2 3", 20), tmp_path), expected_rate)
+
+
+def test_wait_after_rarely_early_pairs_is_found(tmp_path):
+    attempts = np.arange(1500)
+    expected_rate = nbinom.pmf(attempts - 10, 10, 0.05) @ compute_racing_failures(30 - attempts)
+    compiled = compile_racing_code("I[delay=30ms] 2", 10)
     check_estimate(create_estimator(compiled, tmp_path), expected_rate)
 
 

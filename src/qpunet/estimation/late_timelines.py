@@ -14,6 +14,10 @@ from qpunet.estimation.stretched_waits import LEVEL_COUNT, StretchedWaits
 from qpunet.estimation.timelines import Timelines
 
 _GROUP_COUNT = 7
+_PROBED_LEVELS = (1, 3, 6, 10)
+"""The shifted levels at which the pilot looks for unusual waits."""
+_MIN_SHIFTED_GAIN = 100.0
+"""With less, timelines too rare to be sampled (1e-3) have under a tenth of the failure rate."""
 _THRESHOLD_SPREADS = 4
 """An exponential wait exceeds its median by this many spreads with a probability of 1e-7."""
 _MIN_LOG_GAIN, _THRESHOLD_LOG_GAIN = 3.0, 0.5
@@ -27,12 +31,15 @@ _LEVEL_RATIO = 0.4
 """The probability falls by at least this factor between the levels that runs use."""
 
 
-def choose_thresholds(sampler: Sampler, draws: Array | None, exponent: float) -> Array:
-    """Return `LatenessTest` thresholds for the faults that stretched link times raise unusually.
+def choose_thresholds(
+    sampler: Sampler, draws: Array | None, exponent: float, *, is_shifted: bool
+) -> Array:
+    """Return `LatenessTest` thresholds for the faults that its low levels raise unusually.
 
     Args:
         draws: those of the timelines that count as usual, or None for independent ones.
         exponent: the power of the noise with which the failure rate grows.
+        is_shifted: as in `LatenessTest`.
     """
     timeline_sampler = sampler.timeline_sampler
     waits = StretchedWaits(timeline_sampler.program, timeline_sampler.wait_terms)
@@ -50,6 +57,9 @@ def choose_thresholds(sampler: Sampler, draws: Array | None, exponent: float) ->
     means = sampler.model.intensities[waits.faults]
     margins = _THRESHOLD_SPREADS * spreads + _THRESHOLD_LOG_GAIN * means / exponent
     increases = stretched_spreads / LEVEL_COUNT / means
+    if is_shifted:
+        min_increases = 2 * margins + _MIN_LOG_GAIN * means / exponent
+        increases = _measure_shifted_increases(sampler, waits, medians, min_increases) / means
     is_raised = increases > margins / means + _MIN_LOG_GAIN / exponent
     # The usual timelines suffice for a small increase that several of them have.
     is_usual = (statistics[:, 0].sum(axis=1) > medians + margins).sum(axis=0) > 1
@@ -59,6 +69,39 @@ def choose_thresholds(sampler: Sampler, draws: Array | None, exponent: float) ->
     if math.fsum(compute_log(1 + increase) for increase in largest) > _MIN_LOG_GAIN:
         thresholds[waits.faults[is_raised]] = (medians + margins)[is_raised]
     return thresholds
+
+
+def _measure_shifted_increases(
+    sampler: Sampler, waits: StretchedWaits, medians: Array, min_increases: Array
+) -> Array:
+    """Return the most that a shift adds to each fault's intensity, or to its median if larger.
+
+    Only increases above `min_increases` count, in timelines that they make far likelier to fail.
+    """
+    timeline_sampler, increases = sampler.timeline_sampler, np.zeros_like(medians)
+    planter, means = sampler.planter, sampler.model.intensities
+    min_bounds = _MIN_SHIFTED_GAIN * planter.compute_path_bounds(means)
+    for key in range(4 * _get_particle_count(sampler) // LANE_COUNT):
+        draws = timeline_sampler.sample_draws(sampler.generator, LANE_COUNT)
+        first_draws = timeline_sampler.arrange_lanes(draws)
+        real = np.maximum(
+            waits.compute_intensities(LEVEL_COUNT, key, first_draws), medians[:, None]
+        )
+        for level in _PROBED_LEVELS:
+            shifted = waits.compute_intensities(level, key, first_draws, is_shifted=True)
+            is_raised = shifted - real > min_increases[:, None]
+            added = (shifted - real) * is_raised
+            # Binary exponents rank the lanes by their total gain, identically on every machine.
+            lane = np.frexp(1 + added / means[waits.faults, None])[1].sum(axis=0).argmax()
+            intensities = means.copy()
+            intensities[waits.faults] += added[:, lane]
+            if planter.has_paths:
+                is_significant = planter.compute_path_bounds(intensities) > min_bounds
+            else:
+                is_significant = intensities > _MIN_SHIFTED_GAIN * means
+            if is_significant.any():
+                increases = np.maximum(increases, added[:, lane])
+    return increases
 
 
 def choose_levels(sampler: Sampler, test_index: int, min_probability: float) -> list[int]:
@@ -80,11 +123,13 @@ def choose_levels(sampler: Sampler, test_index: int, min_probability: float) -> 
         return levels
     # No timeline passed the next level, and the tail of a wait falls at least exponentially.
     log_bound = compute_log(3 * probability / _get_particle_count(sampler))
-    log_bound *= (LEVEL_COUNT - common_level) / (level + 1 - common_level)
+    if not sampler.timeline_sampler.tests[test_index].is_shifted:
+        log_bound *= (LEVEL_COUNT - common_level) / (level + 1 - common_level)
     if log_bound > compute_log(min_probability):
         raise RefusalError(
-            "some qubits wait only for a rarely late pair, which may cause most failures; such "
-            f"shots have a probability below {probability:.0e} and could not be sampled"
+            "some qubits wait only for a rarely late pair or after rarely early ones, which may "
+            f"cause most failures; such shots have a probability below {probability:.0e} and "
+            "could not be sampled"
         )
     return []
 
@@ -113,6 +158,10 @@ def _iterate_levels(sampler: Sampler, test_index: int) -> Iterator[tuple[Timelin
     count, probability = _get_particle_count(sampler), 1.0
     timelines = timeline_sampler.draw_timelines(generator, count)
     level_count = len(timeline_sampler.tests[test_index].levels)
+    proposals = [timeline_sampler.propose_timelines]
+    if timeline_sampler.tests[test_index].is_shifted:
+        proposals.append(timeline_sampler.redraw_remainders)
+    proposals *= _RETRY_MOVE_COUNT if timeline_sampler.has_retries else _MOVE_COUNT
     for index in range(level_count):
         is_passing = timelines.level_counts[:, test_index] > index
         if not (share := int(is_passing.sum()) / count):
@@ -120,7 +169,7 @@ def _iterate_levels(sampler: Sampler, test_index: int) -> Iterator[tuple[Timelin
         if share < _RESAMPLING_SHARE or index + 1 == level_count:
             probability, share = probability * share, 1.0
             timelines = timelines.select(resample_indices(generator, is_passing, count))
-            for _ in range(_RETRY_MOVE_COUNT if timeline_sampler.has_retries else _MOVE_COUNT):
-                moved = timeline_sampler.propose_timelines(generator, timelines)
+            for propose in proposals:
+                moved = propose(generator, timelines)
                 timelines.copy_rows(moved.level_counts[:, test_index] > index, moved)
         yield timelines, probability * share

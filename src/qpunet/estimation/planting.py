@@ -82,6 +82,14 @@ class PathPlanter:
             parts.append(shots._replace(faults=planted))
         return FaultShots.from_parts(parts)
 
+    def compute_path_bounds(self, intensities: Array) -> Array:
+        """Return, by path length, the sum of the Bhattacharyya bounds for `intensities`."""
+        graph = self._edges.graph
+        weights = accumulate_weights(graph.edge_offsets, intensities[graph.edge_faults])
+        edge_intensities = np.minimum(weights[graph.edge_offsets[1:] - 1], 0.25)
+        _sum_paths(graph, np.sqrt(edge_intensities), self._sums)
+        return np.array(self._sums[0])
+
     def compute_weights(self, noise: Noise, shots: FaultShots) -> Array:
         """Return each shot's weight, which is infinite if planting cannot give the shot."""
         ratios = np.zeros(shots.shot_count)

@@ -40,7 +40,9 @@ class Estimator:
         self.sampler = Sampler(arrays, map_arrays(directory / "decoder.bin"))
         self.settings, self._late_strata = _read_settings(arrays), list_late_strata(arrays)
         self.sampler.timeline_sampler.tests[:] = [
-            self.sampler.timeline_sampler.build_test(late["thresholds"], late["levels"].tolist())
+            self.sampler.timeline_sampler.build_test(
+                late["thresholds"], late["levels"].tolist(), is_shifted=bool(late["is_shifted"])
+            )
             for late in self._late_strata
         ]
 

@@ -37,8 +37,12 @@ def choose_strata(sampler: Sampler) -> dict[str, Array]:
     settings, chains = choose_chains(sampler, choose_settings(sampler) or NO_FAILURE_SETTINGS)
     sampler.restart(_PILOT_KEY)
     min_rate = _NEGLIGIBLE_SHARE * max(settings.path_rate, RATE_FLOOR)
+    strata = [
+        *_choose_late_strata(sampler, settings, min_rate, is_shifted=False),
+        *_choose_late_strata(sampler, settings, min_rate, is_shifted=True),
+    ]
     # A stratum precedes those that contain it.
-    strata = [*_choose_late_strata(sampler, settings, min_rate)][::-1]
+    strata.sort(key=lambda stratum: float(stratum["probability"]))
     values = choose_hidden_modes(sampler, settings, min_rate) | settings._asdict()
     if settings is NO_FAILURE_SETTINGS and not strata:
         raise RefusalError("no shot fails at any noise scale, so the rate is probably 0")
@@ -49,7 +53,7 @@ def choose_strata(sampler: Sampler) -> dict[str, Array]:
 
 
 def list_late_strata(arrays: ArrayBundle) -> list[ArrayBundle]:
-    """Return the arrays of each late stratum, with the `thresholds` and `levels` of its test."""
+    """Return the arrays of each late stratum, with the arguments of its `LatenessTest`."""
     prefixes = [f"late{index}_" for index in range(int(arrays["late_stratum_count"]))]
     return [
         {name.removeprefix(prefix): arrays[name] for name in arrays if name.startswith(prefix)}
@@ -58,16 +62,21 @@ def list_late_strata(arrays: ArrayBundle) -> list[ArrayBundle]:
 
 
 def _choose_late_strata(
-    sampler: Sampler, settings: RunSettings, min_rate: float
+    sampler: Sampler, settings: RunSettings, min_rate: float, *, is_shifted: bool
 ) -> Iterator[dict[str, Array]]:
     """Each stratum has the waits that are unusual even in the timelines of the earlier ones."""
     timeline_sampler, draws = sampler.timeline_sampler, None
     tests, thresholds = timeline_sampler.tests, np.zeros(1, np.float32)
     for _ in range(_MAX_LATE_MODE_COUNT if len(timeline_sampler.wait_terms) else 0):
-        thresholds = np.maximum(thresholds, choose_thresholds(sampler, draws, settings.exponent))
+        chosen = choose_thresholds(sampler, draws, settings.exponent, is_shifted=is_shifted)
+        thresholds = np.maximum(thresholds, chosen)
         if np.isinf(thresholds).all():
             break
-        tests[:] = [timeline_sampler.build_test(thresholds, range(1, LEVEL_COUNT + 1))]
+        tests[:] = [
+            timeline_sampler.build_test(
+                thresholds, range(1, LEVEL_COUNT + 1), is_shifted=is_shifted
+            )
+        ]
         tests[0].levels = levels = choose_levels(sampler, 0, min_rate)
         if not levels:
             break
@@ -78,7 +87,12 @@ def _choose_late_strata(
         if probability < _MAX_LATE_PROBABILITY and (
             arrays := _run_late_pilot(sampler, timelines, min_rate / probability)
         ):
-            yield arrays | {"thresholds": thresholds, "levels": np.array(levels)}
+            yield arrays | {
+                "thresholds": thresholds,
+                "levels": np.array(levels),
+                "is_shifted": np.array(int(is_shifted)),
+                "probability": np.array(probability),
+            }
     tests.clear()
 
 

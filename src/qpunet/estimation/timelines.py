@@ -123,8 +123,12 @@ class TimelineSampler:
             )
         self.has_retries = self._depth > _MIN_DEPTH
 
-    def build_test(self, thresholds: Array, levels: Sequence[int]) -> LatenessTest:
-        return LatenessTest(self.program, self.wait_terms, thresholds, levels)
+    def build_test(
+        self, thresholds: Array, levels: Sequence[int], *, is_shifted: bool
+    ) -> LatenessTest:
+        return LatenessTest(
+            self.program, self.wait_terms, thresholds, levels, is_shifted=is_shifted
+        )
 
     def find_late(self, timelines: Timelines) -> Array:
         """Return whether each timeline is late in each test: shape (timeline_count, len(tests))."""
@@ -159,6 +163,17 @@ class TimelineSampler:
         else:
             _move_draws(generator, draws)
         return self._simulate_timelines(generator, draws)
+
+    def redraw_remainders(self, generator: Generator, timelines: Timelines) -> Timelines:
+        """Like `propose_timelines`, but changes many draws slightly, so their sum can stay small.
+
+        An exponential sample's remainder modulo any width is independent of its quotient.
+        """
+        draws, count = timelines.draws, len(timelines.draws)
+        widths = ((1 << draw_integers(generator, count, 6)) / 8).astype(np.float32)[:, None]
+        moved = draws - draws % widths + self.sample_draws(generator, count) % widths
+        is_moved = (self.sample_draws(generator, count) * widths < 0.5) & (moved < _MAX_DRAW)
+        return self._simulate_timelines(generator, np.where(is_moved, moved, draws))
 
     def move_timelines(
         self,
