@@ -10,4 +10,6 @@ number of edges fell, and here only their probabilities changed.
 
 **Test.** `test_the_sum_of_all_detectors_does_not_change_the_graph`, on repetition codes.
 
-**Cost.** None measured.
+**Cost.** A second tester (a model) showed that the toric code now loses its last check. At distance 3, `pymatching-correlated` makes
+4 to 7% more errors and `matching` up to 2%; at distances 4 and 5, up to 1%. Keeping sums of ordinary size brought the first bug back
+at distance 5. That check is itself a redundant detector, so the rate is now that of the code without it.

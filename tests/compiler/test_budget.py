@@ -60,3 +60,16 @@ def test_budget_that_only_a_rare_retry_exceeds_is_refused(compile_plan, probabil
 def test_budget_equal_to_the_hop_count_is_met_if_no_pair_can_expire():
     sections = {"network": {"qpu_count": 3, "topology": "line"}, "budget": {"max_ebits": 2}}
     assert compile_plan_file(TEXT, {"placement": [0, 2]}, sections).summary["ebits_per_shot"] == 2
+
+
+def test_budget_that_only_an_expired_swapped_pair_exceeds_is_refused():
+    sections = {"network": {"qpu_count": 4, "topology": "line"}, "link": {"cutoff": 0.2}}
+    with pytest.raises(RefusalError, match="max_ebits"):
+        compile_plan_file(TEXT, {"placement": [0, 3]}, sections, {"budget": {"max_ebits": 3}})
+
+
+def test_budget_of_a_purification_that_cannot_fail_is_met():
+    link = {"cutoff": "inf", "fidelity": 1, "memory_t2": "inf", "purification_rounds": 1}
+    sections = {"link": link, "qpu": {"protocol_error": 0}, "budget": {"max_ebits": 2}}
+    compiled = compile_plan_file(TEXT, {"placement": [0, 1]}, *LAYERS, sections)
+    assert compiled.summary["ebits_per_shot"] == 2

@@ -39,11 +39,16 @@ def _compute_retry_costs(pilot: Pilot) -> Array:
     is_random = links["success_probability"] < 1
     if routes.is_direct.all():
         return np.array([0, (links["attempt_time"] * is_random).max()])
-    is_purified = routes.hop_rounds.any()  # Only purification discards pairs that count as ebits.
-    can_retry = is_random.any() or (is_purified and pilot.pair_errors.any())
+    is_purified = routes.hop_rounds.any()
+    can_fail = is_purified and pilot.pair_errors.any()
+    can_retry = is_random.any() or can_fail
+    can_expire = np.isfinite(hardware.link.cutoff) or hardware.min_pair_fidelity > 0
+    # A pair counts as an ebit once it is purified or swapped, even if the result then expires.
+    holds_ebits = is_purified or np.bincount(routes.hop_requests).max() > 2
+    can_lose_ebits = can_fail or (can_expire and holds_ebits)
     ebit_count = np.bincount(routes.hop_requests, 2**routes.hop_rounds).max()
     retry_s = routes.pair_times.max() + ebit_count * protocol_s
-    return np.array([ebit_count * is_purified, retry_s]) if can_retry else np.zeros(2)
+    return np.array([ebit_count * can_lose_ebits, retry_s]) if can_retry else np.zeros(2)
 
 
 def bound_means(pilot: Pilot, budget: Budget) -> tuple[float, float]:
