@@ -72,8 +72,8 @@ def remove_redundant_detectors(
     """Return `circuit` without its redundant detectors, and its decomposed error model.
 
     A detector that is a sum of others has no information, but turns their edges into hyperedges.
-    One that sums whole components takes the place of their boundary. It stays unless it keeps a fault
-    from splitting into two edges to a boundary, as a toric code's last check does.
+    One that sums whole components takes the place of their boundary. It stays unless it keeps a
+    fault from splitting into two edges to a boundary, as a toric code's last check does.
 
     Args:
         keeps_global_sums: whether to keep a detector of ordinary size that sums many others, like
