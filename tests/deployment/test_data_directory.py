@@ -257,3 +257,10 @@ def test_new_files_list_the_hosts_that_joined_a_running_cluster(tmp_path):
         assert run_command(*command, client_file=cluster.directory.client_file).returncode == 0
     assert read_worker_file(tmp_path / "worker.toml").endpoints == settings.endpoints
     assert read_client_file(tmp_path / "new" / "client.toml") == settings
+
+
+def test_growth_does_not_carry_out_a_leave_that_sent_no_request(tmp_path):
+    run_cluster_command("up", directory := tmp_path / "data", "--hosts=1", "--cores=0")
+    (directory / "identity/host-0/removal-requested").touch()
+    run_cluster_command("up", directory, "--hosts=2", "--cores=0")
+    assert sorted(path.name for path in directory.glob("host-*")) == ["host-0", "host-1"]

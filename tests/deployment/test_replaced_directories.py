@@ -6,6 +6,8 @@ import pytest
 
 from qpunet import Client, QpunetError
 from qpunet.deployment import launcher
+from qpunet.deployment.machine import DataDirectory
+from qpunet.deployment.replaced_authorities import retire_if_replaced
 from tests.deployment.test_data_directory import (
     ADDRESS,
     run_cluster_command,
@@ -31,6 +33,27 @@ def test_join_retires_the_former_directory_of_its_machine(tmp_path, monkeypatch)
     message = run_cluster_command("up", old[1], "--cores=0", expected_code=1)
     assert f"{new[1]} has replaced the one in" in message
     assert not launcher.is_local_cluster_running(old[1])
+
+
+def test_second_restore_with_the_same_join_file_retires_the_first(tmp_path):
+    old, first, joined = (tmp_path / name for name in ("old", "first", "joined"))
+    launcher.create_member(old, ADDRESS, 7420, None, None)
+    restore_ledger(old, first)
+    launcher.create_member(first, ADDRESS, 7420, None, None)
+    launcher.create_member(joined, ADDRESS, 7430, None, first / "join.json")
+    restore_ledger(old, tmp_path / "second")
+    retire_if_replaced(DataDirectory(joined))
+    assert (joined / "replaced-by").read_text() == str(tmp_path / "second")
+
+
+def test_a_user_without_a_home_directory_can_restore_and_start(tmp_path, monkeypatch):
+    for name in ("HOME", "XDG_STATE_HOME"):
+        monkeypatch.delenv(name, raising=False)
+    monkeypatch.setattr("pwd.getpwuid", {}.__getitem__)
+    launcher.create_member(tmp_path / "old", ADDRESS, 7420, None, None)
+    restore_ledger(tmp_path / "old", tmp_path / "new")
+    retire_if_replaced(DataDirectory(tmp_path / "old"))
+    assert (tmp_path / "old" / "replaced-by").exists()
 
 
 @pytest.mark.parametrize("name", ["ca.pem", "host.json"])

@@ -96,6 +96,12 @@ async def _request_change(
     raise QpunetError(f"cannot {action} host {member.name}: {outcome.reason}")
 
 
+async def list_members(data_directory: Path) -> dict[str, Member]:
+    """Return the members, as the running host that is furthest ahead knows them."""
+    async with _connect_endpoint(data_directory) as (rpc, host):
+        return await rpc.call(host, messages.LIST_MEMBERS, None, _REQUEST_TIMEOUT_S)
+
+
 async def change_member(data_directory: Path, action: MemberAction, host_name: str) -> None:
     """Drain, resume or remove the member `host_name`.
 

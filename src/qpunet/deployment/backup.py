@@ -26,7 +26,11 @@ from qpunet.deployment.bootstrap import (
 from qpunet.deployment.hosts import is_host_running
 from qpunet.deployment.machine import DataDirectory, lock_directory
 from qpunet.deployment.removal import finish_removals
-from qpunet.deployment.replaced_authorities import read_authorities, record_replacement
+from qpunet.deployment.replaced_authorities import (
+    find_successor_join_file,
+    read_authorities,
+    record_replacement,
+)
 from qpunet.durable_files import (
     copy_file_durably,
     create_private_directory,
@@ -315,6 +319,9 @@ async def restore_backup(
             delete_durably(copy)
             state, source = await _copy_backup(backup, copy), _read_source(backup)
             successor = _create_successor(join_file, state, source) if join_file else None
+            if join_file and (later_file := find_successor_join_file(join_file)):
+                with suppress(InvalidInputError):  # Its hosts may differ from an old backup's.
+                    successor = _create_successor(later_file, state, source)
             formers = _list_former_directories(source, join_file)
             _repeat_revocations(copy, state, formers, join_file)
             move_credentials_aside(directory)

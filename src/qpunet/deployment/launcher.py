@@ -106,7 +106,7 @@ def start_local_cluster(
         existing_size = dataclasses.replace(size, hosts=None)
         start_local_cluster(data_directory, existing_size, port=port, etcd_path=etcd_path)
         try:
-            removal.remove_host(data_directory, name)
+            removal.resolve_unconfirmed_removal(data_directory, name)
             return start_local_cluster(
                 data_directory, size, port=port, detach=detach, etcd_path=etcd_path
             )

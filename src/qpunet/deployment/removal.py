@@ -59,6 +59,19 @@ def list_host_names(data_directory: Path) -> list[str]:
     return list(dict.fromkeys(names))
 
 
+def resolve_unconfirmed_removal(data_directory: Path, name: str) -> None:
+    """Finish the removal of the host `name` if the cluster has made it, and else forget it."""
+    import asyncio
+
+    from qpunet.deployment.administration import list_members
+
+    with lock_directory(data_directory) as directory:
+        if name in asyncio.run(list_members(directory.path)):
+            delete_durably(directory.path / "identity" / name / _REQUEST_FILE_NAME)
+            return
+    remove_host(data_directory, name)
+
+
 def remove_host(data_directory: Path, host_name: str | None) -> str:
     """Remove the host `host_name`, by default the directory's last one, and return its name."""
     import asyncio

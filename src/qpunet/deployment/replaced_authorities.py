@@ -24,6 +24,12 @@ def _get_record_path(ca_certificate: str) -> Path:
     return get_state_directory() / "replaced" / hashlib.sha256(ca_certificate.encode()).hexdigest()
 
 
+def _find_replacement(ca_certificate: str) -> Path | None:
+    with suppress(OSError, RuntimeError):
+        return Path(os.fsdecode(_get_record_path(ca_certificate).read_bytes()))
+    return None
+
+
 def read_authorities(directory: DataDirectory) -> set[str]:
     """Return each readable copy of the authority's certificate. Some may be damaged."""
     certificates = set()
@@ -43,7 +49,7 @@ def record_replacement(predecessors: Iterable[Predecessor], restored: DataDirect
             path = _get_record_path(cluster.ca_certificate)
             create_private_directory(path.parent)
             write_durably(path, bytes(restored.path))
-    except OSError as error:
+    except (OSError, RuntimeError) as error:  # The user may have no home directory.
         _logger.warning(
             "Cannot record the restore, so never start this machine's former data directory: %s",
             error,
@@ -52,6 +58,17 @@ def record_replacement(predecessors: Iterable[Predecessor], restored: DataDirect
 
 def retire_if_replaced(directory: DataDirectory) -> None:
     """Write the `retirement_marker` if `record_replacement` has named the directory's cluster."""
-    for path in map(_get_record_path, read_authorities(directory)):
-        if os.path.exists(path) and not directory.retirement_marker.exists():
-            write_durably(directory.retirement_marker, path.read_bytes())
+    for path in filter(None, map(_find_replacement, read_authorities(directory))):
+        if not directory.retirement_marker.exists():
+            write_durably(directory.retirement_marker, bytes(path))
+
+
+def find_successor_join_file(join_file: Path) -> Path | None:
+    """Return the join file of the cluster that has already replaced that of `join_file`."""
+    certificate = read_document(join_file, JoinFile).authority.certificate
+    if directory := _find_replacement(certificate):
+        with suppress(InvalidInputError):
+            predecessors = read_document(directory / JOIN_FILE_NAME, JoinFile).predecessors
+            if any(cluster.ca_certificate == certificate for cluster in predecessors):
+                return directory / JOIN_FILE_NAME
+    return None

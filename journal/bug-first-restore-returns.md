@@ -1,0 +1,11 @@
+# The first restored cluster returned after a second restore
+
+**Found by** a tester (a model). Both restores used one saved `join.json`, and four of the first one's five directories still
+started.
+
+**Cause.** The second cluster named only the original as its predecessor.
+
+**Fix.** A restore looks up this machine's record of the cluster that has replaced the given one, and succeeds that one too. Reading
+the record no longer fails for a user without a home directory.
+
+**Test.** `tests/deployment/test_replaced_directories.py`: `test_second_restore_with_the_same_join_file_retires_the_first`.
