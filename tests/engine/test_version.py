@@ -10,7 +10,7 @@ STORED_PLAN = Path(__file__).parent / "stored_plan"
 SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, "seed": 3}
 DIGESTS_BY_VERSION = {
     3: ("32bfd25ee09850e35d6f8f3ebdb5e022", "3fc628f073d26a63c6ebd0b503887b81"),
-    4: ("23658be7cf30aed55924406be23c6181", "aae2cd3ecacb5398263a22521e46444a"),
+    4: ("9ef4beccc900417c8ed534dad97e09af", "6885065054601fd2cfe3f0dc9092dba4"),
 }
 
 

@@ -47,12 +47,12 @@ def compute_measurement_ends(text, partition, pair_time_s):
     return np.array(ends)
 
 
-def get_end_times(evaluation, kind):
-    """Return the end of each input operation of `kind` in the pilot's first shot, in seconds."""
+def get_end_times(evaluation, kind, shot=0):
+    """Return the end of each input operation of `kind` in a `shot` of the pilot, in seconds."""
     operations, graph = evaluation.protocols.circuit.operations, evaluation.graph
     rows = (operations["kind"] == kind) & (operations["flags"] & model.PROTOCOL == 0)
     starts, pilot = evaluation.schedule.task_times[graph.operation_tasks[rows]], evaluation.pilot
-    clocks_s = pilot.traced_clocks[starts["clock"], 0] * pilot.tick_s
+    clocks_s = pilot.traced_clocks[starts["clock"], shot] * pilot.tick_s
     return clocks_s + (starts["offset"] + graph.operation_offsets[rows]) * 1e-12
 
 
@@ -196,3 +196,49 @@ def test_qubit_is_not_reset_before_the_queue_of_its_own_request(partner_gate, co
     resets_s, ends_s = (get_end_times(evaluation, kind) for kind in (model.RESET, model.MEASURE))
     assert (ends_s.reshape(50, -1)[:, -1] - resets_s[::2]).max() < 0.025
     assert ends_s.max() < -(-50 // comm_qubits) * 0.011
+
+
+def compute_mean_end_times(text, partition, network, link, kind=model.MEASURE):
+    """Return the mean end of each input operation of `kind` in the traced shots, in seconds."""
+    sections = {
+        "network": {"qpu_count": max(partition) + 1, **network},
+        "link": link,
+        "plan": {"partition": partition, "remote_gate": "gate", "packing": "none"},
+    }
+    evaluation = compile_text(text, sections).plan.evaluation
+    shots = range(evaluation.pilot.traced_clocks.shape[1])
+    return np.mean([get_end_times(evaluation, kind, shot) for shot in shots], axis=0)
+
+
+@pytest.mark.parametrize("gate_count", [6, 40])
+def test_fresh_chain_on_the_critical_path_starts_at_once(gate_count):
+    text = f"M 2\nR 0 1\nREPEAT {gate_count // 2} {{\nCX 0 1\nCX 1 0\n}}\nCZ 0 2\nM 0 1 2"
+    resets_s = compute_mean_end_times(text, [0, 1, 0], {"comm_qubits": 1}, {}, model.RESET)
+    assert resets_s.max() < 0.001
+
+
+@pytest.mark.parametrize("slow_qpus", [[2, 3], [1, 2]])
+def test_remote_preparation_does_not_wait_for_an_unrelated_pair(slow_qpus):
+    text = "R 4 5\nCX 4 5\nM 4 5\nREPEAT 2400 {\nM 0 1\n}\nRX 2\nR 3\nCX 2 3\nCZ 0 2 1 3\nM 2 3 0"
+    link = {"override": [{"qpus": slow_qpus, "success_probability": 0.001}]}
+    arguments = (text, [0, 1, 0, 1, *slow_qpus], {}, link)
+    assert compute_mean_end_times(*arguments)[-1] < 2400 * MEASUREMENT_S + 0.02
+    assert compute_mean_end_times(*arguments, model.RESET)[-1] > 2400 * MEASUREMENT_S - 0.1
+
+
+def test_queued_preparation_does_not_wait_for_a_slow_pair_on_another_slot():
+    text = "R 200 201\nCX 200 201\nM 200 201\n"
+    text += "".join(f"M {i}\nR {100 + i}\nCX {i} {100 + i}\nM {i}\n" for i in range(100))
+    link = {"override": [{"qpus": [1, 2], "success_probability": 0.0013}]}
+    partition = [0] * 100 + [1] * 100 + [1, 2]
+    network = {"comm_qubits": [2, 3, 1], "data_qubits": 101}
+    assert compute_mean_end_times(text, partition, network, link)[1:].max() < 1.1 * 50 * 0.0207
+
+
+def test_postponed_requests_do_not_take_the_slots_of_qubits_in_use():
+    text = "".join(f"R {i} {i + 1}\nCX {i} {i + 1}\n" for i in range(2, 22, 2))
+    text += "REPEAT 1000 {\nM 0 1\n}\nREPEAT 20 {\nCX 0 1\nCX 1 0\n}\n"
+    text += "".join(f"CZ 0 {i} 1 {i + 1}\n" for i in range(2, 22, 2)) + "M 0"
+    link = {"success_probability": 1, "attempt_time": 0.01}
+    end_s = compute_mean_end_times(text, [0, 1] * 11, {"comm_qubits": 1}, link)[-1]
+    assert end_s < 1001 * MEASUREMENT_S + 41 * (0.01 + PROTOCOL_S)

@@ -17,8 +17,8 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.schedule import clocks
 from qpunet.compiler.schedule.clocks import PENDING, ClockBuilder, Schedule, collect_block, get_rows
-from qpunet.compiler.schedule.fresh_tasks import find_fresh_tasks
-from qpunet.compiler.schedule.order import RequestOrder
+from qpunet.compiler.schedule.fresh_tasks import UNKNOWN_REQUEST, find_fresh_tasks
+from qpunet.compiler.schedule.order import QUEUE_MARGIN, RequestOrder
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, TaskGraph
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel, leaf_kernel
@@ -239,16 +239,17 @@ def _schedule_local_task(builder: ClockBuilder, task: int) -> None:
 
 @int64_kernel
 def _choose_ready_time(
-    builder: ClockBuilder, task: int, ready_time: float, is_postponed: bool
+    builder: ClockBuilder, task: int, ready_time: float, order: RequestOrder
 ) -> None:
     """Set `ready_clock` and `ready_offset` of a remote `task` to about `ready_time`, or earlier.
 
-    The clock is that of a request at its own QPUs, unless one elsewhere ends much later. A task
+    The clock is that of a request for which its slots or the user of its result wait anyway. A task
     that is not postponed and has no preparation is ready as soon as its predecessors end.
     """
     keep_code_compact()
-    schedule, tasks, times = builder.schedule, builder.graph.tasks, builder.clock_times
+    tasks, times, deviations = builder.graph.tasks, builder.clock_times, builder.pair_deviations
     own, protocol_time, duration = tasks[task], builder.state[0].protocol_time, 0
+    is_postponed = order.is_postponed[task]
     for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
         if _is_pending(builder, row.before) and builder.progress[row.before].is_preparation:
             duration = max(duration, builder.progress[row.before].preparation_time)
@@ -256,22 +257,21 @@ def _choose_ready_time(
     if not is_postponed:
         return
     limit = ready_time - duration - protocol_time
-    clock, latest_clock, timer_limit = 0, 0, limit
-    for other in range(builder.state[0].clock_count - 1, 0, -1):
-        if schedule.clocks[other].request < 0:
-            continue
-        row = tasks[schedule.request_tasks[schedule.clocks[other].request]]
-        if times[other] > limit:  # A constant offset must not stand for a random pair time.
-            timer_limit = min(timer_limit, times[other] - builder.pair_deviations[row.pair])
-            continue
-        latest_clock = other if times[other] > times[latest_clock] else latest_clock
-        if row.qpus[0] in (own.qpus[0], own.qpus[1]) or row.qpus[1] in (own.qpus[0], own.qpus[1]):
-            clock = other
-            break
-    if min(times[latest_clock], timer_limit) - times[clock] > 2 * builder.pair_times[own.pair]:
-        clock = latest_clock
-    wait = timer_limit - times[clock]
-    if protocol_time and wait > builder.pair_deviations[own.pair]:
+    paths = order.unpostponed_paths if order.is_postponed[task] else order.paths
+    other, clock, timer_limit = order.reference_tasks[task], 0, limit
+    while other >= 0 and clock == 0:
+        path, pair = paths[other], tasks[other].pair
+        if pair >= 0:  # A constant offset must not stand for a random pair time.
+            min_pair_time = builder.pair_times[pair] - deviations[pair]
+            timer_limit = min(timer_limit, path.ready_time + min_pair_time)
+        other = path.previous_request
+        if other >= 0 and not _is_pending(builder, other):
+            candidate = builder.schedule.task_times[other].clock
+            excess_deviation = max(deviations[tasks[other].pair] - deviations[own.pair], 0.0)
+            if times[candidate] + path.can_overtake * QUEUE_MARGIN * excess_deviation <= limit:
+                clock = candidate
+    wait = 0.0 if other == UNKNOWN_REQUEST else timer_limit - times[clock]
+    if protocol_time and wait > deviations[own.pair]:
         duration += int(wait // protocol_time) * protocol_time
     builder.progress[task].ready_clock = clock
     builder.progress[task].ready_offset = clocks.get_min_offset(builder, clock) + duration
@@ -293,17 +293,15 @@ def _schedule_remote_task(builder: ClockBuilder, task: int, request: int) -> Non
 
 
 @leaf_kernel
-def _assign_clocks(
-    builder: ClockBuilder, order: Array, ready_times: Array, is_postponed: Array
-) -> None:
+def _assign_clocks(builder: ClockBuilder, order: Array, request_order: RequestOrder) -> None:
     tasks, times, progress = builder.graph.tasks, builder.schedule.task_times, builder.progress
-    request = 0
+    request, ready_times = 0, request_order.ready_times
     for task in order:
         if tasks[task].pair < 0:
             _schedule_local_task(builder, task)
         else:
             if ready_times[request] > 0:
-                _choose_ready_time(builder, task, ready_times[request], is_postponed[task])
+                _choose_ready_time(builder, task, ready_times[request], request_order)
             _schedule_remote_task(builder, task, request)
             request += 1
             if tasks[task].release_task >= 0:
@@ -428,7 +426,7 @@ def assign_clocks(
     keys = _rank_tasks(graph, order, pair_times, slack, builder.progress)
     _, is_used = find_fresh_tasks(graph.tasks, graph.dependencies)
     task_order = sort_by_key(keys, 2 * request_count + 1)[0]
-    _assign_clocks(builder, task_order, order.ready_times, order.is_postponed)
+    _assign_clocks(builder, task_order, order)
     clocks.postpone_tasks(builder, is_used)
     state = builder.state[0]
     return schedule._replace(

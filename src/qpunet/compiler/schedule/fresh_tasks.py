@@ -11,6 +11,21 @@ from qpunet.arrays import Array
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, TaskGraph
 from qpunet.kernels.jit import kernel
 
+FRESH_MARGIN = 1.5
+"""How early fresh qubits are prepared, in standard deviations of the time of their pairs."""
+
+CRITICAL_PATH = np.dtype(
+    [("ready_time", "f8"), ("previous_request", "i4"), ("can_overtake", "?")], align=True
+)
+"""By task, what determines its rough start.
+
+- `ready_time`: the rough time by which its predecessors should end.
+- `previous_request`: the last remote task before it on its critical path, or -1. The path follows
+  dependencies and queues for slots.
+- `can_overtake`: whether it only queues behind that request, and another slot may be free first."""
+UNKNOWN_REQUEST = -2
+"""The `previous_request` of a postponed request, whose start no predecessor determines."""
+
 
 @kernel
 def find_fresh_tasks(tasks: Array, dependencies: Array) -> tuple[Array, Array]:
@@ -36,38 +51,51 @@ def find_fresh_tasks(tasks: Array, dependencies: Array) -> tuple[Array, Array]:
 def compute_earliest_starts(
     graph: TaskGraph,
     masks: tuple[Array, Array],
-    rough_times: Array,
+    rough_schedule: tuple[Array, Array],
     pair_times: Array,
+    pair_deviations: Array,
     route_loads: tuple[Array, Array, Array],
-) -> Array:
+) -> tuple[Array, Array]:
     """Return, by task, the rough picoseconds before which its request should not start.
 
     This is 0 except for a fresh request that `rough_times` start over one pair's time too early.
+    The second array has, by task, a task on the critical path of the user of its result.
 
     Args:
         masks: from `find_fresh_tasks`.
+        rough_schedule: the `rough_times` and the `CRITICAL_PATH` rows of the tasks.
         route_loads: the `offsets` and `qpus` of the routes, and for each entry the time for which
             it occupies its slots, divided by the size of their pool.
     """
     (is_fresh, is_used), (route_offsets, route_qpus, loads) = masks, route_loads
+    rough_times, paths = rough_schedule
     earliest_starts, latest_times = np.zeros(len(graph.tasks)), np.full(len(graph.tasks), np.inf)
+    reference_tasks, variances = np.arange(len(graph.tasks)), np.zeros(len(graph.tasks))
     next_starts = np.full(route_qpus.max() + 1, np.inf)
     for task in range(len(graph.tasks) - 1, -1, -1):
-        pair = graph.tasks[task].pair
-        start = latest_times[task] if is_fresh[task] else rough_times[task]
-        start -= pair_times[pair] if pair >= 0 else 0.0
-        if pair >= 0 and is_fresh[task]:
+        pair, start, is_movable = graph.tasks[task].pair, latest_times[task], is_fresh[task]
+        if pair >= 0 and is_movable:
+            start -= pair_times[pair]
             entries = range(route_offsets[pair], route_offsets[pair + 1])
             for entry in entries:
                 start = min(start, next_starts[route_qpus[entry]] - loads[entry])
-            if is_used[task] and start > rough_times[task]:
-                earliest_starts[task] = start
+            variances[task] += pair_deviations[pair] ** 2
+            earliest_start = start - FRESH_MARGIN * np.sqrt(variances[task])
+            is_movable = is_used[task] and earliest_start > rough_times[task]
+            if is_movable:
+                earliest_starts[task] = earliest_start
                 for entry in entries:
                     next_starts[route_qpus[entry]] = start
-            else:
-                start = rough_times[task] - pair_times[pair]
+                previous = paths[reference_tasks[task]].previous_request
+                while previous >= 0 and rough_times[previous] > start:
+                    reference_tasks[task], previous = previous, paths[previous].previous_request
+        if not is_movable:
+            # A short wait for slots is no slack: it recurs if the predecessors start later.
+            start, reference_tasks[task], variances[task] = paths[task].ready_time, task, 0.0
         for index in range(graph.dependency_offsets[task], graph.dependency_offsets[task + 1]):
             row = graph.dependencies[index]
-            offset = 0 if row.offset == ORDER_ONLY else row.offset
-            latest_times[row.before] = min(latest_times[row.before], start - offset)
-    return earliest_starts
+            latest_time = start - (0 if row.offset == ORDER_ONLY else row.offset)
+            if latest_time < latest_times[row.before]:
+                latest_times[row.before], variances[row.before] = latest_time, variances[task]
+                reference_tasks[row.before] = reference_tasks[task]
+    return earliest_starts, reference_tasks

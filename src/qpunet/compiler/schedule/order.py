@@ -11,7 +11,13 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.routes import Routes
-from qpunet.compiler.schedule.fresh_tasks import compute_earliest_starts, find_fresh_tasks
+from qpunet.compiler.schedule.fresh_tasks import (
+    CRITICAL_PATH,
+    FRESH_MARGIN,
+    UNKNOWN_REQUEST,
+    compute_earliest_starts,
+    find_fresh_tasks,
+)
 from qpunet.compiler.schedule.slots import Pools
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, PICOSECONDS, TaskGraph
 from qpunet.engine.pools import replace_earliest
@@ -26,10 +32,10 @@ _PRIORITY_WEIGHT = 1 / 3
 journal/scheduler.md."""
 _MAX_DEFERRAL_COUNT = 16
 """Bounds how often a request returns to the queue, which keeps the work linear."""
-_FRESH_QUEUE_MARGIN, _QUEUE_MARGIN = 1.5, 4.0
+QUEUE_MARGIN = 4.0
 """How long before its slots are expected to be free a request should be ready, in standard
-deviations of its pair's time. Slots that are free sooner stay idle, which costs more if a
-qubit that is already in use waits for the request. See journal/bug-preparation-before-queue.md."""
+deviations of its pair's time. It exceeds `FRESH_MARGIN` because idle slots cost more if a qubit
+that is already in use waits for the request. See journal/bug-preparation-before-queue.md."""
 
 
 class RequestOrder(NamedTuple):
@@ -38,6 +44,8 @@ class RequestOrder(NamedTuple):
     A remote task starts when its pair is consumed. Its queueing time is its wait for slots.
     `ready_times` has, by request, the rough time at which its fresh qubits should be prepared.
     `is_postponed` marks the tasks whose requests start late because their results are needed late.
+    A request's ready time is measured from a request on its own critical path in `paths` or, if it
+    is postponed, on that of its entry of `reference_tasks` in `unpostponed_paths`.
     """
 
     request_tasks: Array
@@ -45,6 +53,9 @@ class RequestOrder(NamedTuple):
     mean_queueing_time: float
     ready_times: Array
     is_postponed: Array
+    paths: Array
+    unpostponed_paths: Array
+    reference_tasks: Array
 
 
 class _Slots(NamedTuple):
@@ -78,6 +89,19 @@ def _find_start(slots: _Slots, pair: int, ready: float) -> Vector:
 
 
 @inline_int64_kernel
+def _find_bottleneck(slots: _Slots, pair: int) -> tuple[int, bool]:
+    """Return the QPU whose slots for `pair` are free last, and whether it has further slots."""
+    bottleneck, has_more_slots, latest_time = 0, False, -1.0
+    for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
+        qpu = slots.route_qpus[entry]
+        stop = slots.offsets[qpu] + slots.route_slot_counts[entry]
+        time = sum_lanes(load(slots.free_times, (stop - 1) * LANE_COUNT))
+        if time > latest_time:
+            bottleneck, has_more_slots, latest_time = qpu, stop < slots.offsets[qpu + 1], time
+    return bottleneck, has_more_slots
+
+
+@inline_int64_kernel
 def _take_slots(slots: _Slots, pair: int, end: Vector) -> None:
     for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
         first, stop = (
@@ -98,14 +122,17 @@ def _list_schedule(
     priorities: Array,
     margin_factors: Array,
     earliest_starts: Array,
+    reference_tasks: Array,
 ) -> RequestOrder:
     tasks, (successor_rows, successor_offsets) = graph.tasks, successors
     times, order = earliest_starts.copy(), np.empty(len(pair_times), np.int64)
-    ready_times = np.empty(len(pair_times))
+    ready_times, paths = np.empty(len(pair_times)), np.zeros(len(tasks), CRITICAL_PATH)
+    last_requests = np.full(len(slots.offsets) - 1, -1)
     missing_counts, finished = np.empty(len(tasks), np.int32), np.empty(len(tasks), np.int64)
     queue = [(0.0, 0, 0) for _ in range(0)]  # (rank, task, deferral count)
     finished_count, request_count, queueing_time = 0, 0, 0.0
     for task in range(len(tasks)):
+        paths[task].previous_request = -1
         missing_counts[task] = graph.dependency_offsets[task + 1] - graph.dependency_offsets[task]
         if missing_counts[task] == 0:
             finished[finished_count] = task
@@ -114,6 +141,7 @@ def _list_schedule(
         if finished_count:
             finished_count -= 1
             task = finished[finished_count]
+            paths[task].ready_time = times[task]
             if tasks[task].pair >= 0:
                 heapq.heappush(queue, (times[task] - priorities[task], task, 0))
                 continue
@@ -129,6 +157,15 @@ def _list_schedule(
             margin = margin_factors[task] * pair_deviations[pair]
             is_queued = start - margin > times[task] + pair_times[pair]
             ready_times[request_count] = start - margin if is_queued else earliest_starts[task]
+            if times[task] == earliest_starts[task] > 0:
+                paths[task].previous_request = UNKNOWN_REQUEST
+            if is_queued:
+                paths[task].ready_time = start - margin
+            if start > times[task] + pair_times[pair]:
+                qpu, paths[task].can_overtake = _find_bottleneck(slots, pair)
+                paths[task].previous_request = last_requests[qpu]
+            for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
+                last_requests[slots.route_qpus[entry]] = task
             times[task], order[request_count] = start + pair_times[pair], task
             request_count += 1
             draws = convert(to_coarse_exponential(draw_words(np.uint64(0), pair)), np.float64)
@@ -136,14 +173,17 @@ def _list_schedule(
             _take_slots(slots, pair, starts + duration + tasks[task].durations[0])
         for index in successor_rows[successor_offsets[task] : successor_offsets[task + 1]]:
             row = graph.dependencies[index]
-            if row.offset != ORDER_ONLY:
-                times[row.after] = max(times[row.after], times[task] + row.offset)
+            if row.offset != ORDER_ONLY and times[task] + row.offset >= times[row.after]:
+                times[row.after] = times[task] + row.offset
+                previous = task if tasks[task].pair >= 0 else paths[task].previous_request
+                paths[row.after].previous_request = previous
             missing_counts[row.after] -= 1
             if missing_counts[row.after] == 0:
                 finished[finished_count] = row.after
                 finished_count += 1
+    queueing_time /= max(request_count, 1)
     return RequestOrder(
-        order, times, queueing_time / max(request_count, 1), ready_times, earliest_starts > 0
+        order, times, queueing_time, ready_times, earliest_starts > 0, paths, paths, reference_tasks
     )
 
 
@@ -165,16 +205,25 @@ def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> RequestOrd
     priorities = layer_counts * (layer_time * _PRIORITY_WEIGHT)
     deviations = routes.pair_deviations * PICOSECONDS
     masks = find_fresh_tasks(graph.tasks, graph.dependencies)
-    margin_factors = np.where(masks[0], _FRESH_QUEUE_MARGIN, _QUEUE_MARGIN)
+    margin_factors = np.where(masks[0], FRESH_MARGIN, QUEUE_MARGIN)
     arguments = (graph, successors, slots, pair_times, deviations, priorities, margin_factors)
-    order = _list_schedule(*arguments, np.zeros(len(graph.tasks)))
+    order = _list_schedule(*arguments, np.zeros(len(graph.tasks)), np.arange(len(graph.tasks)))
     if len(pair_times) == 0:
         return order
     remote_tasks, hold_times = graph.tasks[order.request_tasks], pair_times.copy()
     hold_times[remote_tasks["pair"]] += remote_tasks["durations"][:, 0]
     entry_loads = routes.slot_counts * hold_times[routes.requests] / sizes[routes.qpus]
-    earliest_starts = compute_earliest_starts(
-        graph, masks, order.rough_times, pair_times, (routes.offsets, routes.qpus, entry_loads)
+    route_loads = (routes.offsets, routes.qpus, entry_loads)
+    earliest_starts, reference_tasks = compute_earliest_starts(
+        graph, masks, (order.rough_times, order.paths), pair_times, deviations, route_loads
     )
+    if not earliest_starts.any():
+        return order
     slots.free_times[:] = 0
-    return _list_schedule(*arguments, earliest_starts) if earliest_starts.any() else order
+    late_order = _list_schedule(*arguments, earliest_starts, reference_tasks)
+    # Postponed requests can take slots from qubits in use. One pair's delay is sampling noise.
+    max_delay = (late_order.rough_times - order.rough_times)[~masks[0]].max()
+    tolerance = (hold_times + deviations)[graph.tasks["pair"][late_order.is_postponed]].max()
+    if max_delay > tolerance + 1:
+        return order
+    return late_order._replace(unpostponed_paths=order.paths)
