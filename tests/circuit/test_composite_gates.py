@@ -122,3 +122,25 @@ def test_controlled_cirq_gate_keeps_the_phase_that_its_decomposition_omits(qubit
     for operation in (gate(*targets).controlled_by(control), gate.controlled()(control, *targets)):
         text = convert_circuit_object(cirq.Circuit(operation))
         assert stim.Circuit(text).to_tableau() == expected
+
+
+@pytest.mark.parametrize("is_controlled", [False, True])
+def test_wide_parallel_cirq_gate_is_converted_without_its_matrix(is_controlled):
+    class FlipGate(cirq.Gate):
+        def _num_qubits_(self):
+            return 1
+
+        def _unitary_(self):
+            return cirq.unitary(cirq.X)
+
+        def _decompose_(self, qubits):
+            return [cirq.XPowGate(global_shift=-0.5)(*qubits)]
+
+    control, *targets = cirq.LineQubit.range(41)
+    operation = cirq.parallel_gate_op(FlipGate(), *targets)
+    if is_controlled:
+        operation = operation.controlled_by(control)
+    prefix = "CX 0" if is_controlled else "X"
+    expected = stim.Circuit("\n".join(f"{prefix} {target.x}" for target in targets))
+    text = convert_circuit_object(cirq.Circuit(operation))
+    assert stim.Circuit(text).to_tableau() == expected.to_tableau()

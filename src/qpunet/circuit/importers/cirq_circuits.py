@@ -104,8 +104,10 @@ def _has_inexact_decomposition(operation: Any) -> bool:
     """Return whether a composite gate's parts differ from its matrix by more than a global phase.
 
     A gate's decomposition may omit a global phase, which a control makes a relative one.
+    The copies in a wide `ParallelGate` are compared one by one, after it is decomposed.
     """
-    has_matrix = hasattr(getattr(operation.gate, "sub_gate", None), "_unitary_")
+    sub_gate = operation.gate.sub_gate if isinstance(operation.gate, cirq.ControlledGate) else None
+    has_matrix = hasattr(sub_gate, "_unitary_") and not isinstance(sub_gate, cirq.ParallelGate)
     is_comparable = has_matrix or len(operation.qubits) <= MAX_MATRIX_QUBIT_COUNT
     if not (is_comparable and _is_composite(operation)):
         return False
