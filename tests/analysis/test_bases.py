@@ -172,3 +172,20 @@ def test_a_sum_with_one_estimate_is_marked_as_estimated():
     results = build_results(build_sweep({"circuit.generator": BASES}), [(9,), {"estimated": 1e-5}])
     (row,) = results.compare()["combined"]["configurations"]
     assert row["points"]["rate"].is_estimated
+
+
+@pytest.mark.parametrize(
+    "template", ["z_d3_{}_noise", "z_d3_{}_noise_0.03", "z_d3_bias_{}", "d3_{}_noise"]
+)
+def test_memories_of_one_basis_that_differ_in_an_echo_are_not_paired(template, tmp_path):
+    circuits, outcomes = [], []
+    for pauli in "xz":
+        path = tmp_path / f"{template.format(pauli)}.stim"
+        text = build_memory_text("z", pauli).replace("Z_ERROR", "X 1\nX 1\nZ_ERROR")
+        path.write_text(text)
+        circuits.append({"path": path, "name": path.name})
+        summary = compile_text(text, {"network": {"qpu_count": 1}}).summary
+        outcomes.append({"errors": 1, "noiseless_digest": summary["noiseless_digest"]})
+    results = build_results(Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits}), outcomes)
+    assert list_combined(results) == []
+    assert "could be the basis" in str(results.compare())

@@ -200,6 +200,19 @@ def _find_counterparts(rows: Sequence[Row]) -> dict[Row, dict[_Letter, list[Row]
     return counterparts
 
 
+def _is_noise_letter(name: str, letter: _Letter, best: _Letter) -> bool:
+    """Return whether `name` marks `letter` as the noise's, as in `x_noise` or `z_d3_bias_x`.
+
+    In `z_biased_x`, the word can describe either `letter` or the likeliest basis, `best`.
+    """
+    if letter.role >= _Role.UNKNOWN:
+        return False
+    if re.fullmatch(r"[-_ ]noise(\.[a-z]+)?", name[letter.offset + 1 :].lower()):
+        return True
+    between = name[best.offset + 1 : letter.offset].lower().strip("_-= .")
+    return best.role >= _Role.UNKNOWN and between not in _WORD_ROLES
+
+
 def _choose_basis(
     row: Row, counterparts: Mapping[_Letter, Sequence[Row]], digests: Mapping[Row, str | None]
 ) -> tuple[_Letter | None, list[Row]]:
@@ -219,7 +232,9 @@ def _choose_basis(
         for letter, others in candidates.items()
         if others and (best.role < _Role.BASIS or letter.role == _Role.BASIS)
     ]
-    if varying == [last] and digest and all(digests[other] for other in candidates[last]):
+    has_digests = digest and all(digests[other] for other in candidates[last])
+    is_noise = _is_noise_letter(row.parameters["circuit"], last, best)
+    if varying == [last] and has_digests and not is_noise:
         return last, []
     rivals = [
         other
