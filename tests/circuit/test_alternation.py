@@ -230,3 +230,25 @@ def test_idle_noise_moves_with_its_layer(line_order, idle_channel, separator):
     layers = format_layer("0 1 2 3", 4), format_layer("2 1 4 3", 0)
     forward, backward = format_round(*layers), format_round(*layers[::-1])
     assert alternate_rounds(forward * 2) == forward + backward
+
+
+@pytest.mark.parametrize("generator", [MEMORY, "surface_code:unrotated_memory_z"])
+def test_uniform_depolarization_needs_no_ticks(generator):
+    source = stim.Circuit.generated(
+        generator, distance=3, rounds=4, after_clifford_depolarization=0.001
+    ).flattened()
+    qubits = set(source.get_final_qubit_coordinates())
+
+    def build_error_model(has_ticks):
+        circuit, used_qubits = stim.Circuit(), set()
+        for instruction in source:
+            if instruction.name == "TICK" and used_qubits:
+                circuit.append("DEPOLARIZE1", sorted(qubits - used_qubits), 0.001)
+                used_qubits = set()
+            elif stim.gate_data(instruction.name).is_unitary or instruction.name == "MR":
+                used_qubits |= {target.value for target in instruction.targets_copy()}
+            if has_ticks or instruction.name != "TICK":
+                circuit.append(instruction)
+        return stim.Circuit(alternate_rounds(str(circuit))).flattened().detector_error_model()
+
+    assert build_error_model(False).approx_equals(build_error_model(True), atol=1e-12)

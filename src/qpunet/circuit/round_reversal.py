@@ -162,7 +162,12 @@ class _NoiseAttribution:
             self._outer_sides[channel.name],
         )
         if len(sides) != 1:
-            sides = matched_sides or outer_sides or {_TRAILING}
+            repeated_idle_sides = {
+                side
+                for side in outer_sides
+                if len({id(other) for other in self._idle_gaps[channel.name, side]}) > 1
+            }
+            sides = matched_sides or repeated_idle_sides or outer_sides or {_TRAILING}
         elif sides == {_LEADING} and channel.gate.is_single_qubit_gate:
             idle_noise = [item for item in gap.noise if _TRAILING in idle_sides[item]]
             if channel in idle_noise or not idle_noise:  # It may be that of the earlier gates.
