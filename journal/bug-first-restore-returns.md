@@ -9,3 +9,6 @@ started.
 the record no longer fails for a user without a home directory.
 
 **Test.** `tests/deployment/test_replaced_directories.py`: `test_second_restore_with_the_same_join_file_retires_the_first`.
+
+A second tester (a model) found that, without the original directory, the first restore's revocations were lost. Its directory now
+counts as a former one: `test_second_restore_repeats_the_revocations_of_the_first`.

@@ -107,6 +107,21 @@ def test_restore_repeats_later_revocations(tmp_path, monkeypatch, remaining_sour
         assert (list_statuses(), count_valid_worker_files()) == ([200, 401], 0)
 
 
+def test_second_restore_repeats_the_revocations_of_the_first(tmp_path):
+    former, first, second = (tmp_path / name for name in ("former", "first", "second"))
+    with RunningCluster(former, IDLE_SIZE) as cluster:
+        token = cluster.add_user("revoked")[1].settings.token
+        run_cluster_command("backup", former, "--output", tmp_path / "backup")
+    options = tmp_path / "backup", "--keep-authority", shutil.copy(former / "join.json", tmp_path)
+    shutil.rmtree(former)
+    run_cluster_command("restore", first, *options)
+    with RunningCluster(first, IDLE_SIZE) as cluster:
+        cluster.client.request("DELETE", "/v1/users/revoked")
+    run_cluster_command("restore", second, *options)
+    with RunningCluster(second, IDLE_SIZE) as cluster:
+        assert cluster.open_session(token=token).get("/v1/account").status_code == 401
+
+
 @pytest.mark.xfail(reason="a joining host signs its own certificate", strict=True)
 def test_the_join_file_that_a_removed_host_keeps_holds_no_signing_key(tmp_path):
     with RunningCluster(tmp_path):

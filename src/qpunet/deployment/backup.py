@@ -319,10 +319,11 @@ async def restore_backup(
             delete_durably(copy)
             state, source = await _copy_backup(backup, copy), _read_source(backup)
             successor = _create_successor(join_file, state, source) if join_file else None
+            formers = _list_former_directories(source, join_file)
             if join_file and (later_file := find_successor_join_file(join_file)):
+                formers += _list_former_directories(None, later_file)
                 with suppress(InvalidInputError):  # Its hosts may differ from an old backup's.
                     successor = _create_successor(later_file, state, source)
-            formers = _list_former_directories(source, join_file)
             _repeat_revocations(copy, state, formers, join_file)
             move_credentials_aside(directory)
             delete_durably(successor_file)
