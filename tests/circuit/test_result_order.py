@@ -108,3 +108,20 @@ def test_cirq_keys_have_a_sign_only_in_coordinates(qubits):
     for measurements in (cirq.measure_each(*qubits), named):
         circuit = cirq.Circuit(cirq.X(qubits[0]), measurements)
         assert list_outcomes(convert_circuit_object(circuit)) == {"1000"}
+
+
+def test_later_loop_that_starts_with_a_new_qubit_shares_no_round():
+    text = convert_qasm("""include "stdgates.inc"; qubit[3] q; bit[2] a; bit[3] b;
+        for int i in [0:1] { a = measure q[1:2]; } x q; for int i in [0:1] { b = measure q; }""")
+    qubits = cirq.LineQubit.range(3)
+    first, second = [cirq.measure(*qubits[1:], key="a")] * 2, [cirq.measure(*qubits, key="b")] * 2
+    circuit = cirq.Circuit(first, cirq.X.on_each(qubits), second)
+    assert list_outcomes(text) == list_outcomes(convert_circuit_object(circuit)) == {"0000111111"}
+
+
+@pytest.mark.xfail(reason="no register boundary shows where the later loop begins", strict=True)
+def test_loops_into_one_register_share_no_round_if_the_later_starts_with_a_new_qubit():
+    text = convert_qasm("""include "stdgates.inc"; qubit[3] q; bit[5] c;
+        for int i in [0:1] { c[0:1] = measure q[1:2]; } x q;
+        for int i in [0:1] { c[2:4] = measure q; }""")
+    assert list_outcomes(text) == {"0000111111"}

@@ -37,6 +37,8 @@ class TextBuilder:
         self._record_count = 0
         self._records_by_address: dict[Any, list[int]] = defaultdict(list)
         self._qubits_by_address: dict[Any, frozenset[int]] = defaultdict(frozenset)
+        self.register_names: dict[Any, str] = {}
+        """By the address of a classical bit: its register or measurement key, if it has one."""
         self._used_qubits: set[int] = set()
         self._merger = RotationMerger(self._write_gate)
         self._waits_by_part: dict[int, tuple[str, Sequence[int]]] = {}
@@ -156,18 +158,34 @@ class TextBuilder:
         Only measurements of the same qubits show that two bits belong to different loops, since
         a transpiler may reorder the others.
         """
-        group: list[list[int]] = []
+        histories = self._records_by_address
+        group: list[Any] = []
         records_by_qubits: dict[frozenset[int], list[int]] = {}
-        for address, records in sorted(self._records_by_address.items()):
+        for address, records in sorted(histories.items()):
             qubits = self._qubits_by_address[address]
             other_records = records_by_qubits.get(qubits, records)
             is_other_loop = other_records[-1] < records[0] or records[-1] < other_records[0]
-            if group and (is_other_loop or len(records) != len(group[0])):
-                yield group
-                group, records_by_qubits = [], {}
-            group.append(records)
+            has_same_count = not group or len(records) == len(histories[group[0]])
+            if is_other_loop or not has_same_count:
+                start = self._find_loop_start(group, address) if has_same_count else len(group)
+                yield [histories[other] for other in group[:start]]
+                group = group[start:]
+                records_by_qubits = {self._qubits_by_address[a]: histories[a] for a in group}
+            group.append(address)
             records_by_qubits[qubits] = records
-        yield group
+        yield [histories[other] for other in group]
+
+    def _find_loop_start(self, group: Sequence[Any], address: Any) -> int:
+        """Return the index from which the bits of `group` belong to the loop of `address`.
+
+        Those are the bits of its register, unless that also holds the earlier loop's results.
+        """
+        name, start = self.register_names.get(address), len(group)
+        while start and self.register_names.get(group[start - 1]) == name:
+            start -= 1
+            if self._qubits_by_address[group[start]] == self._qubits_by_address[address]:
+                return len(group)
+        return start
 
     def _sort_records(self) -> list[int]:
         """Return the records by classical bit, and then those that no bit receives.

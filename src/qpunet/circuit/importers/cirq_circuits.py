@@ -228,7 +228,9 @@ class _CirqConverter:
         key_parts[1::2] = map(int, key_parts[1::2])  # "m2" precedes "m10".
         for index, bit in enumerate(bits):
             measured_qubits = [qubits[index]] if len(bits) == len(qubits) else qubits
-            self.builder.assign_record(bit, (tuple(key_parts), key, index), measured_qubits)
+            address = tuple(key_parts), key, index
+            self.builder.assign_record(bit, address, measured_qubits)
+            self.builder.register_names[address] = key
         # stimcirq would take one bit for a key of several, so it must not find such a key.
         self.record_keys += [(key if len(bits) == 1 else "", 1)] * len(bits)
 

@@ -258,6 +258,9 @@ def convert_qiskit_circuit(circuit: Any, dt_s: float | None, are_names_unique: b
             raise UnsupportedOperationError(f"has the input {variable.name}, which has no value")
         _check_circuit_size(circuit, converter.gates)
     scope = {bit: index for index, bit in enumerate(circuit.clbits)}
+    converter.builder.register_names = {
+        scope[bit]: register.name for register in circuit.cregs for bit in register
+    }
     for index, (operation, qubits, bits) in enumerate(list_instructions(circuit)):
         position = f"instruction {index}, on qubits {qubits}"
         with locate_errors(Location(index, position, describe_operation(operation))):
