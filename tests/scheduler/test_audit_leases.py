@@ -243,9 +243,9 @@ def test_an_audit_leaves_a_host_that_keeps_failing_it(ledger, outage_s, auditor)
     assert cluster.state.get_status(key).state == "completed"
 
 
-@run_async
-async def test_a_host_without_disk_space_returns_an_audit_before_it_writes_programs(ledger):
+async def start_audit_without_disk_space(ledger, is_computing):
     key, gateway, session = ledger.start_configuration(), Mock(), Mock(is_worker=False)
+    session.info.is_computing = is_computing
     gateway.host.state, gateway.tasks, gateway.changed_leases = ledger.state, TaskSet(), set()
     gateway.host.get_status().has_space = False
     gateway.get_programs().source.key = key
@@ -253,6 +253,19 @@ async def test_a_host_without_disk_space_returns_an_audit_before_it_writes_progr
     session.leases = {1: SessionLease(gateway, session, assignment)}
     session.leases[1].start(ledger.state.position)
     await wait_until(lambda: session.queue_order.called or not session.leases)
+    return session
+
+
+@run_async
+async def test_a_computing_host_without_disk_space_runs_an_audit(ledger):
+    session = await start_audit_without_disk_space(ledger, is_computing=True)
+    session.queue_order.assert_called_once()
+    session.queue_event.assert_not_called()
+
+
+@run_async
+async def test_a_host_without_disk_space_returns_an_audit_before_it_writes_programs(ledger):
+    session = await start_audit_without_disk_space(ledger, is_computing=False)
     session.queue_order.assert_not_called()
     failure, end = (call.args[0] for call in session.queue_event.call_args_list)
     assert (failure.cause, end) == ("transient", LeaseEnded(1))

@@ -183,7 +183,8 @@ class SessionLease:
         host, assignment = self._gateway.host, self.assignment
         if host.state.position < position:
             await self._gateway.wait_for_position(position)
-        if assignment.is_audit and not (self.session.is_worker or host.get_status().has_space):
+        is_standby_host = not (self.session.is_worker or self.session.info.is_computing)
+        if assignment.is_audit and is_standby_host and not host.get_status().has_space:
             raise UnavailableError(f"host {host.name} has too little disk space for an audit")
         if assignment.kind == "reuse":
             entry = ReuseBatches(assignment.keys[0], assignment.indices)
