@@ -1,5 +1,6 @@
 """An upgrade of the code or of a library that computes results changes every reuse key."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -67,3 +68,16 @@ def test_a_stored_plan_does_not_share_runs_between_estimator_versions(monkeypatc
     runs_key = reuse_keys.format_runs_key(key, plan)
     monkeypatch.setattr(reuse_keys, "ESTIMATOR_VERSION", reuse_keys.ESTIMATOR_VERSION + 1)
     assert reuse_keys.format_runs_key(key, plan) != runs_key
+
+
+@pytest.mark.parametrize(
+    ("changed_field", "is_shared"), [("tick_s", False), ("sum_unit_s", False), ("ebits", True)]
+)
+def test_only_plans_with_equal_time_units_share_batches(changed_field, is_shared):
+    def compute_reuse_key(summary):
+        plan = replace(PLAN, summary_json=json.dumps(summary))
+        return reuse_keys.add_reuse_keys(plan, "{}").reuse_key
+
+    summary = {"tick_s": 1e-9, "sum_unit_s": 1e-9, "ebits": 3}
+    changed_summary = summary | {changed_field: 2 * summary[changed_field]}
+    assert (compute_reuse_key(summary) == compute_reuse_key(changed_summary)) == is_shared

@@ -19,6 +19,13 @@ _INSTALLATION_DIGEST = hash_installation()
 _KEYS_WITHOUT_EFFECT_ON_PLAN = ("shots", "max_errors", "label", "estimate")
 
 
+class _TimeUnits(msgspec.Struct, frozen=True):
+    """The units of a batch's times, from `Plan.summary_json`. Reused batches open no plan audit."""
+
+    tick_s: float | None = None
+    sum_unit_s: float | None = None
+
+
 def _hash_values(*values: object) -> str:
     content = msgspec.json.encode([_INSTALLATION_DIGEST, ENGINE_VERSION, *values])
     return hashlib.sha256(content).hexdigest()[:32]
@@ -44,6 +51,7 @@ def add_reuse_keys(plan: Plan, configuration_json: str) -> Plan:
         plan.stream_key,
         plan.batch_size,
         plan.decoder_version,
+        msgspec.json.decode(plan.summary_json, type=_TimeUnits),
     )
     return msgspec.structs.replace(plan, input_digest=input_digest, reuse_key=reuse_key)
 
