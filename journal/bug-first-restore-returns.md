@@ -12,3 +12,5 @@ the record no longer fails for a user without a home directory.
 
 A second tester (a model) found that, without the original directory, the first restore's revocations were lost. Its directory now
 counts as a former one: `test_second_restore_repeats_the_revocations_of_the_first`.
+
+The same tester found that a restore that was never started overwrote the record. It now lists every restored directory.

@@ -35,12 +35,15 @@ def test_join_retires_the_former_directory_of_its_machine(tmp_path, monkeypatch)
     assert not launcher.is_local_cluster_running(old[1])
 
 
-def test_second_restore_with_the_same_join_file_retires_the_first(tmp_path):
+@pytest.mark.parametrize("has_unused_restore", [False, True])
+def test_second_restore_with_the_same_join_file_retires_the_first(tmp_path, has_unused_restore):
     old, first, joined = (tmp_path / name for name in ("old", "first", "joined"))
     launcher.create_member(old, ADDRESS, 7420, None, None)
     restore_ledger(old, first)
     launcher.create_member(first, ADDRESS, 7420, None, None)
     launcher.create_member(joined, ADDRESS, 7430, None, first / "join.json")
+    if has_unused_restore:
+        restore_ledger(old, tmp_path / "unused")
     restore_ledger(old, tmp_path / "second")
     retire_if_replaced(DataDirectory(joined))
     assert (joined / "replaced-by").read_text() == str(tmp_path / "second")

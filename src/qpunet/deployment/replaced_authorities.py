@@ -24,10 +24,12 @@ def _get_record_path(ca_certificate: str) -> Path:
     return get_state_directory() / "replaced" / hashlib.sha256(ca_certificate.encode()).hexdigest()
 
 
-def _find_replacement(ca_certificate: str) -> Path | None:
+def _list_replacements(ca_certificate: str) -> list[Path]:
+    """Return the restored directories, newest first. Some may never have got a cluster."""
     with suppress(OSError, RuntimeError):
-        return Path(os.fsdecode(_get_record_path(ca_certificate).read_bytes()))
-    return None
+        content = _get_record_path(ca_certificate).read_bytes()
+        return [Path(os.fsdecode(path)) for path in content.split(b"\0")]
+    return []
 
 
 def read_authorities(directory: DataDirectory) -> set[str]:
@@ -48,7 +50,10 @@ def record_replacement(predecessors: Iterable[Predecessor], restored: DataDirect
         for cluster in predecessors:
             path = _get_record_path(cluster.ca_certificate)
             create_private_directory(path.parent)
-            write_durably(path, bytes(restored.path))
+            directories = dict.fromkeys(
+                [restored.path, *_list_replacements(cluster.ca_certificate)]
+            )
+            write_durably(path, b"\0".join(map(bytes, directories)))
     except (OSError, RuntimeError) as error:  # The user may have no home directory.
         _logger.warning(
             "Cannot record the restore, so never start this machine's former data directory: %s",
@@ -58,15 +63,15 @@ def record_replacement(predecessors: Iterable[Predecessor], restored: DataDirect
 
 def retire_if_replaced(directory: DataDirectory) -> None:
     """Write the `retirement_marker` if `record_replacement` has named the directory's cluster."""
-    for path in filter(None, map(_find_replacement, read_authorities(directory))):
+    for paths in filter(None, map(_list_replacements, read_authorities(directory))):
         if not directory.retirement_marker.exists():
-            write_durably(directory.retirement_marker, bytes(path))
+            write_durably(directory.retirement_marker, bytes(paths[0]))
 
 
 def find_successor_join_file(join_file: Path) -> Path | None:
     """Return the join file of the cluster that has already replaced that of `join_file`."""
     certificate = read_document(join_file, JoinFile).authority.certificate
-    if directory := _find_replacement(certificate):
+    for directory in _list_replacements(certificate):
         with suppress(InvalidInputError):
             predecessors = read_document(directory / JOIN_FILE_NAME, JoinFile).predecessors
             if any(cluster.ca_certificate == certificate for cluster in predecessors):
