@@ -9,3 +9,8 @@ and a purification that cannot fail was refused at its exact cost.
 
 **Test.** `tests/compiler/test_budget.py`: `test_budget_that_only_an_expired_swapped_pair_exceeds_is_refused` and
 `test_budget_of_a_purification_that_cannot_fail_is_met`.
+
+A second tester (a model) showed that `min_pair_fidelity` also discards a finished pair on two hops, so that counts too:
+`test_budget_that_only_a_discarded_two_hop_pair_exceeds_is_refused`.
+
+**Cost.** A budget that equals the cost without retries is refused, however unlikely a retry is.

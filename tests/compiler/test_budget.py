@@ -73,3 +73,14 @@ def test_budget_of_a_purification_that_cannot_fail_is_met():
     sections = {"link": link, "qpu": {"protocol_error": 0}, "budget": {"max_ebits": 2}}
     compiled = compile_plan_file(TEXT, {"placement": [0, 1]}, *LAYERS, sections)
     assert compiled.summary["ebits_per_shot"] == 2
+
+
+def test_budget_that_only_a_discarded_two_hop_pair_exceeds_is_refused():
+    network = {"qpu_count": 3, "topology": "line"}
+    budget = {"max_ebits": 2, "min_pair_fidelity": 0.845}
+    with pytest.raises(RefusalError, match="max_ebits"):
+        compile_plan_file(
+            TEXT,
+            {"placement": [0, 2]},
+            {"network": network, "budget": budget, "link": {"cutoff": "inf"}},
+        )

@@ -42,10 +42,10 @@ def _compute_retry_costs(pilot: Pilot) -> Array:
     is_purified = routes.hop_rounds.any()
     can_fail = is_purified and pilot.pair_errors.any()
     can_retry = is_random.any() or can_fail
-    can_expire = np.isfinite(hardware.link.cutoff) or hardware.min_pair_fidelity > 0
+    can_expire = np.isfinite(hardware.link.cutoff)
     # A pair counts as an ebit once it is purified or swapped, even if the result then expires.
     holds_ebits = is_purified or np.bincount(routes.hop_requests).max() > 2
-    can_lose_ebits = can_fail or (can_expire and holds_ebits)
+    can_lose_ebits = can_fail or hardware.min_pair_fidelity > 0 or (can_expire and holds_ebits)
     ebit_count = np.bincount(routes.hop_requests, 2**routes.hop_rounds).max()
     retry_s = routes.pair_times.max() + ebit_count * protocol_s
     return np.array([ebit_count * can_lose_ebits, retry_s]) if can_retry else np.zeros(2)
