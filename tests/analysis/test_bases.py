@@ -175,7 +175,17 @@ def test_a_sum_with_one_estimate_is_marked_as_estimated():
 
 
 @pytest.mark.parametrize(
-    "template", ["z_d3_{}_noise", "z_d3_{}_noise_0.03", "z_d3_bias_{}", "d3_{}_noise"]
+    "template",
+    [
+        "z_d3_{}_noise",
+        "z_d3_{}_noise_0.03",
+        "z_d3_bias_{}",
+        "d3_{}_noise",
+        pytest.param(
+            "z_biased_{}",
+            marks=pytest.mark.xfail(reason="the last letter is taken for the basis", strict=True),
+        ),
+    ],
 )
 def test_memories_of_one_basis_that_differ_in_an_echo_are_not_paired(template, tmp_path):
     circuits, outcomes = [], []

@@ -144,3 +144,24 @@ def test_wide_parallel_cirq_gate_is_converted_without_its_matrix(is_controlled):
     expected = stim.Circuit("\n".join(f"{prefix} {target.x}" for target in targets))
     text = convert_circuit_object(cirq.Circuit(operation))
     assert stim.Circuit(text).to_tableau() == expected.to_tableau()
+
+
+@pytest.mark.xfail(reason="the phase check builds the matrix of all controls", strict=True)
+def test_cirq_gate_with_many_controls_is_refused_without_its_matrix(monkeypatch):
+    class FlipGate(cirq.testing.SingleQubitGate):
+        def _unitary_(self):
+            return np.array([[0, 1], [1, 0]])
+
+        def _decompose_(self, qubits):
+            return [cirq.X(*qubits)]
+
+    def compute_small_unitary(value, *arguments):
+        if cirq.num_qubits(value, 0) > 10:
+            pytest.fail("a matrix on over 10 qubits was requested")
+        return compute_unitary(value, *arguments)
+
+    compute_unitary = cirq.unitary
+    monkeypatch.setattr(cirq, "unitary", compute_small_unitary)
+    target, *controls = cirq.LineQubit.range(11)
+    with pytest.raises(InvalidInputError):
+        convert_circuit_object(cirq.Circuit(FlipGate()(target).controlled_by(*controls)))
