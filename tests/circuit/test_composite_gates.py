@@ -146,11 +146,17 @@ def test_wide_parallel_cirq_gate_is_converted_without_its_matrix(is_controlled):
     assert stim.Circuit(text).to_tableau() == expected.to_tableau()
 
 
-@pytest.mark.xfail(reason="the phase check builds the matrix of all controls", strict=True)
-def test_cirq_gate_with_many_controls_is_refused_without_its_matrix(monkeypatch):
+@pytest.mark.parametrize("phase", [1, 1j])
+@pytest.mark.parametrize(
+    ("control_count", "values"),
+    [(10, None), (200, None), (10, cirq.SumOfProducts([[1] * 10, [0] * 10]))],
+)
+def test_cirq_gate_with_many_controls_is_refused_without_its_matrix(
+    monkeypatch, control_count, values, phase
+):
     class FlipGate(cirq.testing.SingleQubitGate):
         def _unitary_(self):
-            return np.array([[0, 1], [1, 0]])
+            return phase * np.array([[0, 1], [1, 0]])
 
         def _decompose_(self, qubits):
             return [cirq.X(*qubits)]
@@ -162,6 +168,7 @@ def test_cirq_gate_with_many_controls_is_refused_without_its_matrix(monkeypatch)
 
     compute_unitary = cirq.unitary
     monkeypatch.setattr(cirq, "unitary", compute_small_unitary)
-    target, *controls = cirq.LineQubit.range(11)
+    target, *controls = cirq.LineQubit.range(control_count + 1)
+    operation = FlipGate()(target).controlled_by(*controls, control_values=values)
     with pytest.raises(InvalidInputError):
-        convert_circuit_object(cirq.Circuit(FlipGate()(target).controlled_by(*controls)))
+        convert_circuit_object(cirq.Circuit(operation))

@@ -240,7 +240,7 @@ def test_gates_on_whole_registers_count_before_they_are_expanded(header, stateme
         "gate g(t) _a, _b { rz(t) _a; cy _b, _a; } qubit[2] q; g(-pi/2) q[1], q[0]; id q[0];",
         "qubit q; u2(0, pi) q; u3(pi/2, pi, 0) q; U(pi, 0, pi) q; p(3*pi/2) q; ry(pi*0.5) q;",
         "qubit[2] q; cp(pi) q[0], q[1]; crz(pi) q[0], q[1]; cu(pi, 0, pi, pi/2) q[1], q[0];",
-        "qubit q; rx(pi * (1/2)) q; s q;",
+        "qubit[2] q; rx(pi * (1/2.0)) q[3/2]; s q[1/2];",
         "qubit[2] q; bit[2] c; measure q[1] -> c[0]; if (c[0]) { z q[0]; } inv @ s q[1];",
     ],
 )

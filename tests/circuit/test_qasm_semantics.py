@@ -227,6 +227,8 @@ def test_random_conditions_keep_their_values(seed):
         ("gate g a { for int i in [0:1] { h a; s a; } } inv @ g q[0];", "S_DAG 0; H 0;" * 2),
         ("const int n = 1; gate g a { rz(n * pi) a; } for int n in [2:2] { g q[n]; }", "Z 2"),
         ("gate g(n) a { rz(n / 2 * pi) a; } inv @ g(1) q[0];", "S_DAG 0"),
+        ("const int n = 3/2; rx(n * pi) q[3/2]; rz(2/2 * pi) q[0];", "X 1; Z 0"),
+        ("rx(3 / 2 % 2 * pi) q[0];", "X 0"),
         ("gate for_loop a { x a; } for_loop q[0];", "X 0"),
     ],
 )
@@ -240,6 +242,7 @@ def test_statement_has_its_specified_meaning(statements, expected):
     [
         ("qubit[2] q; ctrl @ gpi(0.0) q[0], q[1];", "CX 0 1\n"),
         ("qubit q;\n#pragma braket noise bit_flip(1/4) q", "X_ERROR(0.25) 0\n"),
+        ('OPENQASM 2.0; include "qelib1.inc"; qreg q[1]; rx(1/2*pi) q;', "SQRT_X 0\n"),
         ("h $0; barrier; h $1;", "H 0\nI[barrier] 0 1\nH 1\n"),
         (
             'OPENQASM 2.0; include "hqslib1.inc"; qreg q[2]; creg a[2]; creg b[3];'
@@ -272,6 +275,12 @@ def test_dialect_has_its_vendors_meaning(program, expected):
         ("if (c == ~1 >> 1) x q[0];", "needs a width"),
         ("int n; x q[n];", "the variable 'n'"),
         ("pow(1/2) @ z q[0];", "write 0.5"),
+        ("rx(1/2*pi) q[0];", "write 0.5"),
+        ("rx(1/2) q[0];", "write 0.5"),
+        ("ctrl @ gphase(pi * (-3/2)) q[0];", "write -1.5"),
+        ("const float half = 1/2; rx(half * pi) q[0];", "write 0.5"),
+        ("gate g(t) a { rx(1/2*t) a; } g(pi) q[0];", "write 0.5"),
+        ("for int i in [0:1] { rz(i / 2 * pi) q[0]; }", "write 0.5"),
         ("gate g a { U(pi, 0, pi) a; gphase(-pi/2); } ctrl @ g q[0], q[1];", "global phase of U"),
         ("ctrl @ t q[0], q[1];", r"ctrl\(1\) @ t is not a Clifford"),
         ("ctrl @ gphase(pi);", "takes 1 qubits"),

@@ -1,5 +1,7 @@
 """Imported results are reported by classical bit, in whichever order the measurements run."""
 
+import random
+
 import cirq
 import pytest
 import qiskit
@@ -119,9 +121,60 @@ def test_later_loop_that_starts_with_a_new_qubit_shares_no_round():
     assert list_outcomes(text) == list_outcomes(convert_circuit_object(circuit)) == {"0000111111"}
 
 
-@pytest.mark.xfail(reason="no register boundary shows where the later loop begins", strict=True)
 def test_loops_into_one_register_share_no_round_if_the_later_starts_with_a_new_qubit():
     text = convert_qasm("""include "stdgates.inc"; qubit[3] q; bit[5] c;
         for int i in [0:1] { c[0:1] = measure q[1:2]; } x q;
         for int i in [0:1] { c[2:4] = measure q; }""")
     assert list_outcomes(text) == {"0000111111"}
+
+
+def write_loops(loops, style, register_names):
+    """Return a program whose loops each measure a list of qubits twice, into successive bits."""
+    lines = ["qubit[4] q;", *(f"bit[16] {name};" for name in sorted(set(register_names)))]
+    indices = iter(range(16))
+    for name, qubits in zip(register_names, loops, strict=False):
+        body = " ".join(f"{name}[{next(indices)}] = measure q[{qubit}];" for qubit in qubits)
+        prefix = "reset q[i];" if style == "indexed" else ""
+        lines.append(body * 2 if style == "unrolled" else f"for int i in [0:1] {{{prefix}{body}}}")
+    return "\n".join(lines)
+
+
+@pytest.mark.parametrize("register_names", ["cccc", "abcd"])
+@pytest.mark.parametrize("style", ["plain", "indexed"])
+def test_separate_for_loops_never_share_rounds(style, register_names):
+    generator = random.Random(0)
+    for _ in range(20):
+        sizes = generator.choices([1, 2, 3], k=generator.randint(2, 4))
+        loops = [generator.sample(range(4), size) for size in sizes]
+        assert "result_order" not in convert_qasm(write_loops(loops, style, register_names))
+
+
+@pytest.mark.parametrize("register_names", ["ccc", "abc"])
+@pytest.mark.parametrize(
+    "loops", [[[1, 2], [0, 1, 2]], [[1], [0, 1], [0, 1]], [[0], [1, 0], [1]], [[0, 1], [0, 2]]]
+)
+def test_unrolled_loops_that_share_a_qubit_share_no_round(loops, register_names):
+    assert "result_order" not in convert_qasm(write_loops(loops, "unrolled", register_names))
+
+
+def test_bit_that_fits_either_unrolled_loop_is_refused():
+    loops = [[0], [1], [0]]
+    assert "result_order" not in convert_qasm(write_loops(loops, "unrolled", "abc"))
+    with pytest.raises(InvalidInputError, match=r"line 5, .*which bits share its rounds"):
+        convert_qasm(write_loops(loops, "unrolled", "ccc"))
+
+
+def test_inner_loops_over_registers_share_the_outer_loops_rounds():
+    text = convert_qasm("""qubit[4] q; bit[2] a; bit[2] b; for int r in [0:1] {
+        for int i in [0:1] { b[i] = measure q[i]; } for int i in [0:1] { a[i] = measure q[i + 2]; }
+        }""")
+    assert read_result_order(text, 8).tolist() == [2, 3, 0, 1, 6, 7, 4, 5]
+
+
+def test_repeated_cirq_subcircuits_share_no_round():
+    a, b = cirq.LineQubit.range(2)
+    first, second = (
+        cirq.CircuitOperation(cirq.FrozenCircuit(cirq.measure(q)), 2, use_repetition_ids=False)
+        for q in (a, b)
+    )
+    assert list_outcomes(convert_circuit_object(cirq.Circuit(first, cirq.X(b), second))) == {"0011"}

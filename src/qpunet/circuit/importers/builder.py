@@ -14,6 +14,7 @@ from qpunet.circuit.importers.conditions import TRUE, Bit
 from qpunet.circuit.importers.errors import LocatedError, Location, UnsupportedOperationError
 from qpunet.circuit.importers.matrices import Gates, Rotation
 from qpunet.circuit.importers.rotations import RotationMerger
+from qpunet.circuit.importers.rounds import RecordSorter
 from qpunet.circuit.model import PAULI_NAMES
 from qpunet.circuit.result_order import format_result_order
 from qpunet.circuit.waits import BARRIER_TAG, format_delay_tag
@@ -35,10 +36,7 @@ class TextBuilder:
         self._parts: list[str] = []
         self._last_header = ""
         self._record_count = 0
-        self._records_by_address: dict[Any, list[int]] = defaultdict(list)
-        self._qubits_by_address: dict[Any, frozenset[int]] = defaultdict(frozenset)
-        self.register_names: dict[Any, str] = {}
-        """By the address of a classical bit: its register or measurement key, if it has one."""
+        self.sorter = RecordSorter()
         self._used_qubits: set[int] = set()
         self._merger = RotationMerger(self._write_gate)
         self._waits_by_part: dict[int, tuple[str, Sequence[int]]] = {}
@@ -149,55 +147,11 @@ class TextBuilder:
     def assign_record(self, result: Bit, address: Any, qubits: Sequence[int]) -> None:
         """Note that the classical bit with the sort key `address` receives a measured `result`."""
         ((record,),) = result
-        self._records_by_address[address].append(record)
-        self._qubits_by_address[address] |= frozenset(qubits)
-
-    def _group_histories(self) -> Iterator[list[list[int]]]:
-        """Yield each bit's records, in groups of adjacent bits that share their rounds.
-
-        Only measurements of the same qubits show that two bits belong to different loops, since
-        a transpiler may reorder the others.
-        """
-        histories = self._records_by_address
-        group: list[Any] = []
-        records_by_qubits: dict[frozenset[int], list[int]] = {}
-        for address, records in sorted(histories.items()):
-            qubits = self._qubits_by_address[address]
-            other_records = records_by_qubits.get(qubits, records)
-            is_other_loop = other_records[-1] < records[0] or records[-1] < other_records[0]
-            has_same_count = not group or len(records) == len(histories[group[0]])
-            if is_other_loop or not has_same_count:
-                start = self._find_loop_start(group, address) if has_same_count else len(group)
-                yield [histories[other] for other in group[:start]]
-                group = group[start:]
-                records_by_qubits = {self._qubits_by_address[a]: histories[a] for a in group}
-            group.append(address)
-            records_by_qubits[qubits] = records
-        yield [histories[other] for other in group]
-
-    def _find_loop_start(self, group: Sequence[Any], address: Any) -> int:
-        """Return the index from which the bits of `group` belong to the loop of `address`.
-
-        Those are the bits of its register, unless that also holds the earlier loop's results.
-        """
-        name, start = self.register_names.get(address), len(group)
-        while start and self.register_names.get(group[start - 1]) == name:
-            start -= 1
-            if self._qubits_by_address[group[start]] == self._qubits_by_address[address]:
-                return len(group)
-        return start
+        self.sorter.add_record(record, address, qubits, self.location)
 
     def _sort_records(self) -> list[int]:
-        """Return the records by classical bit, and then those that no bit receives.
-
-        Adjacent bits that are measured equally often, such as a syndrome's, come round by round.
-        """
-        order = [
-            record
-            for group in self._group_histories()
-            for round_records in zip(*group, strict=True)
-            for record in round_records
-        ]
+        """Return the records by classical bit, and then those that no bit receives."""
+        order = list(self.sorter.sort_records())
         return order + sorted(set(range(self._record_count)).difference(order))
 
     def add_line(self, line: str, qubits: Sequence[int] = ()) -> None:

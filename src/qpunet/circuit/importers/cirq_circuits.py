@@ -77,11 +77,23 @@ def _count_operations(circuit: Any) -> int:
     return max(count, 1)
 
 
+def _limit_controls(operation: Any) -> Any:
+    """Keep three of the controls that need one value each: then only the identity is Clifford."""
+    gate = operation.gate
+    if not isinstance(gate, cirq.ControlledGate):
+        return operation
+    values = gate.control_values if isinstance(gate.control_values, cirq.ProductOfSums) else ()
+    controls = [q for q, value in zip(operation.qubits, values, strict=False) if len(value) == 1]
+    if len(controls) <= 3:
+        return operation
+    return gate.sub_gate(*operation.qubits[gate.num_controls() :]).controlled_by(*controls[:3])
+
+
 def _decompose_operation(operation: Any) -> list[Any]:
     parts = cirq.decompose_once(operation, default=None)
     if parts is None or any(set(part.qubits) - set(operation.qubits) for part in parts):
         raise UnsupportedOperationError("has no decomposition into Clifford gates")
-    return list(parts)
+    return list(map(_limit_controls, parts))
 
 
 def _is_composite(value: Any) -> bool:
@@ -108,8 +120,13 @@ def _has_inexact_decomposition(operation: Any) -> bool:
     """
     sub_gate = operation.gate.sub_gate if isinstance(operation.gate, cirq.ControlledGate) else None
     has_matrix = hasattr(sub_gate, "_unitary_") and not isinstance(sub_gate, cirq.ParallelGate)
-    is_comparable = has_matrix or len(operation.qubits) <= MAX_MATRIX_QUBIT_COUNT
-    if not (is_comparable and _is_composite(operation)):
+    is_narrow = len(operation.qubits) <= MAX_MATRIX_QUBIT_COUNT
+    if not ((has_matrix or is_narrow) and _is_composite(operation)):
+        return False
+    if not is_narrow and (control_count := operation.gate.num_controls()) > 1:
+        qubits = operation.qubits[control_count - 1 :]  # One control shows the phase.
+        if _has_inexact_decomposition(cirq.ControlledGate(sub_gate)(*qubits)):
+            raise UnsupportedOperationError("controls a gate whose decomposition omits its phase")
         return False
     parts = cirq.Circuit(_decompose_operation(operation))
     return not cirq.allclose_up_to_global_phase(
@@ -229,8 +246,8 @@ class _CirqConverter:
         for index, bit in enumerate(bits):
             measured_qubits = [qubits[index]] if len(bits) == len(qubits) else qubits
             address = tuple(key_parts), key, index
+            self.builder.sorter.register_names[address] = key
             self.builder.assign_record(bit, address, measured_qubits)
-            self.builder.register_names[address] = key
         # stimcirq would take one bit for a key of several, so it must not find such a key.
         self.record_keys += [(key if len(bits) == 1 else "", 1)] * len(bits)
 
@@ -277,7 +294,7 @@ class _CirqConverter:
         bits = (evaluate_condition(item, self.results) for item in operation.classical_controls)
         with self.builder.apply_condition(functools.reduce(multiply_bits, bits)):
             if self.builder.condition != FALSE:
-                self.add_operation(operation.without_classical_controls())
+                self.add_operation(_limit_controls(operation.without_classical_controls()))
 
     def _add_correlated_error(self, gate: Any, qubits: list[int]) -> None:
         paulis = zip(gate.sub_gate.pauli_mask, qubits, strict=True)
@@ -289,7 +306,8 @@ class _CirqConverter:
         self.are_keys_renamed |= bool(operation.measurement_key_map) or (
             cirq.measurement_key_names(circuit) != cirq.measurement_key_names(operation.circuit)
         )
-        self.add_circuit(circuit, f"{self.builder.location.position}, subcircuit ", has_ticks)
+        with self.builder.sorter.mark_loop(abs(operation.repetitions)):
+            self.add_circuit(circuit, f"{self.builder.location.position}, subcircuit ", has_ticks)
         self.are_keys_renamed = were_keys_renamed
 
     def add_operation(self, operation: Any, has_ticks: bool = False) -> None:
@@ -323,7 +341,7 @@ class _CirqConverter:
             position = f"{position_prefix}moment {index}"
             for operation in moment:
                 with self.builder.locate_errors(Location(index, position, operation)):
-                    self.add_operation(operation, has_ticks and len(moment) == 1)
+                    self.add_operation(_limit_controls(operation), has_ticks and len(moment) == 1)
 
 
 def convert_cirq_circuit(circuit: Any) -> str:

@@ -35,16 +35,28 @@ _COMPARISONS = {
 
 
 class ConstantResolver(ValueResolver):  # type: ignore[misc]
-    """Resolves constants, qubits and bits.
+    """Resolves constants, qubits and bits."""
 
-    Attributes:
-        has_truncated: whether a division of integers has dropped a remainder.
-    """
+    _truncated_division: tuple[int, int] | None = None
 
-    has_truncated = False
+    def resolve_real(self, node: Any) -> Any:
+        """Return the value and type of `node`, which stands where a real number is expected.
+
+        `1/2` is 0 in the specification and in Qiskit, but 0.5 in Cirq and in OpenQASM 2.
+        """
+        result = self.resolve(node)
+        if self._truncated_division:
+            dividend, divisor = self._truncated_division
+            raise ValueError(
+                f"{dividend}/{divisor} divides integers, which only some OpenQASM readers round; "
+                f"write {dividend / divisor}, or assign the rounded quotient to a const int"
+            )
+        return result
 
     def resolve_integer(self, node: Any) -> int:
+        outer_division = self._truncated_division
         value, value_type = self.visit(node)
+        self._truncated_division = outer_division
         if not (isinstance(value_type, types.Int | types.Uint) and value_type.const):
             raise ValueError(f"expected a constant integer, found {value_type.pretty()}")
         return int(value)
@@ -80,7 +92,7 @@ class ConstantResolver(ValueResolver):  # type: ignore[misc]
         sides = self.visit(node.lhs), self.visit(node.rhs)
         value, value_type = super().visit_BinaryExpression(ast.BinaryExpression(node.op, *sides))
         if node.op.name == "/" and isinstance(value, int) and sides[0][0] % sides[1][0]:
-            self.has_truncated = True
+            self._truncated_division = sides[0][0], sides[1][0]
             value += value < 0  # C rounds toward zero, and Python toward minus infinity.
         if isinstance(value_type, types.Uint) and value_type.const:
             if value < 0 and value_type.size == INTEGER_WIDTH:  # As in `(i - j + n) % n`.

@@ -34,6 +34,7 @@ from qpunet.circuit.importers.qasm3_expressions import (
     is_in_range,
 )
 from qpunet.circuit.importers.qasm_size import check_bit_count
+from qpunet.circuit.importers.qiskit_circuits import LoopBoundary
 from qpunet.circuit.importers.qiskit_gates import GateConverter
 from qpunet.circuit.text import build_line_error
 from qpunet.errors import InvalidInputError
@@ -142,7 +143,9 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         )
 
     def _resolve_angle(self, node: Any, context: Any) -> float:
-        angle = super()._resolve_angle(node, context)
+        angle, angle_type = ConstantResolver(context, strict=False).resolve_real(node)
+        if not isinstance(angle_type, _INTEGER_TYPES | types.Angle | types.Float):
+            raise_from_node(node, f"expected an angle, found {angle_type.pretty()}")
         if not isinstance(angle, int | float):
             raise_from_node(node, f"the angle {angle} has a parameter without a value")
         return float(angle)
@@ -156,9 +159,7 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         if name != "pow":
             control_count = resolver.resolve_integer(argument) if argument else 1
             return qasm3_modifiers.control_gate(gate, control_count, name == "negctrl")
-        resolver.resolve(argument)
-        if resolver.has_truncated:
-            raise ValueError("the exponent divides integers, which rounds; write 0.5, not 1/2")
+        resolver.resolve_real(argument)
         exponent = self._resolve_constant_float(argument, context)
         if type(gate) is Gate:
             check_operation_count(operation_count * abs(int(exponent)))
@@ -222,8 +223,10 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         return context
 
     def visit_ConstantDeclaration(self, node: Any, context: Any) -> Any:
-        value, value_type = self._resolve_generic(node.init_expression, context, True)
-        if isinstance(node.type, ast.FloatType) and isinstance(value, int):
+        resolver, is_real = ConstantResolver(context), isinstance(node.type, ast.FloatType)
+        resolve_value = resolver.resolve_real if is_real else resolver.resolve
+        value, value_type = resolve_value(node.init_expression)
+        if is_real and isinstance(value, int):
             value, value_type = float(value), types.Float(const=True)
         is_valid = isinstance(value_type, _CONSTANT_TYPES.get(type(node.type), ()))
         if is_valid and value_type.const and isinstance(value_type, _INTEGER_TYPES):
@@ -303,10 +306,15 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         check_operation_count(self._iteration_count * max(len(node.block), 1))
         is_in_gate = context.circuit is not self._circuit
         if is_in_gate or not values or _has_identifier(node.block, node.identifier.name):
+            has_boundaries = len(values) > 1 and not is_in_gate
+            if has_boundaries:
+                context.circuit.append(LoopBoundary(is_start=True))
             for value in values:
                 check_integer_range(value, index_type)
                 index = Symbol(node.identifier.name, value, index_type, Scope.LOCAL, node)
                 self._visit_block(node.block, context, index)
+            if has_boundaries:
+                context.circuit.append(LoopBoundary(is_start=False))
         else:
             super().visit_ForInLoop(node, context)
         self._iteration_count = outer_count

@@ -56,6 +56,14 @@ class PauliChannel(qiskit_circuit.Instruction):  # type: ignore[misc]
         super().__init__("noise", qubit_count, 0, list(map(float, probabilities)))
 
 
+class LoopBoundary(qiskit_circuit.Instruction):  # type: ignore[misc]
+    """The start or the end of a loop that the OpenQASM importer has unrolled."""
+
+    def __init__(self, *, is_start: bool) -> None:
+        super().__init__("loop_boundary", 0, 0, [])
+        self.is_start = is_start
+
+
 def _get_delay_seconds(delay: Any, dt_s: float | None) -> float:
     duration, unit = delay.params[0], delay.unit
     if isinstance(duration, expr.Value):
@@ -162,12 +170,13 @@ class _QiskitConverter:
 
     def _add_loop(self, operation: Any, qubits: list[int], bits: list[int]) -> None:
         values, index, body = operation.params
-        for value in values:
-            if isinstance(index, expr.Var):
-                self._store_value(index, value, {})
-            is_parameter = isinstance(index, qiskit_circuit.Parameter) and index in body.parameters
-            bound_body = body.assign_parameters({index: value}) if is_parameter else body
-            self._add_body(bound_body, qubits, bits)
+        is_parameter = isinstance(index, qiskit_circuit.Parameter) and index in body.parameters
+        with self.builder.sorter.mark_loop(len(values)):
+            for value in values:
+                if isinstance(index, expr.Var):
+                    self._store_value(index, value, {})
+                bound_body = body.assign_parameters({index: value}) if is_parameter else body
+                self._add_body(bound_body, qubits, bits)
 
     def _add_box(self, operation: Any, qubits: list[int], bits: list[int]) -> None:
         """The qubits of a box enter it together and leave it together."""
@@ -215,6 +224,8 @@ class _QiskitConverter:
                         self._add_body(body, qubits, bits)
         elif isinstance(operation, qiskit_circuit.ForLoopOp):
             self._add_loop(operation, qubits, bits)
+        elif isinstance(operation, LoopBoundary):
+            self.builder.sorter.add_loop_boundary(is_start=operation.is_start)
         elif isinstance(operation, qiskit_circuit.BoxOp):
             self._add_box(operation, qubits, bits)
         elif isinstance(operation, Clifford):
@@ -258,7 +269,7 @@ def convert_qiskit_circuit(circuit: Any, dt_s: float | None, are_names_unique: b
             raise UnsupportedOperationError(f"has the input {variable.name}, which has no value")
         _check_circuit_size(circuit, converter.gates)
     scope = {bit: index for index, bit in enumerate(circuit.clbits)}
-    converter.builder.register_names = {
+    converter.builder.sorter.register_names = {
         scope[bit]: register.name for register in circuit.cregs for bit in register
     }
     for index, (operation, qubits, bits) in enumerate(list_instructions(circuit)):
