@@ -77,3 +77,12 @@ def test_plan_validates_its_outputs_before_it_writes_one(tmp_path):
     for name in ("cut.txt", "plan.json"):
         run_qpunet("plan", path, *options, tmp_path / name, expected_code=2)
         assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.parametrize(("command", "name"), [("report", "loop"), ("merge", "loop/inner")])
+def test_a_symbolic_link_loop_is_reported_and_kept(tmp_path, command, name):
+    write_results(tmp_path, 1)
+    (tmp_path / "loop").symlink_to("loop")
+    message = run_qpunet(command, tmp_path, "-o", tmp_path / name, expected_code=1).stderr
+    assert message.startswith("error: ") and f"symbolic links: '{tmp_path / name}" in message
+    assert (tmp_path / "loop").is_symlink()

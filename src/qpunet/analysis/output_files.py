@@ -16,7 +16,9 @@ _DESCRIPTOR_PATH = re.compile(r"/proc/(\d+)(?:/task/\d+)?/fd/(\d+)")
 
 def _open_stream(path: Path) -> BinaryIO | None:
     """Open `path` if it is a device, or a descriptor such as a redirected `/dev/stdout`."""
-    if not path.exists():
+    try:
+        path.stat()  # Unlike `exists`, it raises OSError for a symbolic link loop.
+    except FileNotFoundError:
         return None
     link = path
     while link.is_symlink():

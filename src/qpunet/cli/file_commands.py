@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -56,7 +57,7 @@ def plan_sweep(
         )
     if write_partition:
         get_partition_suffix(write_partition)
-        if write_plan and write_plan.resolve() == write_partition.resolve():
+        if write_plan and os.path.realpath(write_plan) == os.path.realpath(write_partition):
             raise InvalidInputError(f"--write-plan and --write-partition both name {write_plan}")
     plans = sweep.plan(
         index=index,
