@@ -15,6 +15,7 @@ def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool, is_sh
     """Apply `entry`. A mismatch fails a configuration only if no worker can be the cause."""
     key, attestation = entry.key, entry.attestation
     _require_unrefuted(state, attestation)
+    _require_current_plan(state, entry)
     if attestation and state.get_phase(key) == "sample":
         row_key = format_row_key(key)
         if worker_id := audits.find_audited_worker(state, row_key, entry.batch_index):
@@ -48,6 +49,7 @@ def commit_run(state: LedgerState, entry: CommitEstimateRun) -> None:
     """Apply `entry`. A mismatch fails an estimate only if no worker can be the cause."""
     runs_key, index, attestation = entry.runs_key, entry.run_index, entry.attestation
     _require_unrefuted(state, attestation)
+    _require_current_plan(state, entry)
     recorded = state.get_estimate_runs(runs_key).get(index)
     sharing_keys = state.estimate_groups.get(runs_key, set())
     if attestation and (worker_id := audits.find_audited_worker(state, runs_key, index)):
@@ -87,6 +89,12 @@ def _restart_runs(state: LedgerState, runs_key: str, known_key: ConfigurationKey
 def _require_unrefuted(state: LedgerState, attestation: Attestation | None) -> None:
     if attestation and attestation.worker_id in state.refuted_workers.rows:
         raise RejectionError(f"worker {attestation.worker_id} has been refuted")
+
+
+def _require_current_plan(state: LedgerState, entry: CommitBatch | CommitEstimateRun) -> None:
+    """A new plan may have equal programs, but another decoder model, version or stream key."""
+    if entry.discard_count not in (None, require_status(state, entry.key).discard_count):
+        raise RejectionError(f"configuration {format_row_key(entry.key)} has a later plan")
 
 
 def _get_results_key(state: LedgerState, key: ConfigurationKey) -> str:

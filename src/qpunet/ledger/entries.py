@@ -179,6 +179,8 @@ class CommitBatch(_Entry, frozen=True, gc=False):
         program_digest: names the programs that ran it.
         counters: after `pack`, the lists of the link statistics and the tally of `result`.
         attestation: set for a worker's result, and for a host's audit.
+        discard_count: that of the configuration when it was leased, which identifies the plan.
+            It is None in formats 1 to 5.
     """
 
     is_bulk = True
@@ -188,6 +190,7 @@ class CommitBatch(_Entry, frozen=True, gc=False):
     result: BatchResult
     counters: PackedCounters | None = None
     attestation: Attestation | None = None
+    discard_count: int | None = None
 
     def pack(self) -> Self:
         if self.counters:
@@ -227,7 +230,11 @@ class RequestEstimates(RequestEntry, frozen=True):
 
 
 class CommitEstimateRun(_Entry, frozen=True):
-    """Commits one run of an estimate. It shows in no result until a `PublishEstimate` covers it."""
+    """Commits one run of an estimate. It shows in no result until a `PublishEstimate` covers it.
+
+    Attributes:
+        attestation, discard_count: as in `CommitBatch`.
+    """
 
     is_bulk = True
     key: ConfigurationKey
@@ -235,6 +242,7 @@ class CommitEstimateRun(_Entry, frozen=True):
     run_index: int
     result: RunResult
     attestation: Attestation | None = None
+    discard_count: int | None = None
 
 
 class CommitResults(_Entry, frozen=True):

@@ -13,6 +13,7 @@ from qpunet.leases.orders import CancelLease, Programs
 from qpunet.leases.reports import ExecutorInfo
 from qpunet.ledger.model import Position
 from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.ledger.statuses import require_status
 from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.committer import Committer, VerifyBatch
@@ -41,13 +42,13 @@ class _TrackedKey:
     session_ids: set[int] = field(default_factory=set)
     programs: Programs | None = None
     list_lengths: tuple[int, ...] = ()
+    discard_count: int = 0
 
 
 def _has_lost_plan(state: LedgerState, key: ConfigurationKey, tracked: _TrackedKey) -> bool:
-    if tracked.programs is None or tracked.phase == "estimate":
+    if tracked.programs is None:
         return False
-    current = state.get_batch_format(key)
-    return current is None or current.program_digest != tracked.programs.plan.program_digest
+    return require_status(state, key).discard_count != tracked.discard_count
 
 
 class Gateway:
@@ -144,11 +145,16 @@ class Gateway:
         if tracked.programs is None or is_fresh:
             tracked.programs = build_programs(self.host.state, key)
             tracked.list_lengths = list_expected_lengths(self.host.state.plans[format_row_key(key)])
+            tracked.discard_count = require_status(self.host.state, key).discard_count
         return tracked.programs
 
     def get_list_lengths(self, key: ConfigurationKey) -> tuple[int, ...]:
         """Return `list_expected_lengths` of the plan of `key`, after `get_programs`."""
         return self._tracked[key].list_lengths
+
+    def get_discard_count(self, key: ConfigurationKey) -> int:
+        """Return the `discard_count` that identifies the plan of `key`, after `get_programs`."""
+        return self._tracked[key].discard_count
 
     async def wait_for_position(self, position: Position) -> None:
         """Wait until the replica has reached `position`. Concurrent callers share one read."""

@@ -66,9 +66,24 @@ def _copy_alternatives(plan: Plan, source: Plan) -> Plan:
 class _Member:
     """A configuration that still uses cores in a lease. `indices` lack a result so far."""
 
-    __slots__ = ("indices", "link_ns", "other_ns", "programs", "shot_count", "source")
+    __slots__ = (
+        "discard_count",
+        "indices",
+        "link_ns",
+        "other_ns",
+        "programs",
+        "shot_count",
+        "source",
+    )
 
-    def __init__(self, source: Source, programs: Programs | None, indices: tuple[int, ...]):
+    def __init__(
+        self,
+        source: Source,
+        programs: Programs | None,
+        indices: tuple[int, ...],
+        discard_count: int = 0,
+    ):
+        self.discard_count = discard_count
         self.source, self.programs, self.indices = source, programs, set(indices)
         self.shot_count = self.link_ns = self.other_ns = 0
 
@@ -244,7 +259,8 @@ class SessionLease:
             if gateway.track_key(self.session, key, phase):
                 programs = gateway.get_programs(key, is_fresh=not indices)
                 if phase == "sample" or self._check_estimate(programs):
-                    self._members[key] = _Member(programs.source, programs, indices)
+                    discard_count = gateway.get_discard_count(key)
+                    self._members[key] = _Member(programs.source, programs, indices, discard_count)
                     members.append(programs)
         if not members:
             return
@@ -329,6 +345,7 @@ class SessionLease:
             entry = CommitBatch(key, report.index, plan.program_digest, report.result).pack()
             check_batch(self._gateway.host.state, entry, self._gateway.get_list_lengths(key))
             self._measure_batch(member, entry)
+        entry = replace(entry, discard_count=member.discard_count)
         if self.session.is_worker or self.assignment.is_audit:
             worker_id = self.session.info.machine if self.session.is_worker else None
             entry = attest_result(entry, plan, worker_id, self.assignment.is_audit)
