@@ -353,6 +353,32 @@ def test_no_worker_confirms_the_cancelled_runs_of_a_refuted_one(ledger):
     assert not ledger.state.get_estimate_runs(runs_key)
 
 
+@pytest.mark.parametrize("auditor_id", [None, "faulty"])
+def test_the_audit_of_a_plan_compares_its_shots_with_the_hosts(ledger, auditor_id):
+    key = start_worker_plan(ledger, "sweep", "planner", shots=100)
+    plan = ledger.state.get_plan(key)
+    commit_batch(ledger, key, 0, None, plan=plan)
+    commit_batch(ledger, key, 0, auditor_id, seed=1, is_audit=True, plan=plan)
+    assert get_counts(ledger, key) == ("running", 100, 1)
+    assert ledger.state.is_being_replaced(key) == (auditor_id is None)
+    if auditor_id:
+        assert list(ledger.state.refuted_workers.rows) == [auditor_id]
+        commit_batch(ledger, key, 0, "correct", is_audit=True, plan=plan)
+        assert get_counts(ledger, key) == ("completed", 100, 1)
+
+
+def test_an_audited_batch_completes_no_other_configuration_before_its_plans_audit(ledger):
+    key = start_worker_plan(ledger, "source", "planner")
+    plan = ledger.state.get_plan(key)
+    commit_batch(ledger, key, 1, "planner", plan=plan)  # The oldest audit verifies the plan.
+    commit_batch(ledger, key, 0, "other", plan=plan)
+    commit_batch(ledger, key, 0, None, is_audit=True, plan=plan)
+    reusing = start_worker_plan(ledger, "reusing", "planner", shots=100)
+    assert get_counts(ledger, reusing) == ("running", 100, 1)
+    commit_batch(ledger, reusing, 0, None, is_audit=True, plan=plan)
+    assert get_counts(ledger, reusing) == ("completed", 100, 1)
+
+
 def run_audits(ledger, key, auditor_id, **options):
     while audits := ledger.state.get_audits(format_row_key(key)):
         [audit] = audits.values()

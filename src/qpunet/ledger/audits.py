@@ -145,11 +145,15 @@ def compare_repetition(
 
 
 def find_unaudited_origin(state: LedgerState, batch: SharedBatch) -> Audit | None:
-    """Return the audit that a shared batch needs, unless its worker has passed one since."""
+    """Return the audit that a shared batch needs, unless its worker has passed one since.
+
+    Any open audit of its source may be the one that verifies a worker's plan.
+    """
     if batch.origin is None:
         return None
     source, audit = batch.origin
-    is_open = audit.recorded.worker_id in state.get_audits(format_row_key(source))
+    audits = state.get_audits(format_row_key(source))
+    is_open = bool(audits) if audit.recorded.has_worker_plan else audit.recorded.worker_id in audits
     return audit if is_open else None
 
 

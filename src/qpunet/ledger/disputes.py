@@ -20,6 +20,8 @@ def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool, is_sh
         row_key = format_row_key(key)
         if worker_id := audits.find_audited_worker(state, row_key, entry.batch_index):
             sampling.require_planned_batch(state, entry)
+            if worker_id == audits.PLAN_AUDIT.recorded.worker_id and attestation.has_worker_plan:
+                _require_host_digest(state, entry, attestation.worker_id)
             refuted_ids = audits.compare_repetition(state, PeerAudit(key), worker_id, attestation)
             holders = _list_batch_holders(state, entry) if worker_id in refuted_ids else []
             for refuted_id in refuted_ids:
@@ -35,6 +37,18 @@ def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool, is_sh
         if is_trusted and has_worker_results:
             refute_batch(state, RefuteBatch(key, entry.batch_index, entry.result.shot_digest))
         raise
+
+
+def _require_host_digest(state: LedgerState, entry: CommitBatch, auditor_id: str | None) -> None:
+    """Other shots than a host's refute the auditor. If that is a host too, all shots run again."""
+    key, index, digest = entry.key, entry.batch_index, entry.result.shot_digest
+    if (recorded_digest := state.get_recorded_digest(key, index)) == digest:
+        return
+    if auditor_id:
+        _refute_worker(state, auditor_id, f"batch {index} of {format_row_key(key)}")
+    else:
+        refute_batch(state, RefuteBatch(key, index, digest))
+    raise MismatchError(f"batch {index} has the shot digest {digest}, expected {recorded_digest}")
 
 
 def refute_batch(state: LedgerState, entry: RefuteBatch) -> Outcome:

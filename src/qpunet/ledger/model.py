@@ -231,6 +231,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
         errors, discards, observable_errors: the counts, if they are compared with a tolerance and
             not in `digest`.
         is_audit: whether the result was leased as an audit.
+        has_worker_plan: whether a worker compiled its plan. It is False in format 5.
     """
 
     worker_id: str | None
@@ -239,6 +240,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_audit: bool = False
     discards: int = 0
     observable_errors: tuple[int, ...] = ()
+    has_worker_plan: bool = False
 
 
 class Audit(msgspec.Struct, frozen=True, array_like=True):

@@ -34,5 +34,13 @@ def attest_result(
             tally = replace(tally, errors=0, discards=0, observable_errors=[])
         tally = replace(tally, outcome_counts={})
         digest = _hash_values(result.qpu_records, result.link_statistics, tally, outcome_counts)
-    attestation = Attestation(worker_id, digest, errors, is_audit, discards, observable_errors)
+    attestation = Attestation(
+        worker_id,
+        digest,
+        errors,
+        is_audit,
+        discards,
+        observable_errors,
+        has_worker_plan=plan.planner_id is not None,
+    )
     return replace(entry, attestation=attestation)
