@@ -379,6 +379,24 @@ def test_an_audited_batch_completes_no_other_configuration_before_its_plans_audi
     assert get_counts(ledger, reusing) == ("completed", 100, 1)
 
 
+def test_a_worker_that_repeats_a_straggler_passes_no_audit(ledger):
+    key = ledger.start_configuration(shots=100)
+    for worker_id in "ab":
+        commit_batch(ledger, key, 0, worker_id, errors=0)
+    assert get_counts(ledger, key) == ("running", 100, 0)
+
+
+def test_only_audits_that_lead_to_a_host_verify_a_worker_until_a_refutation(ledger):
+    key = ledger.start_configuration(shots=400)
+    for index, (worker_id, auditor_id) in enumerate([("a", "b"), ("b", None), ("c", "b")]):
+        commit_batch(ledger, key, index, worker_id)
+        commit_batch(ledger, key, index, auditor_id, is_audit=True)
+    assert list(ledger.state.verified_workers[key.sweep_id]) == ["b", "c"]
+    commit_batch(ledger, key, 3, "d", errors=0)
+    commit_batch(ledger, key, 3, None, is_audit=True)
+    assert not ledger.state.verified_workers
+
+
 def run_audits(ledger, key, auditor_id, **options):
     while audits := ledger.state.get_audits(format_row_key(key)):
         [audit] = audits.values()

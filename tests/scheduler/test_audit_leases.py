@@ -37,6 +37,7 @@ class Cluster:
     def __init__(self, ledger, worker_ids):
         self.ledger, self.now, self.faulty_ids = ledger, 0.0, set()
         self.leases = {name: [] for name in ("host", *worker_ids)}
+        self.get_reuse_key = lambda key: str(int(key.sweep_id, 16) % 5)
         self.elect_leader()
 
     def elect_leader(self):
@@ -80,13 +81,31 @@ class Cluster:
         while self.leases[name]:
             self.finish_lease(name)
 
+    def run_until_idle(self):
+        """Finish leases in turn, and return the auditors in order. Refuted workers exit."""
+        auditors = []
+        while names := [name for name, leases in self.leases.items() if leases]:
+            for name in names:
+                if name in self.state.refuted_workers.rows:
+                    del self.leases[name]
+                    self.scheduler.remove_host(name)
+                    self.send_events("host")
+                    continue
+                auditors += [name] * self.leases[name][0].is_audit
+                self.finish_lease(name)
+        return auditors
+
+    def list_completed_errors(self, sweep_id):
+        keys = [x.key for x in self.state.list_statuses(sweep_id) if x.state == "completed"]
+        return [self.state.get_totals(key).tally.errors for key in keys]
+
     def finish_lease(self, name, offset=0):
         lease, events = self.leases[name].pop(offset), []
         [key], self.now = lease.keys, self.now + 1
         if self.state.get_phase(key) != lease.phase:
             pass
         elif lease.kind == "plan":
-            plan = create_plan(key, reuse_key=str(int(key.sweep_id, 16) % 5)).plan
+            plan = create_plan(key, reuse_key=self.get_reuse_key(key)).plan
             plan = replace(plan, planner_id=None if name == "host" else name)
             self.ledger.apply(CommitPlan(key, plan))
         elif lease.kind == "prepare":
@@ -215,16 +234,63 @@ def test_an_audit_that_no_machine_can_run_has_a_reason_until_a_worker_joins(ledg
     assert cluster.state.get_status(key).state == "completed"
 
 
-@pytest.mark.xfail(reason="a host without cores takes only one audit a minute", strict=True)
 def test_two_workers_with_one_fault_do_not_confirm_each_other(ledger):
     cluster = Cluster(ledger, "ab")
     for faulty_ids in ("", "ab"):
         cluster.faulty_ids.update(faulty_ids)
         key = cluster.submit_sweep(shots=100)
-        while name := next((name for name, leases in cluster.leases.items() if leases), None):
-            cluster.finish_lease(name)
+        cluster.run_until_idle()
     status, totals = cluster.state.get_status(key), cluster.state.get_totals(key)
     assert (status.state, totals.tally.errors) != ("completed", 1)
+
+
+def start_distinct_configurations(ledger, worker_ids, configuration_count):
+    cluster = Cluster(ledger, worker_ids)
+    cluster.get_reuse_key = str
+    key = cluster.submit_sweep(shots=100, configuration_count=configuration_count)
+    return cluster, key.sweep_id
+
+
+def test_workers_that_all_have_one_fault_complete_no_configuration(ledger):
+    cluster, sweep_id = start_distinct_configurations(ledger, "abcdefgh", 40)
+    cluster.faulty_ids.update("abcdefgh")
+    assert set(cluster.run_until_idle()) == {"host"}
+    assert cluster.list_completed_errors(sweep_id) == []
+    cluster.connect_machine("correct")
+    cluster.run_until_idle()
+    assert cluster.list_completed_errors(sweep_id) == [0] * 40
+
+
+def test_verified_workers_take_most_audits_from_the_host(ledger):
+    cluster, sweep_id = start_distinct_configurations(ledger, [f"w{i}" for i in range(40)], 200)
+    auditors = cluster.run_until_idle()
+    assert cluster.list_completed_errors(sweep_id) == [0] * 200
+    assert auditors[0] == "host" and auditors.count("host") < len(auditors) / 5
+
+
+@pytest.mark.xfail(reason="a worker stays verified until any worker is refuted", strict=True)
+def test_two_workers_that_get_one_fault_during_a_sweep_do_not_confirm_each_other(ledger):
+    cluster, sweep_id = start_distinct_configurations(ledger, "ab", 10)
+    while len(cluster.state.verified_workers.get(sweep_id, ())) < 2:
+        for name in filter(cluster.leases.get, cluster.leases):
+            cluster.finish_lease(name)
+    cluster.faulty_ids.update("ab")
+    cluster.run_until_idle()
+    assert not any(cluster.list_completed_errors(sweep_id))
+
+
+def test_an_unverified_worker_of_another_hostname_audits_if_no_host_can(ledger):
+    cluster = Cluster(ledger, ["a:1"])
+    key = cluster.submit_sweep(shots=100)
+    cluster.finish_leases("a:1")
+    for name in ("a:2", "b:1"):
+        cluster.connect_machine(name)
+    lease_id = cluster.leases["host"].pop().lease_id
+    cluster.send_events(
+        "host", MemberFailed(lease_id, key, "failed", "no device"), LeaseEnded(lease_id)
+    )
+    assert cluster.run_until_idle() == ["b:1"]
+    assert cluster.state.get_status(key).state == "completed"
 
 
 @pytest.mark.parametrize(("outage_s", "auditor"), [(5, "host"), (60, "worker")])

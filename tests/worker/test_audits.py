@@ -1,6 +1,7 @@
 """Workers that compute wrongly after their admission, on hosts without cores."""
 
 import itertools
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -176,3 +177,51 @@ def test_an_estimate_runs_although_no_machine_rebuilds_its_model(client, worker_
     estimate = results["configurations"][0]["estimate"]
     assert estimate["state"] == "completed" and estimate["has_other_plan"]
     assert get_outcomes(results) == outcomes
+
+
+SHARED_FAULT_SITE = """
+import os, socket, sys
+socket.gethostname = lambda: os.environ["WORKER_HOSTNAME"]
+if "worker" in sys.orig_argv and os.environ["WORKER_HOSTNAME"].startswith("faulty"):
+    from msgspec.structs import replace
+    from qpunet.worker.batch_groups import BatchSequence
+    run_batch = BatchSequence.run_batch
+
+    async def run_wrong_batch(*arguments):
+        result = await run_batch(*arguments)
+        return replace(result, tally=replace(result.tally, errors=result.tally.errors + 1))
+
+    BatchSequence.run_batch = run_wrong_batch
+"""
+
+
+def start_named_worker(worker_file, hostname):
+    environment = {"WORKER_HOSTNAME": hostname}
+    return RunningWorker(worker_file, site_module=SHARED_FAULT_SITE, environment=environment)
+
+
+def test_workers_of_two_hostnames_do_not_confirm_their_shared_fault(client, worker_file):
+    sweep = create_sweep(shots=4096, sweep={"seed": list(itertools.islice(SEEDS, 16))})
+    start = partial(start_named_worker, worker_file)
+    with start("correct-a") as first, start("correct-b") as second:
+        for worker in (first, second):
+            worker.wait_until_connected(client)
+        # This uses up the audit that each host takes once a minute.
+        results = wait_for_results(client, client.submit(sweep))
+    assert get_outcomes(results) == compute_outcomes(sweep)
+    sweep = create_sweep(shots=4096, sweep={"seed": list(itertools.islice(SEEDS, 8))})
+    with start("faulty-a") as first, start("faulty-b") as second:
+        for worker in (first, second):
+            worker.wait_until_connected(client)
+        sweep_id = client.submit(sweep)
+        wait_until(
+            lambda: (
+                3 in (first.process.poll(), second.process.poll())
+                or client.get_progress(sweep_id)["state"] == "completed"
+            )
+        )
+        assert "completed" not in client.get_progress(sweep_id)["state_counts"]
+    with start("correct-a"), start("correct-b"):
+        results = wait_for_results(client, sweep_id)
+    wait_until(lambda: not client.get_cluster_status()["workers"])
+    assert get_outcomes(results) == compute_outcomes(sweep)

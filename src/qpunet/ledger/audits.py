@@ -4,6 +4,9 @@ A configuration has one audit for each worker whose batches it holds, of that wo
 It does not complete, and offers no sums for reuse, before all have passed. An estimate's runs have
 audits in the same way, and no figure covers a worker's run before its audit has passed.
 
+A worker is *verified* in a sweep once a host, or a verified worker, has reproduced one of its
+results there. The scheduler prefers such auditors, since unverified workers may share a fault.
+
 An *audits key* is a configuration's row key, or a `runs_key`.
 """
 
@@ -107,6 +110,14 @@ def format_worker_pair(first_id: str, second_id: str) -> str:
     return " ".join(sorted([first_id, second_id]))
 
 
+def _mark_verified(
+    state: LedgerState, sweep_id: str, worker_id: str, auditor_id: str | None
+) -> None:
+    if auditor_id is None or auditor_id in state.verified_workers.get(sweep_id, ()):
+        worker_ids = state.verified_workers.setdefault(sweep_id, {})
+        worker_ids[worker_id] = worker_ids.pop(worker_id, None)
+
+
 def compare_repetition(
     state: LedgerState, subject: PeerAudit, worker_id: str, repetition: Attestation
 ) -> list[str]:
@@ -132,7 +143,9 @@ def compare_repetition(
         _store_audit(state, audits_key, replace(audit, challenges=(*audit.challenges, repetition)))
         return []
     has_worker_plan = not subject.runs_key and get_planner_id(state, subject.key)
-    if worker_id not in differing_ids and (repetition.is_audit or not has_worker_plan):
+    can_confirm = repetition.can_confirm and (repetition.is_audit or not has_worker_plan)
+    if worker_id not in differing_ids and can_confirm:
+        _mark_verified(state, subject.key.sweep_id, worker_id, auditor_id)
         if audit.next_audit:
             _store_audit(state, audits_key, audit.next_audit)
         else:

@@ -155,6 +155,7 @@ def _void_peer_audits(state: LedgerState, worker_id: str) -> None:
 def _refute_worker(state: LedgerState, worker_id: str, result_name: str) -> None:
     """Exclude `worker_id`, and compute again its results and plans that have passed no audit."""
     state.refuted_workers[worker_id] = f"another machine has refuted its {result_name}"
+    state.verified_workers.clear()  # Others may have got the same fault since their audits.
 
     def is_unaudited(key: ConfigurationKey) -> bool:
         return worker_id in audits.list_unaudited_workers(state, require_status(state, key))

@@ -232,6 +232,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
             not in `digest`.
         is_audit: whether the result was leased as an audit.
         has_worker_plan: whether a worker compiled its plan. It is False in format 5.
+        can_confirm: whether an equal result passes its audit. It is True in format 5.
     """
 
     worker_id: str | None
@@ -241,6 +242,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     discards: int = 0
     observable_errors: tuple[int, ...] = ()
     has_worker_plan: bool = False
+    can_confirm: bool = True
 
 
 class Audit(msgspec.Struct, frozen=True, array_like=True):

@@ -2,6 +2,7 @@
 
 from typing import Any
 
+import cachetools
 from msgspec.structs import replace
 
 from qpunet.ledger.caches import BoundedCache
@@ -36,6 +37,8 @@ from qpunet.network.members import Member
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
 
+_MAX_VERIFIED_SWEEP_COUNT = 256
+
 
 def format_row_key(key: ConfigurationKey, index: int | None = None) -> str:
     """Return the table key of a configuration, or of one of its pages or batches."""
@@ -66,6 +69,8 @@ class LedgerState:
         versions: under `engine`, that of the last `SetEngineVersion`.
         request_outcomes: by `RequestEntry.request_id`. No row expires, as no delay is bounded.
         batch_formats: caches `get_batch_format` for running configurations.
+        verified_workers: by sweep ID, the IDs of its verified workers, the latest last. It is not
+            stored, and no row depends on it. See `qpunet.ledger.audits`.
         changed_keys: the configurations that changed since the owner last cleared this set.
     """
 
@@ -106,6 +111,7 @@ class LedgerState:
         self.ended_keys: list[ConfigurationKey] = []
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
         self.batch_formats: dict[ConfigurationKey, BatchFormat] = {}
+        self.verified_workers = cachetools.LRUCache[str, dict[str, None]](_MAX_VERIFIED_SWEEP_COUNT)
         self.changed_keys: set[ConfigurationKey] = set()
         self.active_statuses: dict[ConfigurationKey, ConfigurationStatus] = {}
         self.active_estimates: dict[ConfigurationKey, EstimateStatus] = {}

@@ -42,5 +42,6 @@ def attest_result(
         discards,
         observable_errors,
         has_worker_plan=plan.planner_id is not None,
+        can_confirm=is_audit or worker_id is None,  # Any worker may repeat a straggler.
     )
     return replace(entry, attestation=attestation)

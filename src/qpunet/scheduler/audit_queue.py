@@ -2,7 +2,7 @@
 
 import math
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import islice
 
 from qpunet.ledger.model import Audit
@@ -13,7 +13,7 @@ from qpunet.spec.plans import ConfigurationKey
 _MAX_WORK_COUNT = 16
 """Bounds the time of one round of offers."""
 
-_SAMPLE_SIZE = 4
+_SAMPLE_SIZE, _VERIFIED_SAMPLE_SIZE = 4, 16
 _SLOTS_PER_AUDIT = 4
 """A full machine still takes one audit for this many compile slots, since results wait for it."""
 
@@ -45,6 +45,11 @@ class AuditQueue:
         self._machines = machines
         self._audits: OrderedDict[Work, list[Audit]] = OrderedDict()
         self._blocked_works: set[Work] = set()
+        self._verified_workers: Mapping[str, dict[str, None]] = {}
+
+    def set_verified_workers(self, verified_workers: Mapping[str, dict[str, None]]) -> None:
+        """Use `LedgerState.verified_workers`, which the ledger keeps current."""
+        self._verified_workers = verified_workers
 
     def set_audits(self, work: Work, audits: list[Audit]) -> None:
         """Replace the audits of `work`."""
@@ -77,9 +82,10 @@ class AuditQueue:
     def _list_auditors(self, work: Work, audit: Audit, now: float) -> list[Machine]:
         """Return the most independent kind of machine that can run `work`.
 
-        Those are computing machines of another hostname, then hosts that do not compute, then
-        other workers of the same hostname, and last the audited worker itself. A host goes first
-        if workers differ, or if its `next_audit_time` has come. Machines that keep failing go last.
+        Those are computing hosts and verified workers of another hostname, then hosts that do not
+        compute, then unverified workers of another hostname, then those of the same one, and last
+        the audited worker itself. A host goes first if workers differ, or if its `next_audit_time`
+        has come. Machines that keep failing go last.
         """
         table = self._machines
         party_ids = {x.worker_id for x in (audit.recorded, *audit.challenges)}
@@ -87,9 +93,13 @@ class AuditQueue:
             party_ids.add(work.planner_id)  # The oldest audit also verifies the plan.
         hostnames = set(map(_get_hostname, party_ids))
         machines = [*islice(work.machines, _SAMPLE_SIZE), *table.sample_machines(_SAMPLE_SIZE)]
+        verified_ids = self._verified_workers.get(work.key.sweep_id, {})
+        latest_ids = islice(reversed(verified_ids), _VERIFIED_SAMPLE_SIZE)
+        machines += filter(None, map(table.by_worker_id.get, latest_ids))
         machines = [x for x in (*machines, *table.hosts) if x.runner_count]
         machines = [x for x in machines if x.can_run(work, math.inf)]
-        independent = [x for x in machines if _get_hostname(x.worker_id) not in hostnames]
+        separate = [x for x in machines if _get_hostname(x.worker_id) not in hostnames]
+        independent = [x for x in separate if not x.is_worker or x.worker_id in verified_ids]
         hosts = [x for x in table.list_inactive_hosts() if x.can_run(work, math.inf)]
         all_hosts = [x for x in (*independent, *hosts) if not x.is_worker]
         due_hosts = [x for x in all_hosts if audit.challenges or now >= x.next_audit_time]
@@ -100,5 +110,6 @@ class AuditQueue:
         if failing != preferred or not (table.hosts or table.standby_hosts):
             return sorted(preferred, key=failing.__contains__)
         machines = [x for x in machines if x not in failing]
-        others = [x for x in machines if x.worker_id not in party_ids]
+        others = [x for x in separate if x not in failing]
+        others = others or [x for x in machines if x.worker_id not in party_ids]
         return (others or ([] if audit.challenges else machines)) + failing

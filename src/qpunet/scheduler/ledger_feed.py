@@ -43,6 +43,7 @@ class LedgerFeed:
         self._scheduler = scheduler
         self._queue = scheduler.queue
         self._state = state
+        scheduler.set_verified_workers(state.verified_workers)
         self._backlogs = deque(map(self._iterate_keys, state.sweeps.queued_counts))
         self._backlogs.append(iter([row.key for row in state.replacements.rows.values()]))
 

@@ -232,6 +232,7 @@ class MachineTable:
     """The connected machines, and the order in which they are offered work.
 
     Attributes:
+        by_worker_id: the latest session of each worker.
         hosts: the machines that are no workers.
         standby_hosts: the hosts that do no computing. They are in no other index.
         changed: those that may get a lease because of a change of their own.
@@ -240,6 +241,7 @@ class MachineTable:
 
     def __init__(self) -> None:
         self.by_name: OrderedDict[str, Machine] = OrderedDict()
+        self.by_worker_id: dict[str, Machine] = {}
         self.hosts: dict[Machine, None] = {}
         self.standby_hosts: dict[Machine, None] = {}
         self.core_count = 0
@@ -264,7 +266,9 @@ class MachineTable:
             if info.is_computing or machine.is_worker:
                 self.by_name[name] = machine
                 self.core_count += machine.core_count
-            if not machine.is_worker:
+            if machine.is_worker:
+                self.by_worker_id[info.machine] = machine
+            else:
                 (self.hosts if info.is_computing else self.standby_hosts)[machine] = None
         machine.executors.append(Executor(host, session_id, info, machine))
         return machine.executors[-1]
@@ -277,6 +281,8 @@ class MachineTable:
         if not machine.executors:
             if self.by_name.pop(machine.name, None):
                 self.core_count -= machine.core_count
+            if machine.worker_id and self.by_worker_id.get(machine.worker_id) is machine:
+                del self.by_worker_id[machine.worker_id]
             for index in (
                 self.hosts,
                 self.standby_hosts,

@@ -59,6 +59,7 @@ class Scheduler:
         self._granter = Granter(queue, machines, searches, self._leases, placement, first_lease_id)
         self.grant_leases, self.grants = self._granter.grant_leases, self._granter.grants
         self.set_audits = self._granter.audits.set_audits
+        self.set_verified_workers = self._granter.audits.set_verified_workers
         self.wake_holders = machines.wake_holders
         self.verdicts: dict[Work, Verdict] = {}
         self._sessions: dict[str, dict[int, Executor]] = defaultdict(dict)
