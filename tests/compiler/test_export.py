@@ -140,7 +140,6 @@ def test_records_out_of_index_order_are_mapped():
     assert format_circuit(circuit) == "X 1\nM 1 0\nDETECTOR rec[-1]\n"
 
 
-@pytest.mark.xfail(reason="PyMatching keeps the observables of the first parallel fault")
 def test_pymatching_on_stims_model_of_an_export_matches_the_built_in_decoder():
     text = generate_circuit_text("surface_code:rotated_memory_z", 3, 3, 0.001)
     plan = {"partition": "random", "remote_gate": "gate", "packing": "full"}
@@ -153,3 +152,35 @@ def test_pymatching_on_stims_model_of_an_export_matches_the_built_in_decoder():
     assert (predictions != shots.observables).sum() < 1.15 * tally_shots(
         export, "matching", shots
     ).errors
+
+
+@pytest.mark.parametrize(
+    ("generator", "distance"),
+    [
+        ("surface_code:rotated_memory_x", 2),
+        ("toric_code:memory_z", 2),
+        ("color_code:memory_xyz", 3),
+    ],
+)
+def test_leading_faults_change_only_the_order_of_the_error_model(generator, distance):
+    text = generate_circuit_text(generator, distance, 3, 0.001)
+    plan = {"partition": "random", "remote_gate": "gate", "packing": "full"}
+    compiled = compile_text(text, {"network": {"qpu_count": 3}, "plan": plan})
+    export, unordered = compiled.export(), compiled.export(should_order_faults=False)
+    expected = pytest.approx(get_error_probabilities(unordered), rel=1e-9)
+    assert get_error_probabilities(export.replace("[fault_order]", "")) == expected
+    assert get_error_probabilities(round_trip(export)) == expected
+    shots, error_counts = sample_shots(export, 10_000), []
+    for source in (export, unordered):
+        error_model = stim.Circuit(source).detector_error_model(
+            decompose_errors=True, approximate_disjoint_errors=True
+        )
+        predictions = pymatching.Matching(error_model).decode_batch(shots.detectors)
+        error_counts.append((predictions != shots.observables).any(axis=1).sum())
+    assert 2 * error_counts[0] < error_counts[1]
+
+
+def test_export_without_parallel_edges_has_no_leading_faults():
+    text = generate_circuit_text("surface_code:rotated_memory_z", 3, 3, 0.001)
+    plan = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
+    assert "MPAD" not in compile_text(text, {"network": {"qpu_count": 3}, "plan": plan}).export()

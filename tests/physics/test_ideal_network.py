@@ -54,6 +54,7 @@ def assert_exact_equivalence(text, compiled):
 
     columns = get_export_record_indices(compiled.plan.evaluation.distributed.circuit)
     exported = sample_measurements(compiled.export(), shot_count, seed=1)
+    columns -= columns.max(initial=-1) + 1  # Count from the end: leading faults add results.
     assert_same_support(exported[:, columns[:measurement_count]], expected)
 
 

@@ -16,6 +16,10 @@ from qpunet.circuit.gates import CONTROLLED_PAULI_NAMES, SINGLE_QUBIT_NAMES
 from qpunet.circuit.model import PAULI_NAMES, PAULI_X, Circuit, Parities
 from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.waiting_sites import NoisyCircuit
+from qpunet.error_model.detector_model import build_error_model
+from qpunet.error_model.parallel_edges import find_likeliest_parallel_edges
+from qpunet.errors import RefusalError
+from qpunet.kernels.set_table import SetTable
 
 _ROW = np.dtype([("position", "i8"), ("header", "i4"), ("first", "i4"), ("second", "i4")])
 """An instruction header and up to two targets, as token indices; token 0 is empty. Rows are written
@@ -26,6 +30,12 @@ _BASIS_SUFFIXES = ("", "X", "", "Y")
 _NAME = re.compile(r"^\n\w+")
 _UNTAGGED_KINDS = (model.FEEDBACK, model.CORRELATED_TARGET, model.NOISE_COPY, model.PROBE)
 """Protocols repeat the first three on cat copies, and a probe has its observable's tag."""
+
+_NO_FAULTS = SetTable.from_sizes(np.zeros(0, np.int64), np.zeros(0, np.int32))
+_LEADING_FAULT_PROBABILITY = 1e-15
+"""About the lowest p for which `1 - p` is below 1 in float64."""
+_MIN_LEADING_EDGE_PROBABILITY = 1000 * _LEADING_FAULT_PROBABILITY
+"""A leading fault adds at most 0.1% to the probability of the edge that it repeats."""
 
 
 def get_export_record_indices(circuit: Circuit) -> Array:
@@ -40,8 +50,11 @@ def get_export_record_indices(circuit: Circuit) -> Array:
 class _StimWriter:
     """Collects the rows of one circuit. An `add_*` method handles one kind of operation."""
 
-    def __init__(self, circuit: Circuit, annotations: Annotations) -> None:
+    def __init__(
+        self, circuit: Circuit, annotations: Annotations, leading_faults: SetTable
+    ) -> None:
         self.circuit = circuit
+        self.leading_faults = leading_faults
         self.annotations = annotations
         self.kinds = np.ascontiguousarray(circuit.operations["kind"])
         self.token_indices = {"": 0}
@@ -203,6 +216,26 @@ class _StimWriter:
         runs = np.searchsorted(run_ends, self.record_indices[records])
         return sets, records, self.record_positions[run_ends[runs]] + 1
 
+    def add_leading_faults(self) -> None:
+        """Write each as a noisy `MPAD`, which `add_detectors` includes in its detectors.
+
+        Stim sorts a model's faults by their targets, but never across a loop that it folds.
+        """
+        faults, detector_count = self.leading_faults, len(self.circuit.detectors)
+        if not (count := faults.set_count):
+            return
+        text = (
+            "\n# [fault_order] puts the likeliest of parallel edges first in Stim's error model."
+            f"\nMPAD[fault_order]({_LEADING_FAULT_PROBABILITY}){' 0' * count}"
+        )
+        for index, target in zip(
+            faults.list_rows().tolist(), faults.elements.tolist(), strict=True
+        ):
+            if target >= detector_count:
+                text += f"{self._format_observable(target - detector_count)} rec[{index - count}]"
+        text += "\nREPEAT[fault_order] 10 {\n    SHIFT_COORDS\n}"
+        self._add_rows(np.zeros(1, np.int64), 0, self._intern_tokens([text]))
+
     def add_detectors(self) -> None:
         detector_count = len(self.circuit.detectors)
         detectors, records, term_positions = self._locate_terms(self.circuit.detectors)
@@ -210,13 +243,17 @@ class _StimWriter:
         np.maximum.at(positions, detectors, term_positions)
         positions = np.maximum.accumulate(positions)  # A detector's index is its rank in the text.
         suffixes = self.annotations.detector_suffixes or [""] * detector_count
+        faults = self.leading_faults.keep_elements(self.leading_faults.elements < detector_count)
+        lookbacks = np.searchsorted(self.record_positions, positions[faults.elements])
+        lookbacks += faults.set_count - faults.list_rows()
         tokens = np.concatenate(
             [
                 self._intern_tokens(f"\nDETECTOR{suffix}" for suffix in suffixes),
                 self._format_lookbacks(positions[detectors], records),
+                self._format_each(" rec[-{}]".format, lookbacks),
             ]
         )
-        owners = np.concatenate([np.arange(detector_count), detectors])
+        owners = np.concatenate([np.arange(detector_count), detectors, faults.elements])
         order = np.argsort(owners, kind="stable")
         self._add_rows(positions[owners[order]], 0, tokens[order])
 
@@ -261,7 +298,11 @@ class _StimWriter:
 
 
 def format_circuit(
-    circuit: Circuit, annotations: Annotations | None = None, *, keeps_labels: bool = False
+    circuit: Circuit,
+    annotations: Annotations | None = None,
+    *,
+    keeps_labels: bool = False,
+    leading_faults: SetTable = _NO_FAULTS,
 ) -> str:
     """Return Stim text that is equivalent to `circuit`, with probabilities in full precision.
 
@@ -271,10 +312,13 @@ def format_circuit(
         annotations: the tags and detector coordinates of `circuit`.
         keeps_labels: whether qubits keep their `qubit_labels`. Otherwise they are numbered without
             gaps, because Stim's tableau simulator needs memory quadratic in the largest index.
+        leading_faults: the targets of negligible faults that Stim's error model lists first. Each
+            adds a measurement before those of `get_export_record_indices`.
     """
     if not keeps_labels:
         circuit = dataclasses.replace(circuit, qubit_labels=np.arange(circuit.qubit_count))
-    writer = _StimWriter(circuit, annotations or Annotations())
+    writer = _StimWriter(circuit, annotations or Annotations(), leading_faults)
+    writer.add_leading_faults()
     # Annotations come first, because they share positions with the gates of `add_noise_copies`.
     writer.add_detectors()
     writer.add_observables()
@@ -302,10 +346,25 @@ def _distribute_tags(noisy: NoisyCircuit, source: Circuit, source_tags: Array) -
     return tags
 
 
-def export_circuit(noisy: NoisyCircuit, source: Circuit, annotations: Annotations) -> str:
+def _find_leading_faults(circuit: Circuit) -> SetTable:
+    """Return the edges to list first: PyMatching keeps the first parallel edge's observables."""
+    try:
+        edges = find_likeliest_parallel_edges(build_error_model(circuit, should_decompose=True))
+    except RefusalError:  # A circuit without an error model can still be exported.
+        return _NO_FAULTS
+    return edges.faults.select(np.flatnonzero(edges.probabilities >= _MIN_LEADING_EDGE_PROBABILITY))
+
+
+def export_circuit(
+    noisy: NoisyCircuit, source: Circuit, annotations: Annotations, *, should_order_faults: bool
+) -> str:
     """Return the cut of `source` as Stim text, after a comment that lists qubits by QPU.
 
     Physical qubit i is the first slot of qubit i of `source`, and gets its coordinates.
+
+    Args:
+        should_order_faults: whether Stim's error model of the text lists the likeliest of parallel
+            edges first, where their observables differ.
     """
     distributed = noisy.distributed
     if len(annotations.operation_tags):
@@ -324,4 +383,8 @@ def export_circuit(noisy: NoisyCircuit, source: Circuit, annotations: Annotation
     lines += (
         f"QUBIT_COORDS{suffix} {qubit}" for qubit, suffix in annotations.qubit_suffixes.items()
     )
-    return "\n".join([*lines, format_circuit(distributed.circuit, annotations, keeps_labels=True)])
+    faults = _find_leading_faults(distributed.circuit) if should_order_faults else _NO_FAULTS
+    text = format_circuit(
+        distributed.circuit, annotations, keeps_labels=True, leading_faults=faults
+    )
+    return "\n".join([*lines, text])

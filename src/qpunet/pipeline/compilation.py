@@ -1,7 +1,7 @@
 """The compiler's entry points: from a configuration to its plan and its node programs."""
 
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 from typing import Any
 
@@ -142,7 +142,7 @@ class CompiledConfiguration:
         return build_decoder_model(
             self.configuration.decoder,
             distributed,
-            self.export,
+            partial(self.export, should_order_faults=False),
             self.circuit,
             input_text=self.circuit_text,
             options=self.configuration.decoder_options,
@@ -157,10 +157,15 @@ class CompiledConfiguration:
         check_installed(self.decoder_model)
         return pack_arrays(self.decoder_model)
 
-    def export(self) -> str:
-        """Return the distributed circuit as Stim text."""
+    def export(self, *, should_order_faults: bool = True) -> str:
+        """Return the distributed circuit as Stim text. See `export_circuit`."""
         annotations = read_annotations(self.circuit_text)
-        return export_circuit(self.plan.evaluation.noisy, self.circuit, annotations)
+        return export_circuit(
+            self.plan.evaluation.noisy,
+            self.circuit,
+            annotations,
+            should_order_faults=should_order_faults,
+        )
 
     def export_plan(self) -> str:
         """Return the plan file that reproduces the plan."""
