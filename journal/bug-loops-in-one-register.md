@@ -1,12 +1,13 @@
 # Two loops that measured into one register shared rounds
 
-**Found by** a developer (a model), as the remainder of [an earlier fix](bug-overlapping-loops-order.md).
+**Found by** a developer (a model), as the remainder of [an earlier fix](bug-overlapping-loops-order.md). A tester (a model) showed the same
+with a loop into two registers, and with a register that two loops share.
 
 **Cause.** The importers discarded the loops, and guessed them back from the bits. Where a boundary could lie at several bits, they took the last.
 
 **Fix.** `importers/rounds.py` knows the `for` loops and subcircuits that enclose each record. Bits share rounds only if the same loops
-overwrite them. In unrolled code, two bits of one qubit that are not written alternately prove a boundary between them. It is taken where registers,
-else the order of execution, else these constraints alone leave one position. Otherwise the circuit is refused.
+overwrite them. In unrolled code, two bits of one qubit that are not written alternately prove a boundary between them. It is taken where the registers,
+the order of execution or these constraints alone leave one position. Otherwise the circuit is refused.
 
 Unrolled measurements of different qubits still share rounds. Separating them by their order was rejected: Cirq's insertion strategy and a
 transpiler can turn `a b a b` into `a a b b`, so the layout would depend on the depth of the gates.

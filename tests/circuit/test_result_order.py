@@ -178,3 +178,16 @@ def test_repeated_cirq_subcircuits_share_no_round():
         for q in (a, b)
     )
     assert list_outcomes(convert_circuit_object(cirq.Circuit(first, cirq.X(b), second))) == {"0011"}
+
+
+@pytest.mark.parametrize("template", ["for int i in [0:1] {{ {0} }}", "{0} {0}"])
+@pytest.mark.parametrize(
+    "bodies",
+    [
+        ["a = measure q[0:1]; b[0] = measure q[2];", "b[1] = measure q[0];"],
+        ["a = measure q[1:2];", "b[0] = measure q[0]; c = measure q[1:2];"],
+    ],
+)
+def test_loops_need_not_match_the_registers(template, bodies):
+    loops = " ".join(map(template.format, bodies))
+    assert "result_order" not in convert_qasm(f"qubit[3] q; bit[2] a; bit[2] b; bit[2] c; {loops}")

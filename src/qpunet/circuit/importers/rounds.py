@@ -74,16 +74,27 @@ def _select_boundaries(conflicts: Sequence[range], candidates: set[int], step: i
     return set(selected)
 
 
+def _iterate_rounds(histories: Sequence[_History], loop_starts: set[int]) -> Iterator[int]:
+    for start, stop in itertools.pairwise([0, *sorted(loop_starts), len(histories)]):
+        for records in zip(*(history.records for history in histories[start:stop]), strict=True):
+            yield from records
+
+
 def _find_loop_starts(histories: Sequence[_History]) -> set[int]:
     """Return where unrolled loops begin among adjacent bits with equally many records.
 
-    Registers take precedence over the order of execution, which a transpiler may change.
+    A transpiler may change the order of execution, so that takes precedence over the registers
+    only if it runs exactly round by round.
     """
     if len(histories[0].records) == 1 or not (conflicts := _list_conflicts(histories)):
         return set()
     by_register = _find_changes([history.register for history in histories])
     by_execution, indices = _find_execution_boundaries(histories), set(range(len(histories)))
-    for candidates in (by_register & by_execution, by_register, by_execution, indices):
+    order = list(_iterate_rounds(histories, by_execution))
+    evidence = (
+        (by_execution, by_register) if order == sorted(order) else (by_register, by_execution)
+    )
+    for candidates in (by_register & by_execution, *evidence, indices):
         starts = _select_boundaries(conflicts, candidates, 1)
         if starts and starts == _select_boundaries(conflicts, candidates, -1):
             return starts
@@ -136,7 +147,4 @@ class RecordSorter:
         ordered = (self._histories[address] for address in sorted(self._histories))
         for _, group in itertools.groupby(ordered, _History.list_overwriting_loops):
             histories = list(group)
-            starts = sorted(_find_loop_starts(histories))
-            for start, stop in itertools.pairwise([0, *starts, len(histories)]):
-                for records in zip(*(h.records for h in histories[start:stop]), strict=True):
-                    yield from records
+            yield from _iterate_rounds(histories, _find_loop_starts(histories))
