@@ -1,10 +1,12 @@
 """Which stored results a repeated `run` or `submit_or_resume` may return."""
 
+import json
 import shutil
 
 import pytest
 
 from qpunet import Results
+from qpunet.circuit.generators import generate_circuit_text
 from qpunet.deployment import launcher
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
 from tests.support.commands import read_json_output
@@ -97,3 +99,27 @@ def test_a_sweep_under_a_new_key_keeps_the_directorys_estimates(tmp_path):
     assert (estimate["state"], estimate["precision"]) == ("completed", 2)
     sweep_file.write_text(SWEEP.replace("2000", "101"))
     assert read_json_output(*command)["configurations"][0]["estimate"] is None
+
+
+@pytest.mark.parametrize("change", ["converted_text", "one_cancelled", "all_cancelled"])
+def test_an_earlier_releases_estimates_are_repeated(tmp_path, change):
+    sweep_file, output = tmp_path / "sweep.toml", tmp_path / "output"
+    (tmp_path / "a.stim").write_text(generate_circuit_text("repetition_code:memory", 5, 5, 0.01))
+    sweep_file.write_text(
+        'circuit.path = "a.stim"\nshots = 100\nnetwork.qpu_count = 2\n'
+        'sweep."link.fidelity" = [0.98, 0.99]'
+    )
+    command = ["run", sweep_file, *SIZE_OPTIONS, "-o", output]
+    read_json_output(*command)
+    former = read_json_output("estimate", output, "--precision", 2)
+    for row in former["configurations"]:
+        row["engine_version"] = 3
+        if change == "converted_text":
+            row["parameters"]["circuit.digest"] = "0a"
+        elif change == "all_cancelled" or row["index"] == 0:
+            row["estimate"] |= {"state": "cancelled", "precision": 1.01}
+    (output / "results.json").write_text(json.dumps(former))
+    (output / ".runs" / "scope").write_text("another")
+    for row in read_json_output(*command)["configurations"]:
+        assert row["estimate"]["state"] == "completed"
+        assert 1.01 < row["estimate"]["precision"] <= 2

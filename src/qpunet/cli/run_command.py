@@ -31,6 +31,8 @@ from qpunet.cli.output import (
 from qpunet.cli.run_records import RunRecords, lock_output
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.paths import PLAN_CACHE_VARIABLE, get_plan_cache_directory
+from qpunet.spec.aliases import Document
+from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
 
 _MAX_LIST_WIDTH = 100
@@ -82,12 +84,37 @@ def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: s
         print_message(f"Also running: {names}. The last `run` to end overwrites the output files.")
 
 
+def _is_same_configuration(result: Document, parameters: Document) -> bool:
+    """An earlier release may have converted the same circuit file to other Stim text."""
+    from qpunet.analysis.identity import get_engine_version
+
+    former = dict(result["parameters"])
+    if get_engine_version(result) != ENGINE_VERSION:
+        former.pop("circuit.digest", None)
+    return all(parameters.get(key, value) == value for key, value in former.items())
+
+
+def _find_requested_precision(result: Document) -> float | None:
+    """Return the precision that `estimate` gave `result`, or had reached when it was cancelled."""
+    from qpunet.spec.configuration import MAX_PRECISION
+
+    estimate = result.get("estimate")
+    if not estimate or estimate["precision"] == result["parameters"].get("estimate.precision"):
+        return None
+    if estimate["state"] != "cancelled":
+        return float(estimate["precision"])
+    rate, (low, high) = estimate["logical_error_rate"], estimate["confidence_interval"] or (0, 0)
+    if not (rate and low):
+        return None
+    return float(min(max(estimate["precision"], rate / low, high / rate), MAX_PRECISION))
+
+
 def _repeat_requested_estimates(
     client: qpunet.Client, sweep: qpunet.Sweep, sweep_id: str, output: Path
 ) -> None:
     """Request the estimates that `estimate` added to `output`'s results of equal configurations.
 
-    After an upgrade, the same file gives a new sweep, whose results replace those.
+    After an upgrade or a cancellation, the same file gives a new sweep, which replaces those.
     """
     from qpunet.spec.parameters import get_parameters
 
@@ -95,18 +122,15 @@ def _repeat_requested_estimates(
         former = qpunet.Results.from_file(output)
     except InvalidInputError:
         return
-    if former.sweep_id == sweep_id or len(former.configurations) != len(sweep):
+    precisions = list(filter(None, map(_find_requested_precision, former.configurations)))
+    if former.sweep_id == sweep_id or not precisions:
         return
-    estimates = []
-    for row, configuration in zip(former.configurations, sweep.configurations, strict=True):
-        parameters = get_parameters(configuration)
-        if any(parameters.get(key, value) != value for key, value in row["parameters"].items()):
-            return
-        estimate = row.get("estimate")
-        if estimate and estimate["precision"] != parameters.get("estimate.precision"):
-            estimates.append(estimate)
-    if estimates and all(estimate["state"] != "cancelled" for estimate in estimates):
-        client.estimate(sweep_id, precision=min(estimate["precision"] for estimate in estimates))
+    parameters = map(get_parameters, sweep.configurations)
+    are_equal = map(_is_same_configuration, former.configurations, parameters)
+    if len(former.configurations) == len(sweep) and all(are_equal):
+        client.estimate(sweep_id, precision=min(precisions))
+    else:
+        print_message(f"The estimates in {output} are not repeated, because the sweep has changed")
 
 
 def _wait_for_sweep(

@@ -29,6 +29,7 @@ MAX_BATCH_COUNT = 1_000_000
 """Applies where `batch_size` is given."""
 DEFAULT_DATA_QUBITS = 50
 DEFAULT_PRECISION = 1.3
+MAX_PRECISION = 100
 
 GENERATOR_NAMES = (
     "surface_code:rotated_memory_x",
@@ -307,7 +308,7 @@ class PlanOptions(FrozenModel):
 class EstimateOptions(FrozenModel):
     """An estimate ends once its 95% interval is within a factor of `precision` on each side."""
 
-    precision: Annotated[float, Field(ge=1.01, le=100), NOT_BOOLEAN] = DEFAULT_PRECISION
+    precision: Annotated[float, Field(ge=1.01, le=MAX_PRECISION), NOT_BOOLEAN] = DEFAULT_PRECISION
 
 
 class Budget(FrozenModel):
