@@ -37,3 +37,19 @@ def test_an_oversized_circuit_is_refused_before_it_is_stored():
     body = {"name": "large", "configurations": [configuration], "circuits": {digest: text}}
     with pytest.raises(InvalidInputError, match=f"{digest}.*line 2.*the limit is 32,000,000"):
         parse_submission(ParseTask(json.dumps(body).encode(), "ada"))
+
+
+@pytest.mark.parametrize("labels", [{"noise": 0.01}, {"alternate_rounds": True}])
+def test_options_that_only_the_client_applies_are_refused(labels):
+    def parse_circuit_table(text, keys):
+        digest = hash_circuit_text(text)
+        circuit = {"digest": digest, "name": "a"} | keys
+        configuration = {"circuit": circuit, "network": {"qpu_count": 2}}
+        body = {"name": "a", "configurations": [configuration], "circuits": {digest: text}}
+        return parse_submission(ParseTask(json.dumps(body).encode(), "ada"))
+
+    with pytest.raises(InvalidInputError, match=rf"configurations\[0\].circuit.{min(labels)} = "):
+        parse_circuit_table("M 0", labels)
+    defaults = {"noise": None, "noise_model": "standard", "alternate_rounds": False, "distance": 3}
+    assert parse_circuit_table("M 0", defaults | labels).blobs == [b"M 0"]
+    assert parse_circuit_table("M(0.01) 0", {"noise": 0.01}).blobs == [b"M(0.01) 0"]

@@ -48,11 +48,18 @@ def _choose_probabilities(model: str, p: float) -> NoiseProbabilities:
     return NoiseProbabilities(p / 10, p, 5 * p, 2 * p, p, p / 10, 2 * p)
 
 
-def _check_noiseless(scanned: ScannedText) -> None:
+def find_noisy_instruction(scanned: ScannedText) -> int | None:
+    """Return the index of the first instruction with a nonzero probability, if there is one."""
     for index, (gate, arguments, _) in enumerate(scanned.instructions.tolist()):
         data = GATE_DATA[GATE_NAMES[gate]]
         if (data.is_noisy_gate or data.produces_measurements) and any(scanned.arguments[arguments]):
-            raise scanned.build_error(index, "circuit.noise is set, but the circuit has noise")
+            return index
+    return None
+
+
+def _check_noiseless(scanned: ScannedText) -> None:
+    if (index := find_noisy_instruction(scanned)) is not None:
+        raise scanned.build_error(index, "circuit.noise is set, but the circuit has noise")
 
 
 def _is_operation(instruction: Instruction) -> bool:

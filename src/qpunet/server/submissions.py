@@ -1,10 +1,13 @@
 """Turns the body of a submission, or a stored sweep, into a ledger entry."""
 
+import functools
 import time
 
 import msgspec
 from msgspec.structs import replace
 
+from qpunet.circuit.noise_model import find_noisy_instruction
+from qpunet.circuit.scanner import scan_text
 from qpunet.circuit.text import check_text_size, normalize_circuit_text
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import SubmitSweep
@@ -49,6 +52,29 @@ def _check_circuit_size(digest: str, text: bytes) -> None:
         check_text_size(normalize_circuit_text(text))
     except InvalidInputError as error:
         raise InvalidInputError(f"circuits[{digest!r}]: {error}") from None
+
+
+def _check_circuit_labels(submission: Submission) -> None:
+    """Refuse labels that a sweep file would apply, unless the text or a full table confirms them.
+
+    The Python client, which has applied them, sends every key of a `StoredCircuit`.
+    """
+
+    @functools.cache
+    def has_noise(digest: str) -> bool:
+        return find_noisy_instruction(scan_text(submission.circuits[digest])) is not None
+
+    for index, configuration in enumerate(submission.configurations):
+        circuit, keys = configuration.circuit, StoredCircuit.model_fields
+        if not isinstance(circuit, StoredCircuit) or circuit.model_fields_set == set(keys):
+            continue
+        if circuit.alternate_rounds or (circuit.noise and not has_noise(circuit.digest)):
+            key = "alternate_rounds" if circuit.alternate_rounds else "noise"
+            raise InvalidInputError(
+                f"configurations[{index}].circuit.{key} = {getattr(circuit, key)}: the server does "
+                "not change a circuit's text; submit it with the Python client or, to label a text "
+                f"that has this change, give all of {', '.join(keys)}"
+            )
 
 
 def _build_spec(configuration: Configuration) -> ConfigurationSpec:
@@ -99,6 +125,7 @@ def parse_submission(task: ParseTask) -> ParsedSubmission:
     submission = parse_json(Submission, task.body)
     for digest, text in submission.circuits.items():
         _check_circuit_size(digest, text)
+    _check_circuit_labels(submission)
     specs = _SpecList()
     for configuration in submission.configurations:
         specs.add_spec(_build_spec(configuration))
