@@ -12,3 +12,4 @@ The dashboard also compares positions as integers of any size.
 **Cost.** `/health`, `/v1/cluster` and `/v1/account` no longer give a position.
 
 **Test.** `tests/server/test_open_requests.py`: `test_only_a_reply_that_passed_the_position_check_has_a_position`.
+`tests/server/test_dashboard_restore.py` restores a cluster under an open page in a real browser.
