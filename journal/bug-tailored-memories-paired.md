@@ -6,6 +6,6 @@
 
 **Fix.** The digests do not overrule a name that ends in `x_noise`, or that has a likelier basis letter apart from the noise word.
 Such rows are reported as ambiguous. The cost: true bases with such names need `basis` or `memory` before the letter.
-Names like `low_noise_x` and `z_biased_x` are still paired if their gates differ.
+[A later fix](bug-bases-need-anticommuting-observables.md) replaced this rule and its test.
 
 **Test.** `tests/analysis/test_bases.py`: `test_memories_of_one_basis_that_differ_in_an_echo_are_not_paired`.

@@ -78,6 +78,18 @@ def test_circuit_files_pair_by_name(names, expected, tmp_path):
     assert ("could be the basis" in str(results.compare())) == (expected is None)
 
 
+def build_planned_results(names, texts, directory):
+    """Return results of the named circuits, with what their real plans say about the bases."""
+    circuits, outcomes = [], []
+    for index, (name, text) in enumerate(zip(names, texts, strict=True)):
+        (directory / f"{index}.stim").write_text(text)
+        circuits.append({"path": directory / f"{index}.stim", "name": name})
+        summary = compile_text(text, {"network": {"qpu_count": 1}}).summary
+        keys = summary.keys() & {"noiseless_digest", "logical_operators"}
+        outcomes.append({"errors": 1} | {key: summary[key] for key in keys})
+    return build_results(Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits}), outcomes)
+
+
 def build_memory_text(basis, pauli):
     """Return a memory in `basis` whose data qubits have only `pauli` errors."""
     circuit = stim.Circuit.generated(
@@ -104,13 +116,8 @@ def build_memory_text(basis, pauli):
     ],
 )
 def test_content_of_the_circuits_decides_what_a_letter_is(names, contents, expected, tmp_path):
-    circuits, outcomes = [], []
-    for name, content in zip(names.split(), contents.split(), strict=True):
-        (tmp_path / f"{name}.stim").write_text(text := build_memory_text(*content))
-        circuits.append({"path": tmp_path / f"{name}.stim", "name": name})
-        summary = compile_text(text, {"network": {"qpu_count": 1}}).summary
-        outcomes.append({"errors": 1, "noiseless_digest": summary["noiseless_digest"]})
-    results = build_results(Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits}), outcomes)
+    texts = [build_memory_text(*content) for content in contents.split()]
+    results = build_planned_results(names.split(), texts, tmp_path)
     assert list_combined(results) == (expected or [])
     assert ("could be the basis" in str(results.compare())) == (expected is None)
 
@@ -174,6 +181,25 @@ def test_a_sum_with_one_estimate_is_marked_as_estimated():
     assert row["points"]["rate"].is_estimated
 
 
+def add_echo(text):
+    return text.replace("Z_ERROR", "X 1\nX 1\nZ_ERROR")
+
+
+def rotate_data_qubits(text):
+    """Return the same experiment with X and Z exchanged on the data qubits during each gate."""
+    lines = []
+    for instruction in stim.Circuit(text).flattened():
+        if instruction.name != "CX":
+            lines.append(str(instruction))
+            continue
+        for control, target in instruction.target_groups():
+            a, b = control.value, target.value
+            name, data_qubit = ("XCX", a) if a in (1, 3, 5, 8, 10, 12, 15, 17, 19) else ("CZ", b)
+            lines.append(f"H {data_qubit}\n{name} {a} {b}\nH {data_qubit}")
+    return "\n".join(lines)
+
+
+@pytest.mark.parametrize("change", [add_echo, rotate_data_qubits])
 @pytest.mark.parametrize(
     "template",
     [
@@ -181,21 +207,42 @@ def test_a_sum_with_one_estimate_is_marked_as_estimated():
         "z_d3_{}_noise_0.03",
         "z_d3_bias_{}",
         "d3_{}_noise",
-        pytest.param(
-            "z_biased_{}",
-            marks=pytest.mark.xfail(reason="the last letter is taken for the basis", strict=True),
-        ),
+        "z_biased_{}",
+        "low_noise_{}",
+        "echo_{}",
+        "{0}/echo_{0}",
+        "memory_{}_noise",
+        "z_memory_{}_errors",
     ],
 )
-def test_memories_of_one_basis_that_differ_in_an_echo_are_not_paired(template, tmp_path):
-    circuits, outcomes = [], []
-    for pauli in "xz":
-        path = tmp_path / f"{template.format(pauli)}.stim"
-        text = build_memory_text("z", pauli).replace("Z_ERROR", "X 1\nX 1\nZ_ERROR")
-        path.write_text(text)
-        circuits.append({"path": path, "name": path.name})
-        summary = compile_text(text, {"network": {"qpu_count": 1}}).summary
-        outcomes.append({"errors": 1, "noiseless_digest": summary["noiseless_digest"]})
-    results = build_results(Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits}), outcomes)
-    assert list_combined(results) == []
-    assert "could be the basis" in str(results.compare())
+def test_circuits_with_other_gates_pair_only_in_different_bases(template, change, tmp_path):
+    names = [f"{template.format(letter)}.stim" for letter in "xz"]
+    for basis, expected in (("z", []), ("x", ["0+1"])):
+        texts = [build_memory_text(basis, "x"), change(build_memory_text("z", "z"))]
+        results = build_planned_results(names, texts, tmp_path)
+        assert list_combined(results) == expected
+        assert ("could be the basis" in str(results.compare())) == (not expected)
+
+
+@pytest.mark.parametrize(
+    ("experiment", "distance"),
+    [
+        ("surface_code:rotated_memory", 4),
+        ("surface_code:unrotated_memory", 3),
+        ("surface_code:transversal_cnot", 3),
+        ("surface_code:lattice_surgery", 3),
+        ("color_code:memory", 3),
+        ("toric_code:memory", 3),
+        ("honeycomb_code:memory", 2),
+    ],
+)
+def test_observables_confirm_the_bases_of_each_code(experiment, distance, tmp_path):
+    texts = [generate_circuit_text(f"{experiment}_{basis}", distance, 4, 0.001) for basis in "xz"]
+    assert list_combined(build_planned_results(["a_x", "a_z"], texts, tmp_path)) == ["0+1"]
+
+
+@pytest.mark.parametrize(("template", "expected"), [("a_{}", []), ("basis_{}_noise", ["0+1"])])
+def test_names_declare_the_bases_that_observables_cannot_show(template, expected, tmp_path):
+    texts = [f"R{basis} 0\nM{basis}(0.1) 0\nOBSERVABLE_INCLUDE(0) rec[-1]" for basis in "XZ"]
+    names = [template.format(basis) for basis in "xz"]
+    assert list_combined(build_planned_results(names, texts, tmp_path)) == expected

@@ -81,12 +81,20 @@ def test_boundary_of_both_bases_resumes_and_is_drawn(shared_cluster, tmp_path):
 
 @pytest.mark.xdist_group("shared_cluster")
 @pytest.mark.parametrize(
-    ("name", "expected"), [("low_noise_{}", [[0, 1]]), ("a_{}_b_z", [[0], [1]])]
+    ("name", "z_code", "expected"),
+    [
+        ("low_noise_{}", "rotated_memory_z", [[0, 1]]),
+        ("a_{}_b_z", "rotated_memory_z", [[0, 1]]),
+        ("low_noise_{}", "unrotated_memory_x", [[0], [1]]),
+        ("a_{}_b_z", "unrotated_memory_x", [[0], [1]]),
+    ],
 )
-def test_circuit_files_are_paired_or_the_reason_is_given(shared_cluster, tmp_path, name, expected):
+def test_circuit_files_are_paired_or_the_reason_is_given(
+    shared_cluster, tmp_path, name, z_code, expected
+):
     paths = {basis: tmp_path / f"{name.format(basis)}.stim" for basis in "xz"}
-    for basis, path in paths.items():
-        generator = f"surface_code:rotated_memory_{basis}"
+    for code, path in zip(("rotated_memory_x", z_code), paths.values(), strict=True):
+        generator = f"surface_code:{code}"
         stim.Circuit.generated(
             generator, distance=3, rounds=3, after_clifford_depolarization=0.01
         ).to_file(path)

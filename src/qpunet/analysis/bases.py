@@ -10,13 +10,14 @@ from typing import NamedTuple
 
 from qpunet.analysis.keys import DIGEST_KEYS, USED_DECODER_KEY
 from qpunet.analysis.rows import COST_METRICS, LABEL_SEPARATOR, Point, Row, group_by
+from qpunet.spec.aliases import Document
 
 _BASIS_LETTER = re.compile(r"(?<![a-z])[xz](?![a-z])(?!(?<=\d.)\d)", re.IGNORECASE)
 """The basis in a circuit's name, as in `rotated_memory_x` or `Z_d5.stim`, but not in `3x3`."""
 
 AMBIGUOUS_BASIS_REASON = (
-    "a letter of the circuits' names could be the basis, but the names do not show it or the "
-    "circuits differ only in their noise; name the bases as in `basis_x`"
+    "a letter of the circuits' names could be the basis, but the names and the observables do not "
+    "confirm it; name the bases as in `basis_x`"
 )
 _COMBINED_BASIS = "x+z"
 _CIRCUIT_KEYS = ("circuit.generator", "circuit.digest")
@@ -41,6 +42,13 @@ class _Letter(NamedTuple):
 
     role: _Role
     offset: int
+
+
+class _Content(NamedTuple):
+    """The `noiseless_digest` and `logical_operators` of a plan. Releases up to 0.3.0 have none."""
+
+    digest: str | None
+    operators: tuple[str, ...] | None
 
 
 class Combination(NamedTuple):
@@ -200,42 +208,61 @@ def _find_counterparts(rows: Sequence[Row]) -> dict[Row, dict[_Letter, list[Row]
     return counterparts
 
 
-def _is_noise_letter(name: str, letter: _Letter, best: _Letter) -> bool:
-    """Return whether `name` marks `letter` as the noise's, as in `x_noise` or `z_d3_bias_x`.
+def _anticommute(first: Mapping[str, str], second: Mapping[str, str]) -> bool:
+    """Return whether two operators, as factors by qubit, are known to anticommute."""
+    factors = [(first[qubit], second[qubit]) for qubit in first.keys() & second.keys()]
+    return all(a[1:] == b[1:] for a, b in factors) and sum(a != b for a, b in factors) % 2 == 1
 
-    In `z_biased_x`, the word can describe either `letter` or the likeliest basis, `best`.
-    """
-    if letter.role >= _Role.UNKNOWN:
-        return False
-    if re.fullmatch(r"[-_ ]noise(\.[a-z]+)?", name[letter.offset + 1 :].lower()):
-        return True
-    between = name[best.offset + 1 : letter.offset].lower().strip("_-= .")
-    return best.role >= _Role.UNKNOWN and between not in _WORD_ROLES
+
+@functools.lru_cache(maxsize=4096)
+def _have_conjugate_observables(*contents: _Content) -> bool:
+    """Return whether a logical operator of one circuit anticommutes with one of the other."""
+    first, second = (
+        [{f[1:].partition(":")[0]: f for f in text.split()} for text in content.operators or ()]
+        for content in contents
+    )
+    return any(itertools.starmap(_anticommute, itertools.product(first, second)))
+
+
+def _declares_basis(row: Row) -> bool:
+    """Return whether `row` is a generator's, or one letter of its name can only be the basis."""
+    name = row.parameters["circuit"].lower()
+    offsets = [letter.offset for letter in _find_basis_letters(name) if letter.role == _Role.BASIS]
+    if len({name[offset] for offset in offsets}) == 1:
+        return any(
+            name[:offset].rstrip("_-= .").endswith("basis")
+            or not re.match(r"[-_ ]*(noise|bias)", name[offset + 1 :])
+            for offset in offsets
+        )
+    return bool(row.parameters["circuit.generator"])
 
 
 def _choose_basis(
-    row: Row, counterparts: Mapping[_Letter, Sequence[Row]], digests: Mapping[Row, str | None]
+    row: Row, counterparts: Mapping[_Letter, Sequence[Row]], contents: Mapping[Row, _Content]
 ) -> tuple[_Letter | None, list[Row]]:
     """Return the basis letter of `row`, and the rows that it may otherwise pair with."""
-    digest = digests[row]
+    confirmed = [
+        letter
+        for letter, others in counterparts.items()
+        if any(_have_conjugate_observables(contents[row], contents[other]) for other in others)
+    ]
+    if len(confirmed) == 1:
+        return confirmed[0], []
+    digest = contents[row].digest
     candidates = {
         letter: others
         for letter, others in counterparts.items()
-        if not (digest and any(digests[other] == digest for other in others))
+        if not (digest and any(contents[other].digest == digest for other in others))
     }
     if not candidates:
         best = max(counterparts)
         return None, [*counterparts[best]] if best.role >= _Role.UNKNOWN else []
-    best, last = max(candidates), max(candidates, key=lambda letter: letter.offset)
+    best = max(candidates)
     varying = [
         letter
         for letter, others in candidates.items()
         if others and (best.role < _Role.BASIS or letter.role == _Role.BASIS)
     ]
-    has_digests = digest and all(digests[other] for other in candidates[last])
-    is_noise = _is_noise_letter(row.parameters["circuit"], last, best)
-    if varying == [last] and has_digests and not is_noise:
-        return last, []
     rivals = [
         other
         for letter in varying
@@ -249,22 +276,23 @@ def _choose_basis(
 
 
 def combine_bases(
-    rows: Sequence[Row], noiseless_digests: Mapping[str, str] | None = None
+    rows: Sequence[Row], descriptions: Mapping[str, Document] | None = None
 ) -> Combination:
     """Pair the rows that have one plan, and differ only in the x and z of their circuits' names.
 
     Args:
-        noiseless_digests: by `circuit.digest`, for rows without a plan that holds theirs.
+        descriptions: the `describe_basis` of each `circuit.digest`, for rows without a plan.
     """
-    digests = {
-        row: (row.results[0]["plan"] or {}).get("noiseless_digest")
-        or (noiseless_digests or {}).get(row.parameters["circuit.digest"])
-        for row in rows
-    }
+    contents = {}
+    for row in rows:
+        description = (descriptions or {}).get(row.parameters["circuit.digest"], {})
+        plan = row.results[0]["plan"] or description
+        operators = tuple(plan["logical_operators"]) if "logical_operators" in plan else None
+        contents[row] = _Content(plan.get("noiseless_digest"), operators)
     unpaired: dict[Row, _Letter] = {}
     possible_pairs, pairs = [], []
     for row, counterparts in _find_counterparts(rows).items():
-        basis, rivals = _choose_basis(row, counterparts, digests)
+        basis, rivals = _choose_basis(row, counterparts, contents)
         unpaired |= {row: basis} if basis else {}
         possible_pairs += [(row, rival) for rival in rivals]
 
@@ -272,7 +300,16 @@ def combine_bases(
         bases: Mapping[Row, _Letter], ignored_keys: Sequence[str], min_role: _Role | None
     ) -> list[tuple[Row, Row]]:
         named = _list_pairs(bases, ignored_keys, min_role)
-        return [(x, z) for x, z in named if not digests[x] or digests[x] != digests[z]]
+        return [
+            (x, z)
+            for x, z in named
+            if not contents[x].digest or contents[x].digest != contents[z].digest
+        ]
+
+    def is_confirmed(x: Row, z: Row) -> bool:
+        if contents[x].operators is None or contents[z].operators is None:
+            return True
+        return _declares_basis(x) or _have_conjugate_observables(contents[x], contents[z])
 
     # Closest first: each basis may have its own plan file, and its own directory.
     for min_role in (None, _Role.BEFORE_NOISE_STRENGTH):
@@ -280,10 +317,13 @@ def combine_bases(
             for x, z in list_pairs(unpaired, ignored_keys, min_role):
                 is_planned = x.routing and z.routing
                 is_match = _have_same_plan(x, z) if is_planned else ignored_keys is _CIRCUIT_KEYS
-                if is_match and x in unpaired and z in unpaired:
+                if not is_confirmed(x, z):
+                    possible_pairs.append((x, z))
+                elif is_match and x in unpaired and z in unpaired:
                     del unpaired[x], unpaired[z]
                     pairs.append((x, z))
-    mismatches = list_pairs(unpaired, _FILE_KEYS, _Role.BEFORE_NOISE_STRENGTH)
+    remaining_pairs = list_pairs(unpaired, _FILE_KEYS, _Role.BEFORE_NOISE_STRENGTH)
+    mismatches = [pair for pair in remaining_pairs if is_confirmed(*pair)]
     reported = {row for pair in (*pairs, *mismatches) for row in pair}
     unmarked = {
         row: max(letters)

@@ -88,6 +88,7 @@ class _Plan(_BatchSizes):
     qubit_count: _Count
     routing_digest: NotRequired[_Digest]
     noiseless_digest: NotRequired[_Digest]
+    logical_operators: NotRequired[list[str]]
     cpu_s_per_shot: NotRequired[dict[str, _Quantity | None]]
     partition: NotRequired[list[_Count | None] | None]
 

@@ -28,6 +28,7 @@ from qpunet.analysis.rows import Row, build_row, group_by
 from qpunet.analysis.solutions import Solutions
 from qpunet.circuit.generators import list_distances
 from qpunet.circuit.parser import parse_circuit
+from qpunet.error_model.logical_operators import describe_basis
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
@@ -287,12 +288,10 @@ def _list_problems(
             )
         indices.setdefault(configuration, index)
     rows = [build_row(build_configuration_result(i, c, "queued")) for c, i in indices.items()]
-    digests = {
-        key: parse_circuit(circuits[key]).compute_noiseless_digest()
-        for key in circuits
-        if len(circuits) > 1
+    descriptions = {
+        key: describe_basis(parse_circuit(circuits[key])) for key in circuits if len(circuits) > 1
     }
-    combination = combine_bases(rows, digests)
+    combination = combine_bases(rows, descriptions)
     pairs = {result["index"]: row for row in combination.rows for result in row.results}
     mismatched = itertools.chain(*combination.mismatches)
     notes = dict.fromkeys(

@@ -10,6 +10,7 @@ from qpunet.circuit.model import Circuit
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.compiler.timeline_summary import summarize_timeline
+from qpunet.error_model.logical_operators import describe_basis
 from qpunet.estimation.prediction import predict_error_rate
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE
@@ -150,6 +151,6 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
         ],
         "partition": _list_partition(circuit.qubit_labels, placement),
         "routing_digest": _hash_routing(circuit, evaluation),
-        "noiseless_digest": circuit.compute_noiseless_digest(),
+        **describe_basis(circuit),
     }
     return summary | ({"timeline": summarize_timeline(evaluation)} if len(routes.links) else {})

@@ -75,6 +75,8 @@ class _WorkerSummary(msgspec.Struct):
     qpus: list[_QpuSummary]
     links: list[_LinkSummary]
     partition: list[_Count | None] | None
+    noiseless_digest: str = ""
+    logical_operators: tuple[str, ...] = ()
 
 
 def list_expected_lengths(plan: Plan) -> tuple[int, ...]:

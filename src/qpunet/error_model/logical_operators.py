@@ -1,0 +1,99 @@
+"""The Pauli operator that each observable measures. Those of a code's two bases anticommute.
+
+An operator is taken before each qubit's first two-qubit gate. Its Paulis are named by the qubit's
+gates, so one-qubit gates that only change the code's local bases do not change it: Z is the Pauli
+of the gate with the qubit's lowest partner, and X that of the lowest partner with another Pauli.
+"""
+
+import dataclasses
+import itertools
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit import model
+from qpunet.circuit.gates import CONJUGATED_PAULI
+from qpunet.circuit.model import Circuit, Parities
+from qpunet.error_model.sensitivities import propagate_sensitivities
+from qpunet.spec.aliases import Document
+
+_MAX_OPERATOR_COUNT = 32
+_MAX_FACTOR_COUNT = 1024
+"""Every result holds the operators, so later observables are omitted beyond these sizes."""
+_MAX_SCANNED_OPERATION_COUNT = 256
+
+
+def _list_operators(circuit: Circuit) -> list[dict[int, int]]:
+    """Return the Pauli of each qubit in the first observables' operators."""
+    operations = circuit.operations
+    rows = np.flatnonzero(operations["kind"] == model.GATE2)
+    operands = np.column_stack((operations["a"][rows], operations["b"][rows]))
+    qubits, positions = np.unique(operands, return_index=True)
+    qubits, rows = qubits[np.argsort(positions)], rows[np.sort(positions) // 2]
+    identities = np.zeros(len(qubits), model.OPERATION)
+    identities["kind"], identities["a"] = model.GATE1, qubits
+    sensitivities = propagate_sensitivities(
+        dataclasses.replace(
+            circuit,
+            operations=np.insert(operations, rows, identities),
+            detectors=Parities(np.zeros(1, np.int64), np.zeros(0, np.int32)),
+        )
+    )
+    set_ids = sensitivities.operation_sets[rows + np.arange(len(rows)), :2].ravel()
+    errors = sensitivities.sets.select(set_ids).transpose(len(circuit.observables))
+    operators = []
+    observables = np.flatnonzero(errors.sizes * (errors.offsets[1:] <= _MAX_FACTOR_COUNT))
+    for observable in observables[:_MAX_OPERATOR_COUNT].tolist():
+        paulis: dict[int, int] = {}
+        for error in errors.get_set(observable):
+            qubit = int(qubits[error // 2])
+            paulis[qubit] = paulis.get(qubit, 0) | (model.PAULI_Z, model.PAULI_X)[error % 2]
+        operators.append(paulis)
+    return operators
+
+
+def _find_axes(gates: Array, qubit: int) -> list[tuple[int, int]]:
+    """Return the Pauli and the partner that define the Z of `qubit`, and its X if it has one."""
+    own_gates = gates[(gates["a"] == qubit) | (gates["b"] == qubit)]
+    own_gates = own_gates[np.argmax(own_gates["kind"] == model.GATE2) :]
+    images = list(range(4))
+    paulis: dict[int, int] = {}
+    for kind, code, _, _, a, b, _ in own_gates[:_MAX_SCANNED_OPERATION_COUNT].tolist():
+        partner, pauli = (b, code & 3) if a == qubit else (a, code >> 2)
+        if kind == model.GATE1:
+            images = CONJUGATED_PAULI[code, images].tolist()
+        elif kind == model.RESET or (partner in paulis and len(set(paulis.values())) > 1):
+            break  # The first round has ended. A readout's gates may depend on the basis.
+        else:
+            paulis.setdefault(partner, images.index(pauli))
+    partners: dict[int, int] = {}
+    for partner, pauli in sorted(paulis.items()):
+        partners.setdefault(pauli, partner)
+    return list(partners.items())[:2]
+
+
+def _format_operators(circuit: Circuit) -> list[str]:
+    """A factor `X5:2,9` is X on qubit 5, whose partners 2 and 9 define its Z and its X."""
+    operators, operations, labels = (
+        _list_operators(circuit),
+        circuit.operations,
+        circuit.qubit_labels,
+    )
+    qubits = list(set(itertools.chain(*operators)))
+    gates = operations[np.isin(operations["kind"], (model.GATE1, model.GATE2, model.RESET))]
+    gates = gates[np.isin(gates["a"], qubits) | np.isin(gates["b"], qubits)]
+    axes = {qubit: dict(_find_axes(gates, qubit)) for qubit in qubits}
+
+    def format_factor(qubit: int, pauli: int) -> str:
+        name = "ZXY"[[*axes[qubit], pauli].index(pauli)]
+        return f"{name}{labels[qubit]}:{','.join(str(labels[p]) for p in axes[qubit].values())}"
+
+    return [" ".join(itertools.starmap(format_factor, sorted(o.items()))) for o in operators]
+
+
+def describe_basis(circuit: Circuit) -> Document:
+    """Return the fields of a plan's summary that show whether two circuits are a code's bases."""
+    return {
+        "noiseless_digest": circuit.compute_noiseless_digest(),
+        "logical_operators": _format_operators(circuit) if len(circuit.observables) else [],
+    }
