@@ -24,8 +24,8 @@ from tests.support.ledger_entries import create_batch, create_plan, create_sweep
 PLAN = Plan(b"", "{}", "", 1, 7, 100, 2)
 
 
-def commit(ledger, entry, worker_id, *, is_audit=False, plan=PLAN):
-    entries = [attest_result(entry, plan, worker_id, is_audit)]
+def commit(ledger, entry, worker_id, *, is_audit=False, plan=PLAN, is_plugin=False):
+    entries = [attest_result(entry, plan, worker_id, is_audit, is_plugin)]
     return ledger.apply(CommitResults([], entries) if worker_id else CommitResults(entries, []))
 
 
@@ -100,10 +100,10 @@ def test_a_third_machine_decides_between_two_workers(ledger, arbiter_id, first_e
 
 
 @pytest.mark.parametrize(("errors", "is_refuted"), [(45, False), (0, True)])
-def test_the_errors_of_an_optional_decoder_have_a_tolerance(ledger, errors, is_refuted):
-    key, plan = ledger.start_configuration(shots=100), replace(PLAN, decoder_version="1")
-    commit_batch(ledger, key, 0, "worker", errors=errors, plan=plan)
-    commit_batch(ledger, key, 0, None, errors=60, is_audit=True, plan=plan)
+def test_the_errors_of_a_plugin_have_a_tolerance(ledger, errors, is_refuted):
+    key = ledger.start_configuration(shots=100)
+    commit_batch(ledger, key, 0, "worker", errors=errors, is_plugin=True)
+    commit_batch(ledger, key, 0, None, errors=60, is_audit=True, is_plugin=True)
     assert ledger.state.is_being_replaced(key) == is_refuted
 
 
@@ -260,12 +260,12 @@ def test_a_cancellation_keeps_no_counts_of_a_wrong_plan(ledger):
 
 
 @pytest.mark.parametrize(("discards", "is_refuted"), [(45, False), (0, True)])
-def test_the_discards_of_an_optional_decoder_have_a_tolerance(ledger, discards, is_refuted):
-    key, plan = ledger.start_configuration(shots=100), replace(PLAN, decoder_version="1")
+def test_the_discards_of_a_plugin_have_a_tolerance(ledger, discards, is_refuted):
+    key = ledger.start_configuration(shots=100)
     entry = create_batch(key, 0)
     for worker_id, count in [("worker", discards), (None, 60)]:
         result = replace(entry.result, tally=replace(entry.result.tally, discards=count))
-        commit(ledger, replace(entry, result=result), worker_id, plan=plan)
+        commit(ledger, replace(entry, result=result), worker_id, is_plugin=True)
     assert ledger.state.is_being_replaced(key) == is_refuted
 
 
@@ -279,13 +279,13 @@ def test_a_tighter_request_reaches_the_replacement_of_an_estimate(ledger):
 
 
 @pytest.mark.parametrize(("counts", "is_refuted"), [([45, 3], False), ([0, 60], True)])
-def test_the_observable_errors_of_an_optional_decoder_have_a_tolerance(ledger, counts, is_refuted):
-    key, plan = ledger.start_configuration(shots=100), replace(PLAN, decoder_version="1")
+def test_the_observable_errors_of_a_plugin_have_a_tolerance(ledger, counts, is_refuted):
+    key = ledger.start_configuration(shots=100)
     entry = create_batch(key, 0, errors=60)
     for worker_id, observable_errors in [("worker", counts), (None, [60, 0])]:
         tally = replace(entry.result.tally, observable_errors=observable_errors)
         result = replace(entry.result, tally=tally)
-        commit(ledger, replace(entry, result=result).pack(), worker_id, plan=plan)
+        commit(ledger, replace(entry, result=result).pack(), worker_id, is_plugin=True)
     assert ledger.state.is_being_replaced(key) == is_refuted
 
 
@@ -412,10 +412,10 @@ def test_a_worker_that_miscounts_only_an_earlier_batch_fails_its_audit(ledger):
     assert get_counts(ledger, key) != ("completed", 200, 1)
 
 
-@pytest.mark.xfail(reason="an optional decoder's counts have a tolerance", strict=True)
-def test_a_worker_that_drops_an_optional_decoders_few_errors_fails_its_audit(ledger):
-    key, plan = ledger.start_configuration(shots=1000), replace(PLAN, decoder_version="1")
+@pytest.mark.xfail(reason="a plug-in's counts have a tolerance", strict=True)
+def test_a_worker_that_drops_a_plugins_few_errors_fails_its_audit(ledger):
+    key = ledger.start_configuration(shots=1000)
     for index in range(10):
-        commit_batch(ledger, key, index, "faulty", errors=0, plan=plan)
-    run_audits(ledger, key, None, errors=20, plan=plan)
+        commit_batch(ledger, key, index, "faulty", errors=0, is_plugin=True)
+    run_audits(ledger, key, None, errors=20, is_plugin=True)
     assert get_counts(ledger, key) != ("completed", 1000, 0)

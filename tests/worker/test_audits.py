@@ -65,6 +65,25 @@ def test_wrong_batches_are_replaced_and_their_worker_exits(client, start_worker,
     assert client.get_samples(sweep_id, 0, 0).unpack_bits().any()
 
 
+@pytest.mark.parametrize(
+    ("fault", "decoder"), [("wrong-tally", "relay-bp"), ("wrong-runs", "tesseract")]
+)
+def test_an_extras_decoder_is_audited_exactly(client, start_worker, tmp_path, fault, decoder):
+    """The tally has one error too many. A correct worker's batches and runs must still pass."""
+    circuit = {"generator": "repetition_code:memory", "distance": 3, "rounds": 2, "noise": 0.002}
+    keys = {"circuit": circuit, "decoder": decoder, "estimate": {"precision": 2}}
+    sweep_id = client.submit(sweep := create_faulty_sweep(tmp_path / fault, **keys))
+    with start_worker() as faulty:
+        poll = faulty.process.poll
+        wait_until(lambda: poll() or client.get_progress(sweep_id)["state"] == "completed", 600)
+        assert poll() == 3
+    with start_worker() as correct:
+        results = wait_for_results(client, sweep_id)
+        assert correct.process.poll() is None
+    assert get_outcomes(results) == compute_outcomes(sweep)
+    assert results["configurations"][0]["estimate"]["state"] == "completed"
+
+
 @pytest.mark.parametrize("fault", ["halved-plan", "wrong-stream-key", "wrong-time-unit"])
 def test_a_plan_that_only_its_worker_can_use_is_replaced(client, start_worker, tmp_path, fault):
     sweep = create_faulty_sweep(tmp_path / fault)

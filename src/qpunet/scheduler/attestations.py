@@ -14,21 +14,26 @@ def _hash_values(*values: object) -> str:
 
 
 def attest_result(
-    entry: CommitBatch | CommitEstimateRun, plan: Plan, worker_id: str | None, is_audit: bool
+    entry: CommitBatch | CommitEstimateRun,
+    plan: Plan,
+    worker_id: str | None,
+    is_audit: bool,
+    is_plugin: bool = False,
 ) -> CommitBatch | CommitEstimateRun:
     """Return `entry` with its attestation.
 
-    An optional decoder may be random, or differ between builds. So its counts are compared
-    with a tolerance, and its estimates' runs are not compared.
+    Args:
+        is_plugin: the decoder may be random. So its counts are compared with a tolerance, and its
+            estimates' runs are not compared.
     """
-    is_exact, errors, discards = plan.decoder_version is None, 0, 0
+    errors = discards = 0
     observable_errors: tuple[int, ...] = ()
     if isinstance(entry, CommitEstimateRun):
-        digest = _hash_values(entry.result) if is_exact else ""
+        digest = "" if is_plugin else _hash_values(entry.result)
     else:
         result = entry.unpack_result()
         tally, outcome_counts = result.tally, sorted(result.tally.outcome_counts.items())
-        if not is_exact:
+        if is_plugin:
             errors, discards = tally.errors, tally.discards
             observable_errors = tuple(tally.observable_errors)
             tally = replace(tally, errors=0, discards=0, observable_errors=[])

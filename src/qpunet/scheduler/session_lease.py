@@ -43,6 +43,7 @@ from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, c
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
 from qpunet.scheduler.traits import find_plan_source, get_decoder_name
+from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 
@@ -348,7 +349,8 @@ class SessionLease:
         entry = replace(entry, discard_count=member.discard_count)
         if self.session.is_worker or self.assignment.is_audit:
             worker_id = self.session.info.machine if self.session.is_worker else None
-            entry = attest_result(entry, plan, worker_id, self.assignment.is_audit)
+            is_plugin = get_decoder_name(member.source.configuration_json).startswith(PLUGIN_PREFIX)
+            entry = attest_result(entry, plan, worker_id, self.assignment.is_audit, is_plugin)
         self._pending_count += 1
         self._gateway.committer.add_result(entry, self.session.is_worker, self._handle_commit)
 
