@@ -1,11 +1,11 @@
 """The decoders that a machine may lack: those of extras, and plug-ins."""
 
+import functools
 import hashlib
-from importlib.metadata import entry_points
+from collections.abc import Callable
+from importlib.metadata import distributions, entry_points
 from importlib.util import find_spec
 from pathlib import Path
-
-from qpunet.spec.code_digest import get_library_versions
 
 PLUGIN_PREFIX = "plugin:"
 """Starts the name of a decoder that the operator has installed as an entry point."""
@@ -46,17 +46,26 @@ def _hash_package(module_name: str) -> str:
     return digest.hexdigest()[:12]
 
 
-def get_decoder_versions() -> dict[str, str]:
-    """Return the version of the package of each of `list_optional_decoders`.
+def _read_version(distribution_name: str | None, plugin_module: str | None = None) -> str:
+    """A plug-in's has the digest of its source, since its author edits it under one version."""
+    found = distributions(name=distribution_name) if distribution_name else ()
+    version = next((distribution.version for distribution in found), None) or "unknown"
+    return f"{version}+{_hash_package(plugin_module)}" if plugin_module else version
 
-    A plug-in's also has the digest of its source, since its author edits it under one version.
-    """
-    versions = {
-        name: get_library_versions().get(module.replace("_", "-")) or "unknown"
+
+def create_version_readers() -> dict[str, Callable[[], str]]:
+    """Map each of `list_optional_decoders` to a function that reads its version from the disk."""
+    readers: dict[str, Callable[[], str]] = {
+        name: functools.partial(_read_version, module)
         for name, module in OPTIONAL_MODULES.items()
         if find_spec(module)
     }
     for point in entry_points(group=ENTRY_POINT_GROUP):
-        version = (point.dist and point.dist.version) or "unknown"
-        versions[PLUGIN_PREFIX + point.name] = f"{version}+{_hash_package(point.module)}"
-    return versions
+        name = point.dist.name if point.dist else None
+        readers[PLUGIN_PREFIX + point.name] = functools.partial(_read_version, name, point.module)
+    return readers
+
+
+def get_decoder_versions() -> dict[str, str]:
+    """Return the version of the package of each of `list_optional_decoders`."""
+    return {name: read_version() for name, read_version in create_version_readers().items()}

@@ -16,7 +16,7 @@ from qpunet.leases import reports
 from qpunet.leases.channel import LeaseChannel
 from qpunet.leases.orders import Lease, PlanLease, PrepareLease, Programs, RunLease, Source
 from qpunet.spec.decoder_options import PLUGIN_PREFIX
-from qpunet.spec.optional_decoders import is_optional_decoder
+from qpunet.spec.optional_decoders import create_version_readers, is_optional_decoder
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
@@ -43,6 +43,7 @@ class LeaseResources:
     subprocesses: SubprocessPool
     builder: ProgramBuilder
     prepared: PreparedPrograms
+    version_readers: dict[str, Callable[[], str]] = field(default_factory=create_version_readers)
 
 
 @dataclass
@@ -160,6 +161,22 @@ class LeaseRunner:
                 'or use decoder = "auto"'
             )
 
+    async def _require_unchanged_decoder(self, key: ConfigurationKey) -> None:
+        """A process imports a decoder at its first use, so it may get a later version."""
+        configuration_json = self.members[key].source.configuration_json
+        name = msgspec.json.decode(configuration_json, type=_DecoderChoice).decoder
+        if read_version := self._resources.version_readers.get(name):
+            info, version = self._resources.info, await asyncio.to_thread(read_version)
+            if version != (expected := info.decoder_versions.get(name, version)):
+                raise UnavailableError(
+                    f'decoder "{name}" has changed from {expected} to {version}; '
+                    f"restart qpunet on the machine of {info.name}"
+                )
+
+    async def _report_result(self, report: reports.BatchFinished | reports.RunFinished) -> None:
+        await self._require_unchanged_decoder(report.key)
+        self._queue_report(report)
+
     async def _find_plan(self, member: _Member, lease: PlanLease) -> None:
         self._require_decoder(lease.source)
         builder, fetch_file = self._resources.builder, self._channel.fetch_file
@@ -193,6 +210,7 @@ class LeaseRunner:
 
     async def _run_batches(self, member: _Member, programs: Programs, lease: RunLease) -> None:
         key, prepared = programs.source.key, self._resources.prepared
+        await self._require_unchanged_decoder(key)
         if summary := lease.audited_summary:
             self._require_decoder(programs.source)
             builder = self._resources.builder
@@ -223,7 +241,7 @@ class LeaseRunner:
     ) -> None:
         result = await entry.directory.run_verified(batches.run_batch(entry.program, index))
         self._resources.prepared.changed_keys.add(key)  # The batch has refined the target count.
-        self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, result))
+        await self._report_result(reports.BatchFinished(self.lease.lease_id, key, index, result))
 
     async def _sample_without_nodes(
         self, member: _Member, entry: OpenPrograms, index: int, shot_count: int
@@ -235,7 +253,9 @@ class LeaseRunner:
             subprocesses.run(task, LocalBatch, member.account)
         )
         key = member.source.key
-        self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, batch.result))
+        await self._report_result(
+            reports.BatchFinished(self.lease.lease_id, key, index, batch.result)
+        )
 
     async def _execute_estimate_run(
         self, key: ConfigurationKey, account: CpuAccount, entry: OpenPrograms, index: int
@@ -243,4 +263,4 @@ class LeaseRunner:
         task = EstimateTask(str(entry.program.directory), entry.program.stream_key, index)
         subprocesses = self._resources.subprocesses
         run = await entry.directory.run_verified(subprocesses.run(task, EstimateRun, account))
-        self._queue_report(reports.RunFinished(self.lease.lease_id, key, index, run.result))
+        await self._report_result(reports.RunFinished(self.lease.lease_id, key, index, run.result))
