@@ -12,7 +12,7 @@ from tests.analysis.test_report import (  # noqa: F401
     open_report,
     page,
 )
-from tests.support.browser import read_traces
+from tests.support.browser import download_file, read_traces
 from tests.support.commands import run_qpunet
 from tests.support.results import build_results
 
@@ -111,3 +111,17 @@ def test_advice_names_the_directory_that_estimate_updates(tmp_path):
     run_qpunet("report", path, "--output", tmp_path / "other.html")
     assert expected in (tmp_path / "other.html").read_text()
     assert expected in run_qpunet("results", path).stdout
+
+
+def test_chart_without_values_replaces_the_former_filters_charts(page, open_report):
+    sweep = build_sweep({"decoder": ["matching", "none"], "link.fidelity": [0.9, 0.95]})
+    unsampled = {"shots": 0, "state": "cancelled"}
+    open_report(build_results(sweep, [(90,), (50,), unsampled, unsampled]))
+    page.select_option('[id="at.decoder"]', "=matching")
+    expected = read_traces(page, "curves")
+    page.select_option('[id="at.decoder"]', "=none")
+    expect(page.locator("#curves .gtitle")).to_contain_text("No values to draw")
+    expect(page.locator("#qpus .gtitle")).to_contain_text("decoder=none")
+    assert b"No values" in download_file(page, page.locator("#curves").get_by_text("SVG"))[1]
+    page.select_option('[id="at.decoder"]', "=matching")
+    assert read_traces(page, "curves") == expected != {}

@@ -153,7 +153,9 @@ function buildMetricAxis(metric, traces) {
 }
 
 function buildMetricFigure(traces, rows, metric, xTitle, xOptions) {
-  if (!rows.some((row) => row.points[metric] || isRejected(row))) return { title: "No values to draw", traces: [], layout: {} };
+  if (!rows.some((row) => row.points[metric] || isRejected(row))) {
+    return { title: "No values to draw", fixed: "", traces: [], layout: { xaxis: { visible: false }, yaxis: { visible: false } } };
+  }
   const edgeAxis = { visible: false, range: [0, 1], fixedrange: true };
   return {
     title: `${METRIC_TITLES[metric]} against ${xTitle[0].toLowerCase()}${xTitle.slice(1)}`,
