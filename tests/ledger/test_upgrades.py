@@ -10,12 +10,13 @@ from qpunet.ledger.entries import (
     CancelSweep,
     CommitEstimateRun,
     EndConfiguration,
+    RecomputeConfiguration,
     RequestEstimates,
     SetEngineVersion,
 )
 from qpunet.ledger.state import format_row_key
 from qpunet.ledger.upgrades import has_other_engine
-from qpunet.scheduler.estimate_publisher import build_publication
+from qpunet.scheduler.estimate_publisher import build_judgement, build_publication
 from qpunet.spec.estimates import RunResult
 from tests.support.ledger_entries import create_batch, create_plan
 
@@ -153,3 +154,45 @@ def test_a_recomputed_estimate_keeps_the_figures_of_the_sampled_plan(ledger, rat
     for name in ("logical_error_rate", "confidence_interval", "run_count"):
         assert own[name] == expected[name]
     assert not (ledger.state.active_estimates or ledger.state.sweeps.active)
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_further_requests_keep_the_figures_of_the_sampled_decoder_version(ledger, is_cancelled):
+    def run_estimate(rate):
+        """Run the active estimate, on its replacement if it has one."""
+        while entry := build_judgement(ledger.state, key):
+            ledger.apply(entry)
+        if not ledger.state.active_statuses:
+            ledger.apply(RecomputeConfiguration(key, "no machine has the decoder's version"))
+        [active_key] = ledger.state.active_statuses
+        ledger.apply(create_plan(active_key))
+        ledger.apply(create_batch(active_key, 0, errors=0))
+        ledger.apply(publication := build_judgement(ledger.state, active_key))
+        for index in range(100):
+            run = RunResult(rate, 0, 0, 1)
+            ledger.apply(CommitEstimateRun(active_key, publication.runs_key, index, run))
+        ledger.apply(build_judgement(ledger.state, active_key))
+
+    def request_estimate(precision):
+        ledger.apply(RequestEstimates(key.sweep_id, [0], precision, ledger.state.position.index))
+
+    def get_rates():
+        document = json.loads(ledger.state.get_estimate(key).document_json)
+        own = get_own_estimate({"estimate": document}) or {}
+        return own.get("logical_error_rate"), document.get("logical_error_rate")
+
+    key = ledger.start_configuration(shots=100, estimate_precision=2)
+    run_estimate(1e-9)
+    request_estimate(1.5)
+    ledger.apply(RecomputeConfiguration(key, "no machine has the decoder's version"))
+    run_estimate(2e-9)
+    assert (expected := get_rates()) == pytest.approx((1e-9, 2e-9))
+    if is_cancelled:
+        request_estimate(1.2)
+        ledger.apply(CancelSweep(key.sweep_id))
+    request_estimate(1.3)
+    ledger.apply(build_judgement(ledger.state, key))
+    assert get_rates() == expected
+    run_estimate(2e-9)
+    assert get_rates() == pytest.approx(expected)
+    assert ledger.state.get_estimate(key).state == "completed" and not ledger.state.sweeps.active

@@ -102,6 +102,8 @@ def _build_request(
     new_estimate = EstimateStatus(
         entry.precision, is_conditional=not estimate or estimate.is_conditional
     )
+    if estimate and estimate.has_other_plan:  # No run can restore its `own_plan_estimate`.
+        new_estimate = replace(estimate, precision=entry.precision, state="running", reason=None)
     if estimate is None or not _has_runs(state, estimate.runs_key, estimate.run_count):
         return new_estimate
     if estimate.state in ("cancelled", "failed"):

@@ -221,6 +221,11 @@ class EstimateStatus(msgspec.Struct, frozen=True):
         """Whether the estimate is queued or running."""
         return self.state in ACTIVE_STATES
 
+    @property
+    def has_other_plan(self) -> bool:
+        """Whether the figures and `runs_key` are those of a `Replacement` that `keeps_counts`."""
+        return bool(msgspec.json.decode(self.document_json).get("has_other_plan"))
+
 
 class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Who computed a batch or a run, and what an audit compares.

@@ -11,7 +11,7 @@ import msgspec
 
 from qpunet.errors import UnavailableError
 from qpunet.ledger.audits import get_audited_runs
-from qpunet.ledger.entries import EndEstimate, PublishEstimate
+from qpunet.ledger.entries import EndEstimate, PublishEstimate, RecomputeConfiguration
 from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.ledger.state import LedgerState
 from qpunet.replication.host import LedgerHost
@@ -77,11 +77,22 @@ def build_publication(state: LedgerState, key: ConfigurationKey) -> PublishEstim
     )
 
 
+def _needs_new_plan(state: LedgerState, key: ConfigurationKey) -> bool:
+    """Whether a resumed estimate has a replacement's runs, which its own plan cannot extend."""
+    if state.get_phase(key) != "estimate" or (plan := state.get_plan(key)) is None:
+        return False
+    estimate = state.active_estimates[key]
+    return estimate.runs_key != format_runs_key(key, plan) and estimate.has_other_plan
+
+
 def build_judgement(
     state: LedgerState, key: ConfigurationKey
-) -> PublishEstimate | EndEstimate | None:
-    """Return `build_publication`. An error in it fails this estimate, and not each leader."""
+) -> PublishEstimate | RecomputeConfiguration | EndEstimate | None:
+    """Return an estimate's next entry. An error fails this estimate, and not each leader."""
     try:
+        if _needs_new_plan(state, key):
+            reason = "the first plan could not be continued"
+            return RecomputeConfiguration(key, reason, request_id=secrets.token_hex(16))
         return build_publication(state, key)
     except UnavailableError:
         raise
