@@ -269,8 +269,8 @@ def test_repeated_transient_failures_show_their_reason(host_count, worker_count,
     assert len(job.committed) > batch_count and not get_wait_reasons(simulation)
 
 
-@pytest.mark.xfail(reason="a slow processor reports CPU time as a long batch does", strict=True)
-def test_the_last_batch_of_a_twice_slower_processor_is_repeated():
+@pytest.mark.parametrize(("slowdown", "run_count"), [(1, 1), (1.2, 1), (2, 2), (3, 2)])
+def test_the_last_batch_of_a_twice_slower_processor_is_repeated(slowdown, run_count):
     simulation, _ = create_cluster(0, 0)
     worker = simulation.add_machine(1, is_worker=True)
     [job] = simulation.submit(
@@ -278,7 +278,7 @@ def test_the_last_batch_of_a_twice_slower_processor_is_repeated():
     )
     simulation.run(5)
     [lease] = worker.leases.values()
-    lease.seconds *= 2
+    lease.seconds *= slowdown
     simulation.add_machine(1, is_worker=True)
     simulation.run_until_idle(timeout=600)
-    assert job.finished_at and simulation.timeline_count == 2
+    assert job.finished_at < 250 and simulation.timeline_count == run_count

@@ -229,7 +229,11 @@ class Simulation:
                 self._finish_lease(executor, lease)
             elif self.now > lease.reported_at + 1:
                 lease.reported_at, count = self.now, len(assignment.keys)
-                self._send(executor, LeaseUsage(assignment.lease_id, lease.used_seconds, count))
+                fraction = lease.used_seconds / lease.seconds * len(assignment.indices) % 1
+                shot_count = int(fraction * BATCH_SIZE)
+                decoded = tuple((key, shot_count) for key in assignment.keys if shot_count)
+                usage = LeaseUsage(assignment.lease_id, lease.used_seconds, count, (), decoded)
+                self._send(executor, usage)
 
     def _finish_lease(self, executor, lease):
         assignment, costs = lease.assignment, []

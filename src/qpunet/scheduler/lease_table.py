@@ -24,6 +24,24 @@ _OVERRUN_FACTOR = 4
 _OVERLAP_SECONDS_PER_CORE = 8.0
 """A shorter lease of several members leaves room for another, which covers its start and end."""
 
+_MIN_PROJECTION_S = 3.0
+"""A rate of decoding is measured for at least this long, since nodes report it in steps."""
+
+
+def _project_end(lease: ActiveLease, usage: LeaseUsage, now: float) -> None:
+    """Update `lease.projected_end`. The sampling before the first decoded shot does not count."""
+    previous_count, count = (sum(n for _, n in x.decoded_shots) for x in (lease, usage))
+    start_time, start_count = lease.decoding_start
+    if not previous_count or count < previous_count:
+        lease.decoding_start, lease.projected_end = (now, count), -math.inf
+    elif count > previous_count and now > start_time + _MIN_PROJECTION_S:
+        shot_count = usage.running_count * lease.works[0].get_shot_count(
+            lease.assignment.indices[0]
+        )
+        lease.projected_end = now + (now - start_time) * (shot_count - count) / (
+            count - start_count
+        )
+
 
 def _get_member_load(machine: Machine, works: tuple[Work, ...], seconds: float) -> float:
     loads = [machine.get_batch_load(work) for work in works if work in machine.held] or [1.0]
@@ -115,6 +133,8 @@ class LeaseTable:
             for work in lease.works:
                 if not work.is_measured:
                     work.batch_seconds = max(work.batch_seconds, seconds)
+        if len(lease.assignment.indices) == 1:  # A lease of several has only short batches.
+            _project_end(lease, usage, now)
         lease.decoded_shots = usage.decoded_shots
         (self.decoding.add if usage.decoded_shots else self.decoding.discard)(lease)
         self._set_running_count(lease, min(usage.running_count, lease.running_count))

@@ -67,6 +67,8 @@ class ActiveLease:
         is_claiming: whether its work is withheld from other leases.
         is_cached: it only opens programs that its machine has just compiled.
         is_adopted: it began under another leader, and its first usage is not charged again.
+        decoding_start: when its current batches first had `decoded_shots`, and their sum then.
+        projected_end: when they will end, at their rate of decoding since then.
     """
 
     assignment: Assignment
@@ -90,6 +92,8 @@ class ActiveLease:
     is_adopted: bool = False
     has_failed: bool = False
     decoded_shots: tuple[tuple[ConfigurationKey, int], ...] = ()
+    decoding_start: tuple[float, int] = (0.0, 0)
+    projected_end: float = -math.inf
 
     @property
     def load(self) -> float:

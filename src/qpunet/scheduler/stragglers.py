@@ -37,8 +37,8 @@ def _is_repeated(lease: ActiveLease) -> bool:
 def is_straggler(lease: ActiveLease, machines: MachineTable, now: float) -> bool:
     """Return whether `lease` has stalled, or an idle machine would finish its work much sooner.
 
-    A slow processor or an endless loop reports CPU time as a long batch does, so an idle machine
-    also repeats a lease that has overrun, once.
+    A slow processor or an endless loop reports CPU time as a long batch does. The former shows in
+    `projected_end`, and an idle machine also repeats a lease that has overrun, once.
     """
     age_s = now - lease.started_at
     if age_s < _MIN_AGE_S or not lease.is_claiming:
@@ -64,6 +64,7 @@ def is_straggler(lease: ActiveLease, machines: MachineTable, now: float) -> bool
         return False
     seconds = max(lease.expected_seconds, lease.cpu_seconds)
     remaining_s = max(age_s * (seconds / max(lease.cpu_seconds, 1e-3) - 1), age_s / 2)
+    remaining_s = max(remaining_s, lease.projected_end - now)
     if not lease.is_compilation:
         if lease.assignment.phase == "sample":
             seconds /= min(spare.core_count, _BATCH_CORE_COUNT)
