@@ -147,6 +147,11 @@ class LedgerHost:
         return self._driver.disk.is_hung
 
     @property
+    def is_disk_writable(self) -> bool:
+        """Whether no write has failed lately. Otherwise the replica may not advance."""
+        return self._driver.disk.is_writable
+
+    @property
     def sent_bytes(self) -> Mapping[str, int]:
         """The bytes that this host has sent to other hosts, by method name."""
         return self._driver.rpc.sent_bytes

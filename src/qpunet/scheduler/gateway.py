@@ -167,7 +167,8 @@ class Gateway:
             session.queue_state()
         stream_id = next(self._stream_ids)
         for sequence_number in itertools.count():
-            if self.host.is_disk_hung:  # Without updates, the leader gives this host's work away.
+            # Without updates, the leader gives this host's work away.
+            if self.host.is_disk_hung or not (self.host.is_disk_writable or self.host.is_leader):
                 return
             update, sent_at = self._take_update(stream_id, sequence_number), time.monotonic()
             self._handle_grant(await self.host.call_leader(UPDATE, update, _UPDATE_TIMEOUT_S))
