@@ -95,6 +95,31 @@ def test_endless_units_are_charged_and_leave_another_user_a_share(cluster, keys)
         client.cancel(sweep_id)
 
 
+def test_users_with_unequal_sweeps_get_equal_cpu_time(cluster):
+    """The nodes' own costs are the measure. Shares by sweep would be 1 to 4."""
+    cluster.client.run(create_sweep(seed=100))  # No user is charged for loading the kernels.
+    (_, heavy_client), (_, light_client) = cluster.add_user(), cluster.add_user()
+    keys = {"shots": ENDLESS_SHOTS, "batch_size": 1 << 17, "sweep": {"link.fidelity": [0.95, 0.99]}}
+    light_ids = [light_client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=1 << 15))]
+    heavy_ids = [heavy_client.submit(create_sweep(seed=101 + index, **keys)) for index in range(4)]
+
+    def sum_cpu_seconds(sweep_ids):
+        rows = [row for x in sweep_ids for row in cluster.client.get_results(x)["configurations"]]
+        costs = [item for row in rows for item in (row["costs"] or {}).items()]
+        return sum(value for name, value in costs if name.endswith("_cpu_ns")) / 1e9
+
+    def find_shares():
+        seconds = [sum_cpu_seconds(light_ids), sum_cpu_seconds(heavy_ids)]
+        return seconds if sum(seconds) > 40 else None
+
+    try:
+        seconds = wait_until(find_shares, timeout=900)
+    finally:
+        for sweep_id in light_ids + heavy_ids:
+            cluster.client.cancel(sweep_id)
+    assert min(seconds) > 0.3 * sum(seconds)
+
+
 def test_a_second_machine_does_not_repeat_a_search(tmp_path):
     with RunningCluster(tmp_path / "cluster", ClusterSize(hosts=1, cores=0)) as cluster:
         cluster.client.create_worker_file(worker_file := tmp_path / "worker.toml")
