@@ -35,5 +35,5 @@ took 1.5 s a shot with 1,000 layers. With 4,000 layers, three shots had not ende
 Beside the 1,000-round sweep on a cluster of 2 cores, another user's small jobs took 2.8 and 5.1 s instead of 0.2 s, and a
 cancellation freed the nodes.
 
-This stays open. A time limit would make counts depend on the machine, and an approximate answer would not be exact matching.
-`test_a_long_memory_far_above_threshold_is_decoded_within_the_work_budget` shows it.
+A time limit would make counts depend on the machine, and an approximate answer would not be exact matching.
+The cause was [edges of weight 0](bug-matching-zero-weights.md).

@@ -12,6 +12,7 @@ from benchmarks.decoding.matching_problems import (
     list_defects,
 )
 from qpunet.decoding.matching import Matcher, build_matching_tables
+from qpunet.decoding.matching.contraction import ContractedGraph
 from qpunet.decoding.matching.paths import INFINITE_DISTANCE, MAX_EDGE_WEIGHT
 from qpunet.decoding.matching.trees import MAX_CACHED_VERTEX_COUNT
 from qpunet.errors import QpunetError
@@ -163,7 +164,29 @@ def test_shots_over_the_budget_fall_back_and_leave_later_shots_exact():
     problem = create_lattice_problem((1000, 3, 4), [0.5, 0.002, 0.002], 4, is_periodic=False)
     problem.syndromes[1::2] = np.isin(np.arange(problem.graph.node_count), [1, 2, 13, 50])
     result = compare_with_pymatching(problem)
+    assert (result.wrong_count, result.fallback_count) == (0, 0)
+    positive_graph = problem.graph._replace(edge_weights=32 * problem.graph.edge_weights + 1)
+    result = compare_with_pymatching(problem._replace(graph=positive_graph))
     assert (result.wrong_count, result.fallback_count) == (0, 2)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_contraction_keeps_the_minimum_weight_and_its_observables(seed):
+    rng, node_count = np.random.default_rng(seed), 7
+    edges = [
+        (node, int(rng.integers(-1, node)), int(rng.integers(3)), int(rng.integers(8)))
+        for node in [*range(node_count)] * 2
+    ]
+    expected = find_lightest_edge_sets(node_count, edges, 3)
+    contracted = ContractedGraph(*create_graph(node_count, edges))
+    for syndrome in range(1 << node_count):
+        defects, flips = contracted.contract_defects(
+            np.flatnonzero(syndrome >> np.arange(node_count) & 1)
+        )
+        mask, weight = (
+            decode_shot(create_matcher(contracted.graph), defects) if len(defects) else (0, 0)
+        )
+        assert weight == expected[:, syndrome].min() == expected[mask ^ int(flips[0]), syndrome]
 
 
 def test_distance_beyond_the_kernels_range_falls_back():
@@ -227,7 +250,6 @@ def test_tables_of_another_version_are_an_error():
         Matcher(tables | {"matching_version": np.array([99])})
 
 
-@pytest.mark.xfail(reason="PyMatching, the fallback, has no work budget", strict=True)
 def test_a_long_memory_far_above_threshold_is_decoded_within_the_work_budget():
     circuit = generate_memory("surface_code:rotated_memory_x", 5, 1200, 0.4)
     graph = create_circuit_problem(circuit, 1).graph

@@ -47,8 +47,8 @@ class FallbackMatcher:
         adjacency = scipy.sparse.coo_matrix((np.ones(len(ends)), ends.T), (node_count + 1,) * 2)
         self._components = connected_components(adjacency, directed=False)[1]
 
-    def decode_shot(self, shot: int, defects: Array) -> tuple[Array, int]:
-        """Return the prediction and the weight. `shot` only names the shot in errors."""
+    def check_shot(self, shot: int, defects: Array) -> None:
+        """Raise `ValueError` unless `defects` have a matching. `shot` only names them."""
         check_range(f"shot {shot}", defects, 0, self._node_count - 1)
         if len(unordered := np.flatnonzero(np.diff(defects) <= 0)):
             first, second = defects[unordered[0] : unordered[0] + 2]
@@ -62,6 +62,9 @@ class FallbackMatcher:
                 f"shot {shot} has no matching: the component of node {defects[is_odd][0]} "
                 "has an odd number of defects and no boundary"
             )
+
+    def decode_shot(self, defects: Array) -> tuple[Array, int]:
+        """Return the prediction and the weight of `defects` that pass `check_shot`."""
         syndrome = np.zeros(self._node_count, np.uint8)
         syndrome[defects] = 1
         flips, weight = self._matching.decode(syndrome, return_weight=True)

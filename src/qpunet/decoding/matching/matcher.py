@@ -5,11 +5,12 @@ import functools
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
+from qpunet.decoding.matching.contraction import ContractedGraph
 from qpunet.decoding.matching.fallback import FallbackMatcher
 from qpunet.decoding.matching.paths import allocate_search
 from qpunet.decoding.matching.shots import UNSOLVED, Shots, decode_shots
 from qpunet.decoding.matching.state import allocate_state, allocate_syndrome
-from qpunet.decoding.matching.tables import load_tables
+from qpunet.decoding.matching.tables import build_matching_tables, load_tables
 
 
 class Matcher:
@@ -61,9 +62,32 @@ class Matcher:
         decode_shots(self._state, self._syndrome, shots)
         for shot in np.flatnonzero(shots.weights == UNSOLVED).tolist():
             nodes = shots.defects[defect_offsets[shot] : defect_offsets[shot + 1]]
-            shots.predictions[shot], shots.weights[shot] = self._fallback.decode_shot(shot, nodes)
-            self.fallback_count += 1
+            self._fallback.check_shot(shot, nodes)
+            shots.predictions[shot], shots.weights[shot] = self._decode_over_budget(nodes)
         return shots.predictions, shots.weights
+
+    def _decode_over_budget(self, defects: Array) -> tuple[Array, int]:
+        """Return one shot's prediction and weight, on the contracted graph or from PyMatching."""
+        if self._tables.edge_weights.all():
+            self.fallback_count += 1
+            return self._fallback.decode_shot(defects)
+        defects, flips = self._contracted_graph.contract_defects(defects)
+        if not len(defects):
+            return flips, 0
+        predictions, weights = self._contracted_matcher.decode(np.array([0, len(defects)]), defects)
+        self.fallback_count = self._contracted_matcher.fallback_count
+        return predictions[0] ^ flips, int(weights[0])
+
+    @functools.cached_property
+    def _contracted_graph(self) -> ContractedGraph:
+        tables = self._tables
+        return ContractedGraph(
+            len(tables.near_rows), tables.edge_nodes, tables.edge_weights, tables.edge_observables
+        )
+
+    @functools.cached_property
+    def _contracted_matcher(self) -> "Matcher":
+        return Matcher(build_matching_tables(*self._contracted_graph.graph))
 
     @functools.cached_property
     def _fallback(self) -> FallbackMatcher:
