@@ -11,6 +11,7 @@ from qpunet.circuit.parser import parse_circuit
 from qpunet.error_model.graphs import find_logical_graph
 from qpunet.estimation.prediction import DetectorGraph, measure_distances, predict_error_rate
 from qpunet.estimation.prediction_walks import build_logical_class
+from tests.support.estimates import create_estimator
 from tests.support.plans import sample_error_rate
 from tests.support.simulation import compile_text
 
@@ -95,9 +96,37 @@ def test_no_prediction_where_walks_do_not_describe_the_errors(text):
     assert predict_error_rate(circuit, circuit) is None
 
 
-@pytest.mark.xfail(reason="the conversion was fitted above 1e-6", strict=True)
 @pytest.mark.parametrize(("distance", "probability"), [(3, 1e-4), (21, 0.01)])
 def test_prediction_of_a_low_rate_is_within_a_factor_of_ten(distance, probability):
     text, expected = build_repetition_codes((distance, probability))
     circuit = parse_circuit(text)
     assert expected / 10 < predict_error_rate(circuit, circuit) < 10 * expected
+
+
+def estimate_rate(compiled, directory):
+    estimator = create_estimator(compiled, directory)
+    return np.mean([estimator.execute_run(0, index).rate for index in range(3)])
+
+
+def test_prediction_of_a_cut_at_low_noise_is_within_a_factor_of_ten(tmp_path):
+    text = generate_circuit_text("surface_code:rotated_memory_z", 9, 4, 0.0001)
+    sections = {"network": {"qpu_count": 4}, "link": {"fidelity": 0.999}, "qpu": {"t2": 1000}}
+    plan = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
+    compiled = compile_text(text, sections, {"plan": plan})
+    expected = estimate_rate(compiled, tmp_path)
+    assert expected / 10 < compiled.summary["predicted_error_rate"] < 10 * expected
+
+
+@pytest.mark.xfail(reason="a walk sum only approximates the rate", raises=AssertionError)
+def test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two(tmp_path_factory):
+    text = generate_circuit_text("surface_code:rotated_memory_x", 15, 15, 0.0003)
+    sections = {"network": {"qpu_count": 10}, "link": {"fidelity": 0.999}, "qpu": {"t2": 60}}
+    rows = []
+    for plan in (
+        {"partition": "hypergraph", "remote_gate": "gate", "packing": "full"},
+        {"partition": "graph", "remote_gate": "state", "effort": 0.1},
+    ):
+        compiled = compile_text(text, sections, {"plan": plan})
+        rate = estimate_rate(compiled, tmp_path_factory.mktemp("estimate"))
+        rows.append((compiled.summary["predicted_error_rate"], rate))
+    assert min(rows)[1] < 2 * max(rows)[1]

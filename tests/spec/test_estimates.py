@@ -79,6 +79,7 @@ def test_rate_below_the_floor_stops_with_an_upper_bound():
         (1e-9, {"errors": 3, "kept_shots": 10**6}, "3 errors in 1,000,000"),
         (1e-4, {"errors": 0, "kept_shots": 10**6}, "0 errors in 1,000,000"),
         (1e-13, {"predicted_error_rate": 1e-5}, "predicted_error_rate = 1.00e-05"),
+        (1e-13, {"predicted_error_rate": 1e-6}, "predicted_error_rate = 1.00e-06"),
         (1e-7, {"errors": 1, "kept_shots": 10**6, "predicted_error_rate": 1e-6}, None),
     ],
 )

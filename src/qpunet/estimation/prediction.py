@@ -1,7 +1,7 @@
 """Predicts a circuit's logical error rate from its error model, without sampling."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
@@ -25,6 +25,8 @@ MAX_HYPEREDGE_SHARE = 0.1
 """With a larger share of faults that flip over two detectors, walks miss the likely errors."""
 _RATE_FACTOR, _DISTANCE_FACTOR = 0.028, 1.36
 """They convert a walk sum to a rate, and were fitted to samples: see journal/prediction.md."""
+_LOW_RATE_FACTOR, _LOW_DISTANCE_FACTOR = 0.034, 1.74
+"""The same for the walk sum's power 7/8, fitted to estimates down to 1e-40."""
 _MAX_SOURCE_WORK = 2_000_000
 
 
@@ -38,6 +40,13 @@ def convert_walk_sum(walk_sum: float, distance: int) -> float:
     return (
         _RATE_FACTOR * math.prod([_DISTANCE_FACTOR] * distance) * float(raise_to_exponent(walk_sum))
     )
+
+
+def _convert_walk_sum_at_any_rate(walk_sum: float, distance: int) -> float:
+    """Like `convert_walk_sum`, which holds only near threshold, where many walks share an error."""
+    power = math.sqrt(walk_sum) * math.sqrt(math.sqrt(walk_sum) * math.sqrt(math.sqrt(walk_sum)))
+    low_count = math.prod([_LOW_DISTANCE_FACTOR] * distance, start=_LOW_RATE_FACTOR * power)
+    return min(low_count, convert_walk_sum(walk_sum, distance))
 
 
 class DetectorGraph:
@@ -109,20 +118,33 @@ def build_prediction_model(circuit: Circuit, sensitivities: Sensitivities) -> Er
     return merge_fault_sites(circuit, *sites, should_decompose=True)
 
 
-def count_logical_errors(
-    model: ErrorModel, distances: Mapping[int, int], max_source_work: int = _MAX_SOURCE_WORK
+def _sum_class_errors(
+    model: ErrorModel,
+    distances: Mapping[int, int],
+    max_source_work: int,
+    convert_sum: Callable[[float, int], float],
 ) -> float:
-    """Return the predicted mean number of mispredicted observables in a shot.
-
-    Raises:
-        HyperedgeError: a fault of `model` does not split into edges.
-    """
     model = split_hyperedges(model)
     ends = list_edge_ends(model.list_detectors())
     graph = DetectorGraph(ends, model.pack_observables(), distances, max_source_work)
     # A decoder corrects a fault with p > 1/2 by default, unless it flips no detector.
     weights = compute_weight(np.minimum(model.probabilities, 1 - model.probabilities))
-    return graph.count_errors(weights) + math.fsum(model.probabilities[graph.is_undetectable])
+    error_count = 0.0
+    for item in graph.classes.values():
+        if walk_sum := item.sum_walks(weights):
+            error_count += convert_sum(walk_sum, item.distance)
+    return error_count + math.fsum(model.probabilities[graph.is_undetectable])
+
+
+def count_logical_errors(
+    model: ErrorModel, distances: Mapping[int, int], max_source_work: int
+) -> float:
+    """Return the planner's objective: `DetectorGraph.count_errors` and the undetectable faults.
+
+    Raises:
+        HyperedgeError: a fault of `model` does not split into edges.
+    """
+    return _sum_class_errors(model, distances, max_source_work, convert_walk_sum)
 
 
 def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
@@ -137,7 +159,9 @@ def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
         model = build_prediction_model(distributed, propagate_deterministic(distributed))
         if not is_graphlike(model.list_detectors().sizes):
             return None
-        error_count = count_logical_errors(model, measure_distances(uncut))
+        error_count = _sum_class_errors(
+            model, measure_distances(uncut), _MAX_SOURCE_WORK, _convert_walk_sum_at_any_rate
+        )
     except RefusalError:
         return None
     max_rate = 1 - 0.5**model.observable_count

@@ -305,8 +305,8 @@ def _find_conflict(
             "which raised noise hides"
         )
     prediction = inputs.predicted_error_rate or 0.0
-    # The prediction's logarithm is reliable only to a factor of 2.
-    if prediction * prediction > 100 * max(high, RATE_FLOOR):
+    # The prediction's logarithm is reliable only to a factor of 1.5.
+    if prediction**1.5 > 100 * max(high, RATE_FLOOR):
         return (
             f"the runs give {interval.rate:.2e}, far below predicted_error_rate = "
             f"{prediction:.2e}, so they may have missed a failure mode"
