@@ -16,6 +16,7 @@ from qpunet.analysis.slopes import NORMAL_QUANTILE, Slope, fit_slope
 from qpunet.arrays import Array
 from qpunet.spec.aliases import Document
 from qpunet.spec.rates import convert_to_round_rate
+from qpunet.spec.results import count_used_observables
 
 _REFINED_POINT_COUNT = 65
 _EXTRAPOLATED_LENGTH = 10.0
@@ -111,7 +112,8 @@ def _bound_saturated_round_rate(row: Row) -> float | None:
     """Return a lower bound on the rate per round if the observables of a basis may be random."""
     bounds, is_saturated = [], False
     for result in row.results:
-        rate, count = build_row(result).points["rate"], len(result["observable_errors"])
+        rate = build_row(result).points["rate"]
+        count = count_used_observables(result["plan"], len(result["observable_errors"]))
         limit, margin = 1 - 0.5**count, _SATURATED_MARGIN_FACTOR * (rate.high - rate.value)
         is_saturated |= rate.value + margin >= limit
         low = max(min(rate.value, limit) - margin, rate.low / 2)

@@ -88,7 +88,7 @@ def _pool_counts(runs: Sequence[Result]) -> Document:
                 impossible_shots=count_impossible_shots(run),
             )
         )
-    counts = build_accuracy(tally, len(tally.observable_errors), runs[0]["rounds"])
+    counts = build_accuracy(tally, len(tally.observable_errors), runs[0]["rounds"], runs[0]["plan"])
     if "impossible_fraction" in runs[0] and (kept_shots := tally.shot_count - tally.discards):
         counts |= {
             "outcome_counts": _add_counts(run["outcome_counts"] for run in runs) or None,

@@ -86,6 +86,7 @@ class _Plan(_BatchSizes):
     expected_faults: dict[str, float]
     pairs_by_style: dict[str, _Count]
     qubit_count: _Count
+    used_observable_count: NotRequired[_Count]
     routing_digest: NotRequired[_Digest]
     noiseless_digest: NotRequired[_Digest]
     logical_operators: NotRequired[list[str]]

@@ -130,6 +130,7 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
         "qubit_count": circuit.qubit_count,
         "detector_count": len(circuit.detectors),
         "observable_count": len(circuit.observables),
+        "used_observable_count": int(np.count_nonzero(np.diff(circuit.observables.offsets))),
         "measurement_count": circuit.measurement_count,
         "ebits_per_shot": pilot.ebits_per_shot,
         "remote_gate_count": protocols.remote_gate_count,

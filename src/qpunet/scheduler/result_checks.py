@@ -75,6 +75,7 @@ class _WorkerSummary(msgspec.Struct):
     qpus: list[_QpuSummary]
     links: list[_LinkSummary]
     partition: list[_Count | None] | None
+    used_observable_count: _Count = 0
     noiseless_digest: str = ""
     logical_operators: tuple[str, ...] = ()
 

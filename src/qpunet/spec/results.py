@@ -86,7 +86,17 @@ def _add_round_figures(
     }
 
 
-def build_accuracy(tally: Tally, observable_count: int, round_count: int | None) -> Document:
+def count_used_observables(plan: Mapping[str, Any] | None, observable_count: int) -> int:
+    """Return how many observables can flip: those with a term. Older plans count every index."""
+    return int((plan or {}).get("used_observable_count") or observable_count)
+
+
+def build_accuracy(
+    tally: Tally,
+    observable_count: int,
+    round_count: int | None,
+    plan: Mapping[str, Any] | None = None,
+) -> Document:
     """Return a result's error counts, rates and intervals."""
     kept_shots = tally.shot_count - tally.discards
     rate = interval = None
@@ -102,7 +112,7 @@ def build_accuracy(tally: Tally, observable_count: int, round_count: int | None)
         "confidence_interval": interval,
         "rounds": round_count,
     }
-    return _add_round_figures(figures, observable_count, round_count)
+    return _add_round_figures(figures, count_used_observables(plan, observable_count), round_count)
 
 
 def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Document:
@@ -225,9 +235,12 @@ def build_configuration_result(
         "decoder": decoder or parameters["decoder"],
         "engine_version": engine_version,
         "timeline_digest": plan.get("timeline_digest"),
-        **build_accuracy(totals.tally, observable_count, round_count),
+        **build_accuracy(totals.tally, observable_count, round_count, plan),
         "predicted_error_rate": plan.get("predicted_error_rate") if is_predictable else None,
-        "estimate": estimate and _add_round_figures(estimate, observable_count, round_count),
+        "estimate": estimate
+        and _add_round_figures(
+            estimate, count_used_observables(plan, observable_count), round_count
+        ),
         **_build_communication(totals, plan),
         "outcome_digest": totals.outcome_digest if totals.tally.shot_count else None,
         "costs": dict(totals.costs),
