@@ -84,3 +84,11 @@ def test_budget_that_only_a_discarded_two_hop_pair_exceeds_is_refused():
             {"placement": [0, 2]},
             {"network": network, "budget": budget, "link": {"cutoff": "inf"}},
         )
+
+
+@pytest.mark.parametrize("link", [{}, {"memory_t2": "inf", "cutoff": "inf"}])
+def test_min_pair_fidelity_that_no_pair_can_miss_adds_no_ebit(link):
+    network = {"qpu_count": 3, "topology": "line"}
+    budget = {"max_ebits": 2, "min_pair_fidelity": 0.8}
+    sections = {"network": network, "budget": budget, "link": link}
+    assert compile_plan_file(TEXT, {"placement": [0, 2]}, sections).summary["ebits_per_shot"] == 2

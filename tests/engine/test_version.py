@@ -11,6 +11,7 @@ SECTIONS = {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}, 
 DIGESTS_BY_VERSION = {
     3: ("32bfd25ee09850e35d6f8f3ebdb5e022", "3fc628f073d26a63c6ebd0b503887b81"),
     4: ("9ef4beccc900417c8ed534dad97e09af", "6885065054601fd2cfe3f0dc9092dba4"),
+    5: ("f5ead976fa0787a694706e15756e7e54", "74956544014cc5e571f673439b611e91"),
 }
 
 

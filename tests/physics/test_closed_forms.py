@@ -8,7 +8,13 @@ import pytest
 
 from qpunet.spec.batches import INFIDELITY_SCALE
 from tests.support.distributions import assert_rate, assert_same_rates, sample_measurements
-from tests.support.timelines import ATTEMPT_TIME, SHOT_COUNT, compute_mean_decay, simulate_cut
+from tests.support.timelines import (
+    ATTEMPT_TIME,
+    SHOT_COUNT,
+    compute_mean_decay,
+    get_mean_duration,
+    simulate_cut,
+)
 
 PREFETCHING = {"objective": "duration"}
 
@@ -423,3 +429,37 @@ def test_pure_amplitude_damping_has_second_order_phase_errors():
     evaluation = simulate_cut("I[delay=1ms] 0", [0], 64, qpu=qpu).compiled.plan.evaluation
     expected = [0, 1e-12 / 4, math.expm1(-0.5e-12) ** 2 / 4, 1e-12 / 4]
     np.testing.assert_allclose(evaluation.group_channels, [expected], rtol=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("probability", "cutoff_s"), [(0.05, 0.002), (0.2, 0.0027), (0.99, 0.0003), (0.9999, 0.0005)]
+)
+def test_pair_that_expires_before_its_purification_is_generated_again(probability, cutoff_s):
+    """Once one of two pairs arrives, the other has until the cutoff. Then both restart."""
+    failure = 1 - probability
+    expiry, single = failure ** int(cutoff_s / ATTEMPT_TIME), 2 * probability * failure
+    success = 1 - failure**2 - single * expiry
+    expected = (1 + single * (1 - expiry) / probability) / success
+    link = {"success_probability": probability, "cutoff": cutoff_s, "purification_rounds": 1}
+    batch = simulate_choi_circuit(link=link)
+    assert get_mean_attempt_times(batch) == approximate_mean(expected, expected)
+
+
+@pytest.mark.parametrize(
+    ("hop_count", "link"),
+    [
+        (3, {"success_probability": 0.005, "cutoff": 0.1}),
+        (2, {"cutoff": 0.002}),
+        (1, {"purification_rounds": 2, "cutoff": 0.01}),
+    ],
+)
+def test_postponed_swapped_or_purified_pair_rarely_delays_its_use(hop_count, link):
+    """It ends 1.5 standard deviations early, so even an exponential time adds exp(-2.5) means."""
+    rounds = "RX 0\nR 3\nREPEAT 300 {\nI[delay=10ms] 0 3\nMX 0\nM 3\n}\n"
+    text = "RX 1\nR 2\nCX 1 2\nCZ 0 1 3 2\nMX 0 1 2"
+    sections = {"network": {"topology": "line"}, "link": link, "qpu": {"measurement_time": 1e-5}}
+    pair_s, total_s = (
+        get_mean_duration(simulate_cut(each, [0, 0, hop_count, hop_count], 20_000, **sections))
+        for each in (text, rounds + text)
+    )
+    assert total_s - 3.003 < 1.5 * math.exp(-2.5) * pair_s

@@ -7,6 +7,7 @@ from qpunet.compiler.pilot import Pilot
 from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_sampler import ClockSampler
+from qpunet.engine.fault_format import PAIR_CLASS
 from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.spec.configuration import Budget
 
@@ -31,6 +32,19 @@ def _sample_group(sampler: ClockSampler, key: int, pilot: Pilot) -> Array:
     return np.array([ebits, totals.scalars[columns.DURATION] / LANE_COUNT * pilot.tick_s])
 
 
+def _can_miss_fidelity(pilot: Pilot) -> bool:
+    """Return False if every pair meets `min_pair_fidelity` after each hop has waited `cutoff`."""
+    hardware, routes = pilot.problem.hardware, pilot.problem.routes
+    error_rate = float(pilot.faults.decay_classes[PAIR_CLASS]["error_rate"]) / pilot.tick_s
+    max_ages_s = (
+        routes.hop_counts * hardware.link.cutoff + get_protocol_time(hardware) / PICOSECONDS
+    )
+    infidelities = pilot.faults.pairs["errors"].sum(axis=1, dtype=float)
+    if error_rate:
+        infidelities += np.minimum(error_rate * max_ages_s, 1)
+    return bool(hardware.min_pair_fidelity > max(1 - infidelities.max(), 0))
+
+
 def _compute_retry_costs(pilot: Pilot) -> Array:
     """Return the ebits and seconds that the costliest retry adds, or 0 if none can occur."""
     hardware, routes = pilot.problem.hardware, pilot.problem.routes
@@ -45,7 +59,7 @@ def _compute_retry_costs(pilot: Pilot) -> Array:
     can_expire = np.isfinite(hardware.link.cutoff)
     # A pair counts as an ebit once it is purified or swapped, even if the result then expires.
     holds_ebits = is_purified or np.bincount(routes.hop_requests).max() > 2
-    can_lose_ebits = can_fail or hardware.min_pair_fidelity > 0 or (can_expire and holds_ebits)
+    can_lose_ebits = can_fail or _can_miss_fidelity(pilot) or (can_expire and holds_ebits)
     ebit_count = np.bincount(routes.hop_requests, 2**routes.hop_rounds).max()
     retry_s = routes.pair_times.max() + ebit_count * protocol_s
     return np.array([ebit_count * can_lose_ebits, retry_s]) if can_retry else np.zeros(2)

@@ -11,9 +11,10 @@ from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.lowering.link_timeline import TimingProblem
+from qpunet.compiler.pair_times import measure_routes
 from qpunet.compiler.pilot import Pilot, run_pilot
 from qpunet.compiler.protocols import DistributedCircuit, write_protocols
-from qpunet.compiler.routes import Routes, check_links, order_routes
+from qpunet.compiler.routes import Routes, order_routes
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.schedule.clocks import Schedule
@@ -200,9 +201,12 @@ def evaluate_routing(
     _check_operation_times(circuit, routing, hardware)
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
-    graph, pools, schedule = schedule_circuit(protocols, hardware, cache_directory)
-    routes = order_routes(protocols, graph.tasks["pair"][schedule.request_tasks], hardware)
-    check_links(routes, hardware)
+    pair_routes = measure_routes(protocols, hardware)
+    graph, pools, schedule = schedule_circuit(protocols, pair_routes, hardware, cache_directory)
+    pairs = graph.tasks["pair"][schedule.request_tasks]
+    routes = order_routes(protocols, pairs, hardware)._replace(
+        pair_times=pair_routes.pair_times[pairs], pair_deviations=pair_routes.pair_deviations[pairs]
+    )
     problem = TimingProblem(hardware, graph.tasks, schedule, routes, pools, options.prefetch)
     waiting, pilot = _simulate_waits(protocols, graph, problem)
     return Evaluation(

@@ -31,8 +31,9 @@ class Routes(NamedTuple):
         hop_rounds: each hop's purification rounds.
         hop_attempt_counts: the pairs that each hop attempts at once.
         is_direct: by request, whether it has one hop and no purification.
-        pair_times: the rough seconds that each request takes to deliver its pair.
-        pair_deviations: the rough standard deviation of that time.
+        pair_times: the mean seconds that each request takes to deliver its pair. Unless it is
+            direct, `order_routes` only guesses this, and `measure_routes` samples it.
+        pair_deviations: the standard deviation of that time.
     """
 
     offsets: Array

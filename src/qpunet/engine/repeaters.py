@@ -220,6 +220,26 @@ def _purify_fresh_pair(
     return mask, time, pair
 
 
+@inline_int64_kernel
+def _replace_expired_pairs(
+    route: Route, hop: int, mask: Vector, time: Vector, other_time: Vector
+) -> tuple[Vector, Vector]:
+    """Return the earlier and the later time of two parallel pairs, at most the cutoff apart.
+
+    The earlier pair is generated again after the other's last attempt that could have been in time.
+    """
+    link = route.hops[hop]
+    attempt_count = np.float32(np.floor((link.cutoff + 0.5) / max(link.attempt_ticks, 1.0)))
+    lifetime = to_ticks(link, broadcast(attempt_count), route.integers.dtype)
+    while True:
+        first_time, time = min(time, other_time), max(time, other_time)
+        mask &= (time - first_time > link.cutoff) & ~is_abandoned(route, time)
+        if not pack_mask(mask):
+            return first_time, time
+        _add_count(route, hop, EXPIRED, mask, 1.0)
+        other_time = _herald_pair(route, hop, mask, select(mask, first_time + lifetime, first_time))
+
+
 @int64_kernel
 def _purify_hop(route: Route, hop: int, mask: Vector, time: Vector) -> None:
     """Generate and purify from `time` until the hop's slot holds a pair of the top level."""
@@ -234,8 +254,8 @@ def _purify_hop(route: Route, hop: int, mask: Vector, time: Vector) -> None:
         if link.parallel_attempts > 1:
             needs_two = mask & (_load_integer(route, first_level, _TIME) < 0)
             other_time = _herald_pair(route, hop, needs_two, start)
-            _store_pair(route, first_level, needs_two, min(time, other_time), fresh)
-            time = max(time, other_time)
+            first_time, time = _replace_expired_pairs(route, hop, needs_two, time, other_time)
+            _store_pair(route, first_level, needs_two, first_time, fresh)
         is_finished, time, pair = _purify_fresh_pair(route, hop, mask, time, fresh)
         is_finished |= mask & is_abandoned(route, time)
         _store_pair(route, hop, is_finished, time, pair)

@@ -9,7 +9,7 @@ from qpunet.arrays import Array
 from qpunet.compiler.cache import call_cached
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
-from qpunet.compiler.routes import Routes, order_routes
+from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.blocks import assign_clocks
 from qpunet.compiler.schedule.clocks import INPUT, Schedule
 from qpunet.compiler.schedule.grouping import group_steps
@@ -58,10 +58,12 @@ def _schedule_tasks(
 
 
 def schedule_circuit(
-    distributed: DistributedCircuit, hardware: Hardware, cache_directory: Path | None = None
+    distributed: DistributedCircuit,
+    routes: Routes,
+    hardware: Hardware,
+    cache_directory: Path | None = None,
 ) -> tuple[TaskGraph, Pools, Schedule]:
-    """Return a deadlock-free schedule of a circuit from `write_protocols`."""
-    routes = order_routes(distributed, np.arange(len(distributed.route_offsets) - 1), hardware)
+    """Return a deadlock-free schedule of a circuit, whose `routes` are in the order of pairs."""
     graph = find_tasks(distributed, hardware)
     pools = size_pools(distributed, graph.tasks, routes, hardware)
     lock_offsets = np.append(0, np.cumsum(pools.sizes[0]))

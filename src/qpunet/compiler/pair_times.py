@@ -1,0 +1,58 @@
+"""Measures how long swapped and purified pairs take, which has no closed form."""
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.lowering.link_timeline import TimingProblem
+from qpunet.compiler.pilot import run_pilot
+from qpunet.compiler.protocols import DistributedCircuit
+from qpunet.compiler.routes import Routes, check_links, order_routes
+from qpunet.compiler.schedule.clocks import CLOCK, INPUT, TIME, Schedule
+from qpunet.compiler.schedule.slots import Pools
+from qpunet.compiler.schedule.tasks import TASK
+from qpunet.compiler.waiting_sites import GROUP
+from qpunet.engine.clock_sampler import ClockSampler
+from qpunet.engine.timeline_format import LANE_COUNT
+
+
+def _sample_pair_times(routes: Routes, hardware: Hardware) -> Array:
+    """Return seconds, shape (requests, shots), for requests that start at once on free slots."""
+    count = len(routes.is_direct)
+    clocks = np.full(count + 1, -1, CLOCK)
+    clocks["input_stop"], clocks["request"] = np.arange(count + 1), np.arange(-1, count)
+    finish_times, inputs = np.zeros(hardware.qpu_count, TIME), np.zeros(count, INPUT)
+    schedule = Schedule(finish_times, np.arange(count), np.zeros(count), clocks, inputs, 1)
+    tasks = np.zeros(count, TASK)
+    tasks["release_task"] = -1
+    pools = Pools(*np.zeros((3, 2, hardware.qpu_count), np.int64))
+    problem = TimingProblem(hardware, tasks, schedule, routes, pools, prefetch=False)
+    pilot = run_pilot(problem, np.zeros(0, GROUP))
+    sampler, groups = ClockSampler(pilot.timeline, pilot.faults), []
+    for key in range(pilot.shot_count // LANE_COUNT):
+        sampler.run(key)
+        groups.append(sampler.clocks[1:] * pilot.tick_s)
+    return np.hstack(groups)
+
+
+def measure_routes(distributed: DistributedCircuit, hardware: Hardware) -> Routes:
+    """Return the routes in the order of pairs, with sampled times for those that are not direct.
+
+    Raises:
+        RefusalError: a pair is practically never delivered.
+    """
+    routes = order_routes(distributed, np.arange(len(distributed.route_offsets) - 1), hardware)
+    check_links(routes, hardware)
+    pairs = np.flatnonzero(~routes.is_direct)
+    if len(pairs):
+        first_pairs: dict[bytes, int] = {}
+        keys = (routes.qpus[routes.offsets[pair] : routes.offsets[pair + 1]] for pair in pairs)
+        representatives = [
+            first_pairs.setdefault(key.tobytes(), pair)
+            for key, pair in zip(keys, pairs.tolist(), strict=True)
+        ]
+        distinct_pairs, rows = np.unique(representatives, return_inverse=True)
+        times = _sample_pair_times(order_routes(distributed, distinct_pairs, hardware), hardware)
+        routes.pair_times[pairs] = times.mean(axis=1)[rows]
+        routes.pair_deviations[pairs] = times.std(axis=1)[rows]
+    return routes
