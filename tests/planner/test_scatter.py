@@ -78,6 +78,16 @@ def test_sorting_products_again_keeps_the_choices_of_unchanged_gates():
     assert modes.tolist() == [TELEPORTED] * 2 + [UNSHARED] * 2
 
 
+def test_state_teleportation_on_a_large_fixed_partition_is_as_good_as_in_version_0_2():
+    text = generate_circuit_text("surface_code:rotated_memory_z", 21, 10, 0.001)
+    sections = {"qpu": {"t2": 60}, "network": {"qpu_count": 19}, "link": {"fidelity": 0.97}}
+    plan = compile_text(
+        text, sections, {"plan": {"partition": "graph", "remote_gate": "state"}}
+    ).plan
+    earlier_objective = 2.6e-5
+    assert plan.alternatives[0]["objective"] < 1.3 * earlier_objective
+
+
 def predict_on_nearly_full_qpus(text, data_qubits, plan):
     sections = {"qpu": {"t2": 60}, "network": {"qpu_count": 10, "data_qubits": data_qubits}}
     return compile_text(text, sections, {"plan": plan | {"effort": 0.2}}).summary[

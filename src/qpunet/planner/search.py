@@ -162,13 +162,18 @@ class Search:
         replica_count = int(work) // (_REPLICA_WORK_PER_PIN * self._pin_count)
         replica_count = min(max(replica_count, 1), _MAX_REPLICA_COUNT)
         may_mix = not self.builder.problem.needs_sampling
+        options, temperatures = self.builder.configuration.plan, rung.temperatures
+        has_only_moves = options.partition != "auto" and options.remote_gate == "state"
+        if has_only_moves and replica_count == 1 and rung is _RUNGS[-1]:
+            # Moves within a phase start at this rung, and need the higher temperature.
+            temperatures = (max(temperatures),)
 
         def refine_candidate(task: tuple[Candidate, int]) -> Candidate:
             candidate, replica = task
             if trial := self.trials.get(candidate):
                 candidate = dataclasses.replace(candidate, timing=trial.timing)
             refinement = Refinement(
-                temperature=rung.temperatures[replica % len(rung.temperatures)],
+                temperature=temperatures[replica % len(temperatures)],
                 work=int(work * self._effort / replica_count),
                 seed=self._run_index * _MAX_REPLICA_COUNT + replica,
                 is_final=rung.is_final,
