@@ -14,6 +14,15 @@ Earlier measurements left these suspicions. Each figure below is from one run, o
 
 The wait of 35 to 65 s after the loss of 897 workers was not run again.
 
+A second attempt used fewer cores, which other work shared at a load of 30 to 70. It reproduced nothing either.
+
+| Run | Result |
+|---|---|
+| `busy-user` on 4 cores | No violation in 11,233 requests. The 32 replays took 76 s of the 120 s allowed. |
+| Two users at reference size on 2 cores, twice | 183 and 169 CPU seconds after 231 s, and 117 and 110 after 148 s. No sample differed by over 16. |
+| A third user's 71 small jobs in the second run | 1.1 s in the median and 2.8 s at worst. That is too few to exclude 1%. |
+| `test_users_with_unequal_sweeps_get_equal_cpu_time`: one sweep against four with larger batches | 19.8 and 20.7 CPU seconds by the nodes' costs. With shares by sweep planted, it fails with 7.9 and 32.1. |
+
 ## Nodes' memory
 
 Three hosts shared 3 cores for 9 minutes. Two users ran 1,376 new configurations of distance 7 to 13 and 200,000 shots.
