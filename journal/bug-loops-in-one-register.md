@@ -8,6 +8,7 @@ with a loop into two registers, and with a register that two loops share.
 **Fix.** `importers/rounds.py` knows the `for` loops and subcircuits that enclose each record. Bits share rounds only if the same loops
 overwrite them. In unrolled code, two bits of one qubit that are not written alternately prove a boundary between them. It is taken where the registers,
 the order of execution or these constraints alone leave one position. Otherwise the circuit is refused.
+Cirq's repetition IDs are not sorted as part of a key, which gave `0:a 0:b 1:a 1:b` for two loops.
 
 Unrolled measurements of different qubits still share rounds. Separating them by their order was rejected: Cirq's insertion strategy and a
 transpiler can turn `a b a b` into `a a b b`, so the layout would depend on the depth of the gates.

@@ -171,10 +171,11 @@ def test_inner_loops_over_registers_share_the_outer_loops_rounds():
     assert read_result_order(text, 8).tolist() == [2, 3, 0, 1, 6, 7, 4, 5]
 
 
-def test_repeated_cirq_subcircuits_share_no_round():
+@pytest.mark.parametrize("has_ids", [False, True])
+def test_repeated_cirq_subcircuits_share_no_round(has_ids):
     a, b = cirq.LineQubit.range(2)
     first, second = (
-        cirq.CircuitOperation(cirq.FrozenCircuit(cirq.measure(q)), 2, use_repetition_ids=False)
+        cirq.CircuitOperation(cirq.FrozenCircuit(cirq.measure(q)), 2, use_repetition_ids=has_ids)
         for q in (a, b)
     )
     assert list_outcomes(convert_circuit_object(cirq.Circuit(first, cirq.X(b), second))) == {"0011"}

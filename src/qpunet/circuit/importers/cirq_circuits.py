@@ -189,6 +189,8 @@ class _CirqConverter:
         self.record_keys: list[tuple[str, int]] = []
         """For stimcirq: the key of each record, and the length 1."""
         self.are_keys_renamed = False
+        self.repetition_ids: list[set[str]] = []
+        """Of each enclosing subcircuit. They number the rounds of a key, as in `0:m` and `1:m`."""
         self.has_stimcirq_keys = True
         """Whether each key is the index of its first record."""
 
@@ -241,12 +243,15 @@ class _CirqConverter:
         if key not in self.results:
             self.has_stimcirq_keys &= key == str(len(self.record_keys))
         self.results.setdefault(key, []).append(bits)
-        key_parts: list[Any] = _KEY_NUMBER.split(key)
+        *path, name = key.split(":")
+        path = [part for part in path if not any(part in ids for ids in self.repetition_ids)]
+        name = ":".join([*path, name])
+        key_parts: list[Any] = _KEY_NUMBER.split(name)
         key_parts[1::2] = map(int, key_parts[1::2])  # "m2" precedes "m10".
         for index, bit in enumerate(bits):
             measured_qubits = [qubits[index]] if len(bits) == len(qubits) else qubits
-            address = tuple(key_parts), key, index
-            self.builder.sorter.register_names[address] = key
+            address = tuple(key_parts), name, index
+            self.builder.sorter.register_names[address] = name
             self.builder.assign_record(bit, address, measured_qubits)
         # stimcirq would take one bit for a key of several, so it must not find such a key.
         self.record_keys += [(key if len(bits) == 1 else "", 1)] * len(bits)
@@ -306,8 +311,10 @@ class _CirqConverter:
         self.are_keys_renamed |= bool(operation.measurement_key_map) or (
             cirq.measurement_key_names(circuit) != cirq.measurement_key_names(operation.circuit)
         )
+        self.repetition_ids.append(set(operation.repetition_ids or ()))
         with self.builder.sorter.mark_loop(abs(operation.repetitions)):
             self.add_circuit(circuit, f"{self.builder.location.position}, subcircuit ", has_ticks)
+        self.repetition_ids.pop()
         self.are_keys_renamed = were_keys_renamed
 
     def add_operation(self, operation: Any, has_ticks: bool = False) -> None:
