@@ -243,6 +243,6 @@ def test_observables_confirm_the_bases_of_each_code(experiment, distance, tmp_pa
 
 @pytest.mark.parametrize(("template", "expected"), [("a_{}", []), ("basis_{}_noise", ["0+1"])])
 def test_names_declare_the_bases_that_observables_cannot_show(template, expected, tmp_path):
-    texts = [f"R{basis} 0\nM{basis}(0.1) 0\nOBSERVABLE_INCLUDE(0) rec[-1]" for basis in "XZ"]
+    texts = [f"{gate} 0 0\nM(0.1) 0\nOBSERVABLE_INCLUDE(0) rec[-1]" for gate in "HI"]
     names = [template.format(basis) for basis in "xz"]
     assert list_combined(build_planned_results(names, texts, tmp_path)) == expected

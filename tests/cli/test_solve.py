@@ -6,6 +6,7 @@ import stim
 from benchmarks.analysis.solve import build_known_case
 from qpunet import Client, Sweep
 from qpunet.analysis.solutions import Solutions
+from qpunet.client.solving import Solver
 from tests.support.browser import open_page, read_traces
 from tests.support.commands import read_json_output, run_qpunet
 
@@ -196,3 +197,11 @@ def test_each_time_is_printed_with_its_unit():
     solutions = build_solutions({"strips": (0.1, 1e-4, 1e-5)})
     solutions["solutions"][0]["confidence_interval"] = [0.002243, 0.00424]
     assert "2.243 ms to 4.24 ms" in str(solutions)
+
+
+def test_bases_are_paired_when_the_varied_key_changes_their_text():
+    template = "R{0} 0\nI[delay=1s] 0\nM{0} 0\nOBSERVABLE_INCLUDE(0) rec[-1]"
+    circuits = [{"path": stim.Circuit(template.format(b)), "name": f"no_noise_{b}"} for b in "XZ"]
+    sweep = Sweep(rounds=1, network={"qpu_count": 1}, sweep={"circuit": circuits})
+    solver = Solver(sweep, "circuit.noise", (0.001, 0.1), 0.02, 1.3)
+    assert [problem.row.index for problem in solver._problems] == ["0+1"]

@@ -201,8 +201,8 @@ class Solver:
             raise InvalidInputError(f"target = {target}: expected a rate above 0 and below 0.5")
         if not 1.01 <= precision <= 100:
             raise InvalidInputError(f"precision = {precision}: expected a factor from 1.01 to 100")
-        variants = [sweep.vary_key(key, [(None, end)]).configurations for end in ends]
-        values = [get_parameters(configurations[0]).get(key) for configurations in variants]
+        variants = [sweep.vary_key(key, [(None, end)]) for end in ends]
+        values = [get_parameters(variant.configurations[0]).get(key) for variant in variants]
         numbers = sorted({v for v in values if isinstance(v, int | float) and type(v) is not bool})
         if len(numbers) != 2:
             raise InvalidInputError(
@@ -210,7 +210,7 @@ class Solver:
             )
         self._sweep = sweep
         self._requirement = Requirement(key, numbers[0], numbers[1], target, precision)
-        self._problems = _list_problems(variants[0], sweep.submission.circuits)
+        self._problems = _list_problems(variants[0].configurations, variants[0].submission.circuits)
 
     def _list_probes(self) -> list[_Probe]:
         """Return each value that a problem needs next, with its precision."""

@@ -3,6 +3,7 @@
 An operator is taken before each qubit's first two-qubit gate. Its Paulis are named by the qubit's
 gates, so one-qubit gates that only change the code's local bases do not change it: Z is the Pauli
 of the gate with the qubit's lowest partner, and X that of the lowest partner with another Pauli.
+A qubit that has only Pauli gates is taken before its first measurement, with its own X and Z.
 """
 
 import dataclasses
@@ -23,13 +24,22 @@ _MAX_FACTOR_COUNT = 1024
 _MAX_SCANNED_OPERATION_COUNT = 256
 
 
+def _find_first_uses(operations: Array) -> tuple[Array, Array]:
+    """Return the qubits that operators may act on, and the ascending rows where they are taken."""
+    kinds, a, b = operations["kind"], operations["a"], operations["b"]
+    is_pair = kinds == model.GATE2
+    is_rotation = (kinds == model.GATE1) & (operations["code"] > model.PAULI_Y)
+    has_gates = np.isin(a, np.append(a[is_pair | is_rotation], b[is_pair]))
+    rows = np.flatnonzero(is_pair | ((kinds == model.MEASURE) & ~has_gates))
+    operands = np.column_stack((a[rows], np.where(is_pair, b, a)[rows]))
+    positions = np.sort(np.unique(operands, return_index=True)[1])
+    return operands.ravel()[positions], rows[positions // 2]
+
+
 def _list_operators(circuit: Circuit) -> list[dict[int, int]]:
     """Return the Pauli of each qubit in the first observables' operators."""
     operations = circuit.operations
-    rows = np.flatnonzero(operations["kind"] == model.GATE2)
-    operands = np.column_stack((operations["a"][rows], operations["b"][rows]))
-    qubits, positions = np.unique(operands, return_index=True)
-    qubits, rows = qubits[np.argsort(positions)], rows[np.sort(positions) // 2]
+    qubits, rows = _find_first_uses(operations)
     identities = np.zeros(len(qubits), model.OPERATION)
     identities["kind"], identities["a"] = model.GATE1, qubits
     sensitivities = propagate_sensitivities(
@@ -55,7 +65,7 @@ def _list_operators(circuit: Circuit) -> list[dict[int, int]]:
 def _find_axes(gates: Array, qubit: int) -> list[tuple[int, int]]:
     """Return the Pauli and the partner that define the Z of `qubit`, and its X if it has one."""
     own_gates = gates[(gates["a"] == qubit) | (gates["b"] == qubit)]
-    own_gates = own_gates[np.argmax(own_gates["kind"] == model.GATE2) :]
+    own_gates = own_gates[np.logical_or.accumulate(own_gates["kind"] == model.GATE2)]
     images = list(range(4))
     paulis: dict[int, int] = {}
     for kind, code, _, _, a, b, _ in own_gates[:_MAX_SCANNED_OPERATION_COUNT].tolist():
@@ -85,6 +95,8 @@ def _format_operators(circuit: Circuit) -> list[str]:
     axes = {qubit: dict(_find_axes(gates, qubit)) for qubit in qubits}
 
     def format_factor(qubit: int, pauli: int) -> str:
+        if not axes[qubit]:
+            return f"{model.PAULI_NAMES[pauli]}{labels[qubit]}"
         name = "ZXY"[[*axes[qubit], pauli].index(pauli)]
         return f"{name}{labels[qubit]}:{','.join(str(labels[p]) for p in axes[qubit].values())}"
 
