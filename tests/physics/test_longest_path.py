@@ -8,7 +8,7 @@ from qpunet.circuit import model
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.schedule import ScheduleOptions
-from tests.support.simulation import compile_text
+from tests.support.simulation import compile_plan_file, compile_text
 
 ONE_QUBIT_S, TWO_QUBIT_S, MEASUREMENT_S, RESET_S = 10e-6, 200e-6, 500e-6, 50e-6
 PROTOCOL_S = TWO_QUBIT_S + MEASUREMENT_S
@@ -242,3 +242,57 @@ def test_postponed_requests_do_not_take_the_slots_of_qubits_in_use():
     link = {"success_probability": 1, "attempt_time": 0.01}
     end_s = compute_mean_end_times(text, [0, 1] * 11, {"comm_qubits": 1}, link)[-1]
     assert end_s < 1001 * MEASUREMENT_S + 41 * (0.01 + PROTOCOL_S)
+
+
+def test_qubits_are_not_reset_before_the_queue_for_parallel_attempts():
+    """With one attempt at a time, further communication qubits change nothing."""
+    text = "".join(f"RX {a}\nR {a + 1}\nCX {a} {a + 1}\nMX {a} {a + 1}\n" for a in range(0, 80, 2))
+    faults = []
+    for count in (1, 4, 40):
+        network, link = {"qpu_count": 2, "comm_qubits": count}, {"max_parallel_attempts": 1}
+        plan = {"placement": [0, 1] * 40, "schedule": {"prefetch": False}}
+        compiled = compile_plan_file(text, plan, {"network": network, "link": link})
+        faults.append(compiled.plan.evaluation.expected_faults["data_waiting"])
+    assert max(faults) < 1.2 * faults[0]
+
+
+def test_requests_are_not_postponed_if_qubits_then_wait_longer():
+    """Each remote ancilla of a toric code moves to the data qubits for its first gate."""
+    text = generate_circuit_text("toric_code:memory_z", 5, 5, 0)
+    placement = [int(qubit >= 50 and qubit not in (52, 53, 56, 66, 75)) for qubit in range(100)]
+    layers = [layer for layer in stim.Circuit(text).flattened() if layer.name == "CX"]
+    gates = {}
+    for index, targets in enumerate(group for layer in layers for group in layer.target_groups()):
+        qubits = [target.value for target in targets]
+        if placement[max(qubits)]:
+            gate = {"gate": index, "qubits": qubits, "protocol": "state", "operand": max(qubits)}
+            gates.setdefault(max(qubits), gate)
+    plan = {"placement": placement, "gates": list(gates.values()), "schedule": {"prefetch": True}}
+    faults = []
+    for count in (4, 5, 6, 7, 8):
+        network = {"qpu_count": 2, "data_qubits": 100, "comm_qubits": count}
+        compiled = compile_plan_file(text, plan, {"network": network})
+        faults.append(compiled.plan.evaluation.expected_faults["data_waiting"])
+    assert faults == sorted(faults, reverse=True)
+
+
+@pytest.mark.xfail(
+    reason="blocks are chosen at mean pair times", raises=AssertionError, strict=True
+)
+def test_delays_of_blocks_do_not_add_up_with_random_pair_times():
+    lines = """CZ 6 5,ISWAP 9 6,CZ 4 9,XCZ 4 8,CZ 10 5,CX 13 1,CX 13 0,CZ 10 0,CX 12 8,ISWAP 10 6,
+        CX 0 12,CX 12 0,CX 0 12,CX 3 1,CX 3 11,MRX 5,I[delay=50ms] 5,ISWAP 10 3,XCZ 12 11"""
+    lines = lines.split(",") * 100
+    placement = [None if qubit in (2, 7) else int(qubit >= 12) for qubit in range(14)]
+    generator, times = np.random.default_rng(0), np.zeros((14, 4000))
+    for name, *targets in map(str.split, lines):
+        qubits = list(map(int, targets))
+        duration_s = {"MRX": MEASUREMENT_S + RESET_S, "I[delay=50ms]": 0.05}.get(name, TWO_QUBIT_S)
+        if len({placement[qubit] for qubit in qubits}) == 2:
+            duration_s = generator.geometric(0.5, 4000) * 0.004 + PROTOCOL_S
+        times[qubits] = times[qubits].max(axis=0) + duration_s
+    plan = {"placement": placement, "schedule": {"prefetch": False}}
+    link = {"success_probability": 0.5, "attempt_time": 0.004}
+    sections = {"network": {"qpu_count": 2, "comm_qubits": 200}, "link": link}
+    pilot = compile_plan_file("\n".join(lines), plan, sections).plan.evaluation.pilot
+    assert pilot.mean_duration_s < 1.03 * times.max(axis=0).mean()

@@ -12,6 +12,8 @@ preparations since their reset or the start. It stays pending until its qubits a
 too long to start then, it starts from an earlier clock.
 """
 
+import math
+
 import numpy as np
 
 from qpunet.arrays import Array
@@ -386,8 +388,8 @@ def assign_clocks(
     pair_times: Array,
     pair_deviations: Array,
     times: tuple[int, int, int],
-) -> Schedule:
-    """Return the schedule of `graph`.
+) -> tuple[Schedule, float]:
+    """Return the schedule of `graph`, and the rough total time for which it stores qubits' states.
 
     Args:
         pair_times, pair_deviations: in picoseconds, the rough mean and standard deviation of each
@@ -428,8 +430,10 @@ def assign_clocks(
     task_order = sort_by_key(keys, 2 * request_count + 1)[0]
     _assign_clocks(builder, task_order, order)
     clocks.postpone_tasks(builder, is_used)
-    state = builder.state[0]
-    return schedule._replace(
+    state, rows = builder.state[0], graph.dependencies[graph.dependencies["has_state"]]
+    starts = builder.clock_times[schedule.task_times["clock"]] + schedule.task_times["offset"]
+    schedule = schedule._replace(
         clocks=schedule.clocks[: state["clock_count"]].copy(),
         inputs=schedule.inputs[: state["input_count"]].copy(),
     )
+    return schedule, math.fsum(starts[rows["after"]] - starts[rows["before"]])

@@ -187,20 +187,32 @@ def _list_schedule(
     )
 
 
-def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> RequestOrder:
-    """Return an order that respects every dependency. `routes` is in the order of pairs."""
-    sizes = np.maximum(pools.sizes[0], 1)
-    pair_times = routes.pair_times * PICOSECONDS
-    loads = np.bincount(routes.qpus, routes.slot_counts * pair_times[routes.requests], len(sizes))
-    layer_counts = _count_remaining_layers(graph.tasks, graph.dependencies)
-    layer_time = (loads / sizes).max() / (layer_counts.max() + 1)
-    slots = _Slots(
+def _create_slots(routes: Routes, pools: Pools) -> _Slots:
+    """Return free slots. An attempt capacity that limits a QPU counts as another QPU's slots."""
+    sizes = np.maximum(pools.sizes, 1)
+    is_limited = (sizes[1] < sizes[0])[routes.qpus]
+    counts = np.stack([routes.slot_counts, routes.attempt_counts * is_limited], axis=1)
+    entries, is_attempt = np.nonzero(counts)
+    return _Slots(
         np.append(0, np.cumsum(sizes)),
         np.zeros(sizes.sum() * LANE_COUNT),
-        routes.offsets,
-        routes.qpus,
-        routes.slot_counts,
+        np.searchsorted(entries, routes.offsets),
+        (routes.qpus[entries] + is_attempt * sizes.shape[1]).astype(routes.qpus.dtype),
+        counts[entries, is_attempt],
     )
+
+
+def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> list[RequestOrder]:
+    """Return an order that respects every dependency, and perhaps one that postpones requests.
+
+    `routes` is in the order of pairs.
+    """
+    slots, pair_times = _create_slots(routes, pools), routes.pair_times * PICOSECONDS
+    sizes, qpus, slot_counts = np.diff(slots.offsets), slots.route_qpus, slots.route_slot_counts
+    requests = np.repeat(np.arange(len(pair_times)), np.diff(slots.route_offsets))
+    loads = np.bincount(qpus, slot_counts * pair_times[requests], len(sizes))
+    layer_counts = _count_remaining_layers(graph.tasks, graph.dependencies)
+    layer_time = (loads / sizes).max() / (layer_counts.max() + 1)
     successors = sort_by_key(graph.dependencies["before"].copy(), len(graph.tasks))
     priorities = layer_counts * (layer_time * _PRIORITY_WEIGHT)
     deviations = routes.pair_deviations * PICOSECONDS
@@ -209,21 +221,20 @@ def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> RequestOrd
     arguments = (graph, successors, slots, pair_times, deviations, priorities, margin_factors)
     order = _list_schedule(*arguments, np.zeros(len(graph.tasks)), np.arange(len(graph.tasks)))
     if len(pair_times) == 0:
-        return order
+        return [order]
     remote_tasks, hold_times = graph.tasks[order.request_tasks], pair_times.copy()
     hold_times[remote_tasks["pair"]] += remote_tasks["durations"][:, 0]
-    entry_loads = routes.slot_counts * hold_times[routes.requests] / sizes[routes.qpus]
-    route_loads = (routes.offsets, routes.qpus, entry_loads)
+    route_loads = (slots.route_offsets, qpus, slot_counts * hold_times[requests] / sizes[qpus])
     earliest_starts, reference_tasks = compute_earliest_starts(
         graph, masks, (order.rough_times, order.paths), pair_times, deviations, route_loads
     )
     if not earliest_starts.any():
-        return order
+        return [order]
     slots.free_times[:] = 0
     late_order = _list_schedule(*arguments, earliest_starts, reference_tasks)
     # Postponed requests can take slots from qubits in use. One pair's delay is sampling noise.
     max_delay = (late_order.rough_times - order.rough_times)[~masks[0]].max()
     tolerance = (hold_times + deviations)[graph.tasks["pair"][late_order.is_postponed]].max()
     if max_delay > tolerance + 1:
-        return order
-    return late_order._replace(unpostponed_paths=order.paths)
+        return [order]
+    return [order, late_order._replace(unpostponed_paths=order.paths)]

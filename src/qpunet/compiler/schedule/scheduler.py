@@ -49,9 +49,10 @@ def _schedule_tasks(
     graph: TaskGraph, routes: Routes, pools: Pools, limits: tuple[int, int, int]
 ) -> dict[str, Array]:
     """Return the arrays of a `Schedule`. `limits` is the `times` of `assign_clocks`."""
-    order = order_requests(graph, routes, pools)
+    orders = order_requests(graph, routes, pools)
     pair_times, deviations = routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS
-    schedule = assign_clocks(graph, order, pair_times, deviations, limits)
+    candidates = [assign_clocks(graph, order, pair_times, deviations, limits) for order in orders]
+    schedule, _ = min(candidates, key=lambda candidate: candidate[1])
     arrays = group_steps(schedule, graph.tasks, routes)._asdict()
     del arrays["resolution"]
     return arrays
