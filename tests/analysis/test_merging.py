@@ -221,3 +221,26 @@ def test_conflict_between_the_seeds_of_one_sweep_has_a_note():
     results = build_results(sweep, [{"estimated": 1e-8}, {"estimated": 1e-12}])
     (note,) = results.compare()["notes"]
     assert "#0" in note and "two estimates give 1.00e-12 and 1.00e-08" in note
+
+
+def run_with_decoder_version(version, errors, seed=0, distances=(3,)):
+    keys = {"decoder": "relay-bp", "seed": seed, "sweep": {"circuit.distance": list(distances)}}
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2, "data_qubits": 100}, **keys)
+    results = build_results(sweep, [{"errors": errors // each} for each in distances])
+    for result in results.configurations:
+        result["decoder_version"] = version
+    return results
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_versions_of_a_decoder_do_not_pool(seed):
+    old, new = run_with_decoder_version("1", 90), run_with_decoder_version("2", 30, seed)
+    merged = old.merge(new, run_with_decoder_version("2", 30, 2))
+    assert list_counts(merged) == list_counts(merged.merge(new)) == [(30, 10_000), (20, 20_000)]
+
+
+@pytest.mark.parametrize(("version", "expected"), [("1", [[3, 5, 7, 9]]), ("2", [[3, 5], [7, 9]])])
+def test_versions_of_a_decoder_are_fitted_apart(version, expected):
+    small = run_with_decoder_version("1", 900, distances=(3, 5))
+    merged = small.merge(run_with_decoder_version(version, 900, distances=(7, 9)))
+    assert [fit["distances"] for fit in merged.fit()["fits"]] == expected

@@ -125,3 +125,14 @@ def test_chart_without_values_replaces_the_former_filters_charts(page, open_repo
     assert b"No values" in download_file(page, page.locator("#curves").get_by_text("SVG"))[1]
     page.select_option('[id="at.decoder"]', "=matching")
     assert read_traces(page, "curves") == expected != {}
+
+
+def test_details_show_the_estimate_of_the_results_own_plan(page, open_report):
+    results = build_results(build_sweep({"qpu.t2": [1, 2]}), [{"estimated": 1e-8}] * 2)
+    estimate = results.configurations[0]["estimate"]
+    own_estimate = estimate | {"run_count": 731}
+    estimate |= {"has_other_plan": True, "own_plan_estimate": own_estimate, "run_count": 942}
+    open_report(results)
+    page.locator('[id="row 0"]').click()
+    expect(page.locator("#detail")).to_contain_text("731")
+    expect(page.locator("#detail")).not_to_contain_text("942")

@@ -108,7 +108,7 @@ def identify_plan(result: Result) -> str | None:
 def identify_result(result: Result, settings: Mapping[str, Any]) -> Identity:
     """Return the identity of `result`, whose `extract_settings` are `settings`."""
     plan = identify_plan(result)
-    experiment: list[Hashable] = [plan, result["decoder"]]
+    experiment: list[Hashable] = [plan, result["decoder"], result.get("decoder_version")]
     options: list[Hashable] = []
     for key, value in settings.items():
         if key.startswith(PLANNING_PREFIXES) or key in ("decoder", "network.data_qubits"):

@@ -232,6 +232,16 @@ def _number_variants(rows: list[Row]) -> list[Row]:
     return [_set_parameter(row, VARIANT_KEY, numbers[row]) for row in rows]
 
 
+def _name_decoder_versions(rows: list[Row]) -> Iterator[Row]:
+    """Add the version to `decoder` where `rows` have several, which makes each another decoder."""
+    versions = {row: row.results[0].get("decoder_version") for row in rows}
+    for group in group_by(rows, lambda row: row.results[0]["decoder"]):
+        has_several = len({versions[row] for row in group} - {None}) > 1
+        for row in group:
+            name = f"{row.parameters['decoder']} {versions[row]}"
+            yield _set_parameter(row, "decoder", name) if has_several and versions[row] else row
+
+
 def _attach_empty_rows(rows: Sequence[Row]) -> Iterator[Row]:
     """`rows` have equal settings. Those that add nothing become sources of the newest other one."""
     kept = [row for row in rows if row.results[0]["committed_shots"] or row.measured_point]
@@ -253,7 +263,7 @@ def build_pooled_rows(results: Iterable[Result]) -> list[Row]:
         for request in requests
         for row in _attach_empty_rows(request)
     ]
-    return _number_variants(sorted(rows, key=lambda row: row.index))
+    return _number_variants(sorted(_name_decoder_versions(rows), key=lambda row: row.index))
 
 
 def _build_merged_result(index: int, row: Row) -> Document:

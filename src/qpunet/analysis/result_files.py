@@ -109,6 +109,7 @@ class _Run(_Rates, _BatchSizes):
     engine_version: NotRequired[_PositiveCount | None]
     timeline_digest: NotRequired[str | None]
     decoder: str
+    decoder_version: NotRequired[str]
     requested_shots: _Count
     committed_shots: _Count
     committed_batches: _Count

@@ -55,6 +55,8 @@ def _shorten_metadata(metadata: dict[str, Any]) -> None:
 
 def _build_row(result: Result, snapshot_digest: str) -> sinter.TaskStats:
     metadata = result["parameters"] | {ENGINE_KEY: get_engine_version(result)}
+    if "decoder_version" in result:
+        metadata["decoder_version"] = result["decoder_version"]
     if result["state"] in ("refused", "failed"):
         metadata |= {"state": result["state"], "reason": result["reason"]}
     if "impossible_fraction" in result:

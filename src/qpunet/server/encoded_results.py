@@ -57,6 +57,7 @@ def _encode_result(
         msgspec.json.decode(state.get_spec(status.key).configuration_json),
         status.state,
         decoder=summary.pop("decoder", None),
+        decoder_version=plan.decoder_version if plan else None,
         plan=summary,
         engine_version=plan.engine_version if plan else None,
         totals=totals,

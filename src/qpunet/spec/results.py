@@ -200,6 +200,7 @@ def build_configuration_result(
     *,
     plan: Mapping[str, Any] | None = None,
     decoder: str | None = None,
+    decoder_version: str | None = None,
     engine_version: int | None = None,
     totals: CommittedTotals | None = None,
     estimate: Mapping[str, Any] | None = None,
@@ -211,6 +212,7 @@ def build_configuration_result(
         configuration: as for `get_parameters`.
         plan: the compiler's summary, once there is one.
         decoder: the decoder that `configuration.decoder` resolved to, once that is known.
+        decoder_version: of an optional decoder or a plug-in.
         engine_version: of the engine that made `plan`, which also samples all of its shots.
         estimate: the result's `estimate`, without its figures per round.
         is_detailed: whether to include the parts that grow with the network and the circuit.
@@ -233,6 +235,7 @@ def build_configuration_result(
         "reused_shots": totals.reused_shots,
         "committed_batches": totals.batch_count,
         "decoder": decoder or parameters["decoder"],
+        **({"decoder_version": decoder_version} if decoder_version else {}),
         "engine_version": engine_version,
         "timeline_digest": plan.get("timeline_digest"),
         **build_accuracy(totals.tally, observable_count, round_count, plan),

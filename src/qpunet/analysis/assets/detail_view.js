@@ -3,6 +3,7 @@
 
 function listFigures(result) {
   const distance = result.plan?.circuit_distance;
+  const estimate = result.estimate?.has_other_plan ? result.estimate.own_plan_estimate : result.estimate;
   return [
     ["State", result.state],
     ["Committed shots", formatShots(result)],
@@ -10,8 +11,8 @@ function listFigures(result) {
     ["Decoder", result.decoder],
     ["Sampled error rate per shot", formatRate(result.logical_error_rate)],
     ["Sampled error rate per round", formatRate(result.logical_error_rate_per_round)],
-    ["Estimated error rate per shot", formatRate(result.estimate?.logical_error_rate)],
-    ["Runs of the estimate", formatNumber(result.estimate?.run_count)],
+    ["Estimated error rate per shot", formatRate(estimate?.logical_error_rate)],
+    ["Runs of the estimate", formatNumber(estimate?.run_count)],
     ["Predicted error rate per shot", formatRate(result.predicted_error_rate)],
     ["Impossible shots", formatRate(result.impossible_fraction)],
     ["Ebits per shot", formatNumber(result.ebits_per_shot)],
