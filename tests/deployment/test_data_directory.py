@@ -223,7 +223,7 @@ def test_former_host_at_a_members_address_is_retired_without_a_leader(tmp_path, 
     assert (former[1] / "replaced-by").exists()
 
 
-def test_second_restore_needs_the_current_authority_and_retires_the_first(tmp_path):
+def test_second_restore_needs_the_current_authority_and_retires_the_first(tmp_path, monkeypatch):
     def restore(source, target, previous, expected_code=0):
         options = (next(source.glob("*/ledger")), "--keep-authority", previous / "join.json")
         return run_cluster_command("restore", target, *options, expected_code=expected_code)
@@ -232,10 +232,16 @@ def test_second_restore_needs_the_current_authority_and_retires_the_first(tmp_pa
     launcher.create_member(first, ADDRESS, 7420, None, None)
     restore(first, second, first)
     launcher.create_member(second, ADDRESS, 7420, None, None)
-    assert "a later authority" in restore(second, third, first, expected_code=2)
+    moved_file = (second / "join.json").rename(tmp_path / "moved.json")
+    assert "has started another restore" in restore(second, third, first, expected_code=2)
+    with monkeypatch.context() as environment:
+        environment.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
+        assert "a later authority" in restore(second, third, first, expected_code=2)
     assert not (second / "replaced-by").exists()
+    moved_file.rename(second / "join.json")
     restore(first, third, first)
     assert "has replaced the one in" in run_cluster_command("up", second, expected_code=1)
+    restore(second, tmp_path / "fourth", first)
 
 
 def test_member_without_its_settings_adds_no_hosts(tmp_path):

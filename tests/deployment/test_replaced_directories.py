@@ -49,6 +49,20 @@ def test_second_restore_with_the_same_join_file_retires_the_first(tmp_path, has_
     assert (joined / "replaced-by").read_text() == str(tmp_path / "second")
 
 
+def test_up_refuses_a_prepared_restore_once_another_has_started(tmp_path):
+    old, first, second, third = (tmp_path / name for name in ("old", "first", "second", "third"))
+    launcher.create_member(old, ADDRESS, 7420, None, None)
+    restore_ledger(old, first)
+    restore_ledger(old, second)
+    options = ("--hosts=1", "--cores=0")
+    run_cluster_command("up", first, *options)
+    message = run_cluster_command("up", second, *options, expected_code=2)
+    assert f"has started another restore of this cluster in {first}" in message
+    restore_ledger(second, third)
+    assert not launcher.is_local_cluster_running(first)
+    run_cluster_command("up", third, *options)
+
+
 def test_a_user_without_a_home_directory_can_restore_and_start(tmp_path, monkeypatch):
     for name in ("HOME", "XDG_STATE_HOME"):
         monkeypatch.delenv(name, raising=False)

@@ -11,6 +11,7 @@ import pytest
 from qpunet import Client, QpunetError
 from qpunet.deployment import launcher
 from qpunet.deployment.hosts import create_local_hosts
+from qpunet.deployment.replaced_authorities import read_recorded_revocations
 from qpunet.errors import UnavailableError
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.protocol import messages
@@ -68,7 +69,7 @@ async def test_caller_refuses_a_revoked_callee(tmp_path):
     assert len(calls) == 1
 
 
-@pytest.mark.parametrize("remaining_source", ["ledger", "join file", "returning host"])
+@pytest.mark.parametrize("remaining_source", ["ledger", "join file", "record", "returning host"])
 def test_restore_repeats_later_revocations(tmp_path, monkeypatch, remaining_source):
     def list_statuses():
         return [cluster.open_session(token=t).get("/v1/account").status_code for t in tokens]
@@ -83,6 +84,10 @@ def test_restore_repeats_later_revocations(tmp_path, monkeypatch, remaining_sour
         cluster.client.request("DELETE", "/v1/users/revoked")
         cluster.client.request("DELETE", f"/v1/worker-files/{credential['id']}")
         wait_until(lambda: len(read_join_file(former)["revoked_tokens"]) == 2)
+        certificate = read_join_file(former)["authority"]["certificate"]
+        wait_until(lambda: len(read_recorded_revocations(certificate)) == 2)
+    if remaining_source != "record":
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
     options = ("--keep-authority", join_file)
     if remaining_source == "ledger":
         (former / "join.json").unlink()

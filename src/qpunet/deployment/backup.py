@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
 from qpunet.deployment.administrator_files import move_credentials_aside
 from qpunet.deployment.bootstrap import (
@@ -24,12 +25,15 @@ from qpunet.deployment.bootstrap import (
     require_no_ledger,
 )
 from qpunet.deployment.hosts import is_host_running
+from qpunet.deployment.lineage import list_lineage, merge_lineages, rebase_lineage
 from qpunet.deployment.machine import DataDirectory, lock_directory
 from qpunet.deployment.removal import finish_removals
 from qpunet.deployment.replaced_authorities import (
-    find_successor_join_file,
+    list_replacements,
     read_authorities,
+    read_recorded_revocations,
     record_replacement,
+    require_complete_lineage,
 )
 from qpunet.durable_files import (
     copy_file_durably,
@@ -51,14 +55,13 @@ from qpunet.network.identity import (
     JOIN_FILE_NAME,
     HostIdentity,
     JoinFile,
-    Predecessor,
     list_identities,
     read_document,
     write_document,
 )
 from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
-from qpunet.network.tls import create_authority, cross_sign_authority
+from qpunet.network.tls import create_authority
 from qpunet.replication.file_transfer import download_blob, download_snapshot
 from qpunet.replication.join_file import list_revoked_tokens
 from qpunet.replication.protocol import messages
@@ -69,6 +72,10 @@ _RESTORED_EPOCH_GAP = 1000 * EPOCHS_PER_GENERATION
 """Separates a restored cluster's positions from those that the lost one gave to its clients."""
 
 
+_MISSING_JOIN_FILE_REMEDY = (
+    f"its {JOIN_FILE_NAME} is no longer there, so pass that file to --keep-authority, from the "
+    "moved directory or from any of its machines"
+)
 _SOURCE_FILE_NAME = "source.json"
 _CONCURRENT_DOWNLOAD_COUNT = 8
 _RETENTION_INTERVAL_S = 0.5
@@ -166,29 +173,46 @@ def _read_snapshot(path: Path) -> LedgerState:
     return state
 
 
-def _create_successor(join_file: Path, state: LedgerState, source: _Source | None) -> JoinFile:
-    """Return a new authority that the clients of the cluster of `join_file` trust."""
-    previous, authority = read_document(join_file, JoinFile), create_authority()
-    seeds = {Member(seed.name, seed.address, seed.port) for seed in previous.seeds}
+def _list_related_join_files(given: JoinFile, formers: list[DataDirectory]) -> list[JoinFile]:
+    """Return the readable join files in `formers` with the original authority of `given`."""
+    join_files = []
+    for former in formers:
+        with suppress(InvalidInputError):
+            join_files.append(read_document(former.path / JOIN_FILE_NAME, JoinFile))
+    return [file for file in join_files if list_lineage(file)[-1] == list_lineage(given)[-1]]
+
+
+def _create_successor(
+    join_file: Path, formers: list[DataDirectory], state: LedgerState, source: _Source | None
+) -> JoinFile:
+    """Return an authority that succeeds that of `join_file`, and its restores in `formers`."""
+    previous = read_document(join_file, JoinFile)
+    related = _list_related_join_files(previous, formers)
+    known_hosts = [seed for file in (previous, *related) for seed in file.seeds]
+    for file in related:
+        with suppress(ValueError):  # A damaged file counts as a missing one.
+            previous = merge_lineages(previous, file)
+    known_hosts += [member for cluster in previous.predecessors for member in cluster.members]
+    seeds = {Member(host.name, host.address, host.port) for host in known_hosts}
     members = {Member(host.name, host.address, host.port) for host in state.members.values()}
+    try:
+        base = replace(previous, seeds=list(seeds | members))
+        successor = rebase_lineage(JoinFile(create_authority(), []), base)
+        require_complete_lineage(successor.predecessors, _MISSING_JOIN_FILE_REMEDY)
+    except InvalidInputError:
+        raise
+    except ValueError as error:
+        raise InvalidInputError(f"{join_file} has an invalid authority: {error}") from error
     if source is None and not seeds & members:
         raise InvalidInputError(
             f"{join_file} belongs to another cluster: it lists none of the backup's hosts"
         )
-    authorities = {
-        previous.authority.certificate,
-        *(p.ca_certificate for p in previous.predecessors),
-    }
-    if source and source.ca_certificate not in authorities:
+    if source and source.ca_certificate not in list_lineage(previous):
         raise InvalidInputError(
-            f"{join_file} belongs to another cluster: the backup has another or a later authority"
+            f"{join_file} belongs to another cluster: the backup has another or a later authority; "
+            f"pass a {JOIN_FILE_NAME} of the cluster that ran in {source.data_directory}"
         )
-    try:
-        certificate = cross_sign_authority(authority, previous.authority)
-    except ValueError as error:
-        raise InvalidInputError(f"{join_file} has an invalid authority: {error}") from error
-    replaced = Predecessor(previous.authority.certificate, certificate, tuple(seeds | members))
-    return JoinFile(authority, [], (replaced, *previous.predecessors))
+    return successor
 
 
 def _require_restorable(backup: Path, data_directory: Path) -> None:
@@ -245,17 +269,42 @@ async def _copy_backup(backup: Path, directory: Path) -> LedgerState:
     return state
 
 
+def _read_lineage(directory: DataDirectory) -> set[str]:
+    """Return the readable certificates of the cluster in `directory` and of its predecessors."""
+    certificates = read_authorities(directory)
+    with suppress(InvalidInputError):
+        certificates.update(list_lineage(read_document(directory.path / JOIN_FILE_NAME, JoinFile)))
+    with suppress(InvalidInputError):
+        hosts = list_identities(directory.path)
+        certificates |= {p.ca_certificate for host in hosts for p in host.predecessors}
+    return certificates
+
+
+def _list_record_keys(source: _Source | None, join_file: Path | None) -> list[str]:
+    """Return the certificates under which this machine records the cluster and its restores."""
+    original = list_lineage(read_document(join_file, JoinFile))[-1:] if join_file else []
+    return [source.ca_certificate, *original] if source else original
+
+
 def _list_former_directories(source: _Source | None, join_file: Path | None) -> list[DataDirectory]:
     """Return the data directories of `source` and `join_file`, and those that replaced them."""
     paths = [Path(source.data_directory)] if source else []
     paths += [join_file.resolve().parent] if join_file else []
+    for certificate in _list_record_keys(source, join_file):
+        for path in list_replacements(certificate):  # It may hold an unrelated cluster by now.
+            with suppress(OSError):
+                paths += [path] if certificate in _read_lineage(DataDirectory(path)) else []
     for path in paths:
         with suppress(OSError, ValueError):
             successor = Path(os.fsdecode(DataDirectory(path).retirement_marker.read_bytes()))
             if successor.is_absolute() and successor not in paths:
                 paths.append(successor)
     directories = map(DataDirectory, dict.fromkeys(paths))
-    return [directory for directory in directories if os.path.exists(directory.settings_file)]
+    return [
+        directory
+        for directory in directories
+        if os.path.exists(directory.settings_file) or os.path.exists(directory.path / "identity")
+    ]
 
 
 def _read_revoked_tokens(former: DataDirectory, temporary_directory: Path) -> set[str]:
@@ -275,25 +324,27 @@ def _read_revoked_tokens(former: DataDirectory, temporary_directory: Path) -> se
 
 
 def _repeat_revocations(
-    directory: Path, state: LedgerState, formers: list[DataDirectory], join_file: Path | None
-) -> None:
-    """Revoke in the copied ledger what the former cluster is known to have revoked since."""
+    directory: Path,
+    state: LedgerState,
+    formers: list[DataDirectory],
+    source: _Source | None,
+    join_file: Path | None,
+) -> frozenset[str]:
+    """Revoke in the copied ledger, and return, what former clusters are known to have revoked."""
     tokens = set(read_document(join_file, JoinFile).revoked_tokens if join_file else ())
+    tokens.update(*map(read_recorded_revocations, _list_record_keys(source, join_file)))
     for former in formers:
         tokens |= _read_revoked_tokens(former, directory / "former")
     if entries := list_token_revocations(state, tokens):
         append_bootstrap_record(directory / DATABASE_NAME, entries)
+    return list_revoked_tokens(state) | tokens
 
 
 def _retire_directory(former: DataDirectory, successor: JoinFile, restored: Path) -> None:
     """Stop `former` for good, if it holds hosts that serve the client files of `successor`."""
     authorities = {cluster.ca_certificate for cluster in successor.predecessors}
-    own_authorities = read_authorities(former)
-    with suppress(InvalidInputError):
-        hosts = list_identities(former.path)
-        own_authorities |= {p.ca_certificate for host in hosts for p in host.predecessors}
     try:
-        if own_authorities & authorities:
+        if _read_lineage(former) & authorities:
             write_durably(former.retirement_marker, bytes(restored))
             former.stop_watchdog()
     except (OSError, InvalidInputError) as error:
@@ -318,20 +369,17 @@ async def restore_backup(
         try:
             delete_durably(copy)
             state, source = await _copy_backup(backup, copy), _read_source(backup)
-            successor = _create_successor(join_file, state, source) if join_file else None
             formers = _list_former_directories(source, join_file)
-            if join_file and (later_file := find_successor_join_file(join_file)):
-                formers += _list_former_directories(None, later_file)
-                with suppress(InvalidInputError):  # Its hosts may differ from an old backup's.
-                    successor = _create_successor(later_file, state, source)
-            _repeat_revocations(copy, state, formers, join_file)
+            successor = _create_successor(join_file, formers, state, source) if join_file else None
             move_credentials_aside(directory)
             delete_durably(successor_file)
-            if successor:
-                write_document(successor_file, successor)
+            if successor:  # The former hosts stop first, so that no later revocation is missed.
                 record_replacement(successor.predecessors, directory)
                 for former in formers:
                     _retire_directory(former, successor, directory.path)
+            tokens = _repeat_revocations(copy, state, formers, source, join_file)
+            if successor:  # A later restore may have users whom this backup lacks.
+                write_document(successor_file, replace(successor, revoked_tokens=tokens))
             delete_durably(directory.left_marker)
             replace_durably(copy, get_bootstrap_directory(data_directory))
         except InvalidInputError:

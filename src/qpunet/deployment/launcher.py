@@ -31,7 +31,7 @@ from qpunet.deployment.machine import (
     lock_directory,
 )
 from qpunet.deployment.ports import PortReservations
-from qpunet.deployment.replaced_authorities import retire_if_replaced
+from qpunet.deployment.replaced_authorities import register_cluster, retire_if_replaced
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.gangs.node_options import NodeCounts
 from qpunet.network.identity import load_identity
@@ -255,6 +255,7 @@ def _prepare_directory(
         provisioning.repair_member(directory, settings)
     if not is_running:
         first_host = load_identity(directory.path, next(iter(settings.ports)))
+        register_cluster(first_host.predecessors, directory)
         reservations.reserve_host_port(first_host.address, first_host.port)
     settings = replace(settings, options=options, etcd_path=etcd)
     directory.write_settings(settings)

@@ -15,6 +15,7 @@ from types import NoneType
 
 from qpunet.deployment.bootstrap import list_token_revocations
 from qpunet.deployment.machine import DataDirectory
+from qpunet.deployment.replaced_authorities import record_revocations
 from qpunet.durable_files import write_durably
 from qpunet.errors import UnavailableError
 from qpunet.network.identity import HostIdentity
@@ -23,6 +24,7 @@ from qpunet.network.methods import Method
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.host import LedgerHost
 from qpunet.replication.join_file import list_revoked_tokens
+from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S
 
 _RETIRE = Method("retire", str, NoneType)
 """The request is the caller's address."""
@@ -64,6 +66,23 @@ def serve_retirement(host: LedgerHost, directory: DataDirectory) -> None:
 
     host.register(_RETIRE, retire_hosts)
     host.register(_LIST_REVOKED_TOKENS, serve_revoked_tokens)
+
+
+async def export_revocations(host: LedgerHost, identity: HostIdentity) -> None:
+    """Record each revocation for a restore that cannot find this data directory."""
+
+    def record_for_lineage(tokens: frozenset[str]) -> None:
+        for cluster in identity.predecessors:
+            record_revocations(cluster.ca_certificate, tokens)
+        record_revocations(identity.credentials.ca_path.read_text(errors="replace"), tokens)
+
+    recorded_tokens: frozenset[str] = frozenset()
+    while True:
+        if (tokens := list_revoked_tokens(host.state)) != recorded_tokens:
+            with suppress(OSError, RuntimeError):  # The user may have no home directory.
+                await asyncio.to_thread(record_for_lineage, tokens)
+                recorded_tokens = tokens
+        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
 
 async def retire_predecessors(host: LedgerHost, identity: HostIdentity) -> None:

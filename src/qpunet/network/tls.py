@@ -12,6 +12,7 @@ import msgspec
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from qpunet.durable_files import write_durably
@@ -92,18 +93,14 @@ def _read_subject(key_pair: KeyPair) -> x509.Name:
     return x509.load_pem_x509_certificate(key_pair.certificate.encode()).subject
 
 
-def _create_key_pair(
+def _sign_certificate(
     subject: x509.Name,
-    authority: KeyPair | None,
+    public_key: CertificatePublicKeyTypes,
+    issuer: x509.Name,
+    issuer_key: ec.EllipticCurvePrivateKey,
     extensions: list[x509.ExtensionType],
-    key: ec.EllipticCurvePrivateKey | None = None,
-) -> KeyPair:
-    """Return `key` or a new one, signed by `authority` or by itself. A CA has no `extensions`."""
-    key = key or ec.generate_private_key(ec.SECP256R1())
-    issuer, issuer_key = subject, key
-    if authority:
-        issuer = _read_subject(authority)
-        issuer_key = _load_key(authority.key.encode())
+) -> str:
+    """Return a certificate in PEM. That of a CA has no `extensions`."""
     is_authority = not extensions
     key_usage = x509.KeyUsage(
         digital_signature=True,
@@ -117,22 +114,34 @@ def _create_key_pair(
         decipher_only=False,
     )
     builder = x509.CertificateBuilder(
-        issuer, subject, key.public_key(), x509.random_serial_number(), _VALID_FROM, _VALID_UNTIL
+        issuer, subject, public_key, x509.random_serial_number(), _VALID_FROM, _VALID_UNTIL
     )
     builder = builder.add_extension(x509.BasicConstraints(is_authority, None), critical=True)
     builder = builder.add_extension(key_usage, critical=True)
     for extension in [
-        x509.SubjectKeyIdentifier.from_public_key(key.public_key()),
+        x509.SubjectKeyIdentifier.from_public_key(public_key),
         x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key()),
         *extensions,
     ]:
         builder = builder.add_extension(extension, critical=False)
-    pem = serialization.Encoding.PEM
+    certificate = builder.sign(issuer_key, hashes.SHA256())
+    return certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+
+def _create_key_pair(
+    subject: x509.Name, authority: KeyPair | None, extensions: list[x509.ExtensionType]
+) -> KeyPair:
+    """Return a new key, signed by `authority` or by itself."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    issuer, issuer_key = subject, key
+    if authority:
+        issuer = _read_subject(authority)
+        issuer_key = _load_key(authority.key.encode())
     key_text = key.private_bytes(
-        pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
     )
-    certificate_text = builder.sign(issuer_key, hashes.SHA256()).public_bytes(pem)
-    return KeyPair(certificate_text.decode(), key_text.decode())
+    certificate = _sign_certificate(subject, key.public_key(), issuer, issuer_key, extensions)
+    return KeyPair(certificate, key_text.decode())
 
 
 def create_authority() -> KeyPair:
@@ -140,10 +149,17 @@ def create_authority() -> KeyPair:
     return _create_key_pair(_build_name(f"qpunet cluster CA {secrets.token_hex(4)}"), None, [])
 
 
-def cross_sign_authority(authority: KeyPair, signer: KeyPair) -> str:
-    """Return a certificate through which whoever trusts `signer` also trusts `authority`."""
-    key = _load_key(authority.key.encode())
-    return _create_key_pair(_read_subject(authority), signer, [], key).certificate
+def cross_sign_authority(ca_certificate: str, signer: KeyPair) -> str:
+    """Return a certificate through which whoever trusts `signer` also trusts `ca_certificate`."""
+    authority = x509.load_pem_x509_certificate(ca_certificate.encode())
+    issuer, issuer_key = _read_subject(signer), _load_key(signer.key.encode())
+    return _sign_certificate(authority.subject, authority.public_key(), issuer, issuer_key, [])
+
+
+def read_key_id(certificate: str) -> str:
+    """Return the hexadecimal identifier of the public key, which cross-signing keeps."""
+    public_key = x509.load_pem_x509_certificate(certificate.encode()).public_key()
+    return x509.SubjectKeyIdentifier.from_public_key(public_key).digest.hex()
 
 
 def issue_host_certificate(

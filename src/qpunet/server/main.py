@@ -33,6 +33,7 @@ async def _run_agent(directory: DataDirectory, name: str) -> None:
     async def serve_clients() -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(retirement.retire_predecessors(agent.host, agent.identity))
+            tasks.create_task(retirement.export_revocations(agent.host, agent.identity))
             await serve_http(agent)
 
     retirement.require_not_retired(directory.path)
