@@ -6,6 +6,8 @@ import math
 import numpy as np
 import pytest
 
+from qpunet.compiler.evaluation import change_options
+from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.spec.batches import INFIDELITY_SCALE
 from tests.support.distributions import assert_rate, assert_same_rates, sample_measurements
 from tests.support.timelines import (
@@ -463,3 +465,20 @@ def test_postponed_swapped_or_purified_pair_rarely_delays_its_use(hop_count, lin
         for each in (text, rounds + text)
     )
     assert total_s - 3.003 < 1.5 * math.exp(-2.5) * pair_s
+
+
+@pytest.mark.parametrize("attempt_s", [0, 1e-9, 1e-5, 0.1, 1])
+@pytest.mark.parametrize(("hop_count", "round_count"), [(1, 1), (2, 0), (2, 2), (1, 3)])
+def test_schedule_has_the_pair_time_that_shots_have(hop_count, round_count, attempt_s):
+    link = {"attempt_time": attempt_s, "success_probability": 0.5, "fidelity": 0.9}
+    batch = simulate_cut(
+        "REPEAT 20 {\nCX 0 1\nH 0 1\n}",
+        [0, hop_count],
+        2000,
+        network={"topology": "line", "comm_qubits": 6},
+        link=link | {"purification_rounds": round_count},
+        qpu={"measurement_time": 0.001},
+    )
+    evaluation = change_options(batch.compiled.plan.evaluation, ScheduleOptions(prefetch=False))
+    expected_s = evaluation.pilot.mean_duration_s / 20 - 0.001
+    assert evaluation.routes.pair_times == pytest.approx(expected_s, rel=0.05)

@@ -19,9 +19,12 @@ from qpunet.engine.timeline_format import LANE_COUNT
 def _sample_pair_times(routes: Routes, hardware: Hardware) -> Array:
     """Return seconds, shape (requests, shots), for requests that start at once on free slots."""
     count = len(routes.is_direct)
-    clocks = np.full(count + 1, -1, CLOCK)
-    clocks["input_stop"], clocks["request"] = np.arange(count + 1), np.arange(-1, count)
-    finish_times, inputs = np.zeros(hardware.qpu_count, TIME), np.zeros(count, INPUT)
+    # The last clock waits for all requests and ends the shot, so the pilot checks their range.
+    clocks, inputs = np.full(count + 2, -1, CLOCK), np.zeros(2 * count, INPUT)
+    clocks["input_stop"] = [*range(count + 1), 2 * count]
+    clocks["request"][1:-1] = np.arange(count)
+    inputs["clock"][count:] = np.arange(1, count + 1)
+    finish_times = np.array([(count + 1, 0)] * hardware.qpu_count, TIME)
     schedule = Schedule(finish_times, np.arange(count), np.zeros(count), clocks, inputs, 1)
     tasks = np.zeros(count, TASK)
     tasks["release_task"] = -1
@@ -31,7 +34,7 @@ def _sample_pair_times(routes: Routes, hardware: Hardware) -> Array:
     sampler, groups = ClockSampler(pilot.timeline, pilot.faults), []
     for key in range(pilot.shot_count // LANE_COUNT):
         sampler.run(key)
-        groups.append(sampler.clocks[1:] * pilot.tick_s)
+        groups.append(sampler.clocks[1:-1] * pilot.tick_s)
     return np.hstack(groups)
 
 

@@ -123,6 +123,9 @@ def choose_sum_unit(problem: TimingProblem) -> int:
     """
     slowest = np.zeros(len(problem.routes.pair_times))
     np.maximum.at(slowest, problem.routes.requests, problem.hold_times.astype(float))
+    # A purification round that overflowed the clock would escape the pilot's check.
+    round_times = problem.routes.hop_rounds * float(get_protocol_time(problem.hardware))
+    slowest += np.bincount(problem.routes.hop_requests, round_times, len(slowest))
     slowest += problem.routes.pair_times * (_MAX_EXPONENTIAL * PICOSECONDS)
     bound = float(_compute_finish_times(problem, slowest, True).max())
     unit = problem.schedule.resolution
