@@ -119,3 +119,16 @@ async def test_a_host_that_applies_a_discard_and_a_plan_at_once_uses_the_new_pla
         assert order.members[0].plan.decoder_version == "2"
         ledger.apply(report_result(gateway, session, order))
     assert count_results(ledger.state, key, phase) == 1
+
+
+@run_async
+async def test_a_lease_starts_without_a_member_whose_plan_was_discarded(ledger):
+    discarded_key = ledger.start_configuration("discarded")
+    key = start_phase(ledger, "sample")
+    ledger.apply(RecomputeConfiguration(discarded_key, "no machine has version 1"))
+    async with open_gateway(ledger) as (gateway, session, _):
+        assignment = Assignment(0, "run", "sample", (discarded_key, key), (0,))
+        session.leases[0] = SessionLease(gateway, session, assignment)
+        session.leases[0].start(ledger.state.position)
+        [order] = await session.receive_orders()
+    assert [programs.source.key for programs in order.members] == [key]

@@ -257,7 +257,8 @@ class SessionLease:
         gateway, assignment, members = self._gateway, self.assignment, []
         state, phase, indices = gateway.host.state, assignment.phase, assignment.indices
         for key in assignment.keys:
-            if gateway.track_key(self.session, key, phase):
+            # The ledger may have discarded the plan since the grant.
+            if gateway.track_key(self.session, key, phase) and state.get_batch_format(key):
                 programs = gateway.get_programs(key, is_fresh=not indices)
                 if phase == "sample" or self._check_estimate(programs):
                     discard_count = gateway.get_discard_count(key)
