@@ -130,6 +130,42 @@ def test_a_replacement_with_max_errors_covers_the_shots_that_were_shown(ledger):
     assert run_replacement(ledger, key, errors=9)[-1] == ("completed", 300, 27)
 
 
+def replace_undercounted_batches(ledger, errors):
+    """Refute 3 batches without errors under `max_errors = 5`, whose batches each have `errors`."""
+    key = ledger.start_configuration(shots=600, max_errors=5)
+    for index in range(3):
+        commit_batch(ledger, key, index, "faulty", errors=0)
+    commit_batch(ledger, key, 2, None, errors=errors, is_audit=True)
+    run_replacement(ledger, key, errors)
+    return ledger.state.get_status(key)
+
+
+@pytest.mark.parametrize(("errors", "expected_shots"), [(9, 100), (3, 200), (2, 300), (1, 500)])
+def test_only_a_replacement_beyond_the_shortest_prefix_has_a_reason(ledger, errors, expected_shots):
+    status = replace_undercounted_batches(ledger, errors)
+    assert status.state == "completed"
+    if expected_shots < 300:
+        assert f"a new run ends after {expected_shots} shots" in status.reason
+    else:
+        assert (status.committed_shots, status.reason) == (expected_shots, None)
+
+
+@pytest.mark.xfail(reason="committed_shots cannot fall below what was shown", strict=True)
+def test_a_replacement_with_max_errors_ends_at_the_shortest_prefix(ledger):
+    assert replace_undercounted_batches(ledger, errors=9).committed_shots == 100
+
+
+@pytest.mark.parametrize(("refuted_shots", "other_shots"), [(100, 30), (30, 100), (30, 40)])
+def test_a_replay_refutes_no_batch_of_another_length(ledger, refuted_shots, other_shots):
+    key = ledger.start_configuration(shots=refuted_shots, reuse_key="shared")
+    commit(ledger, create_batch(key, 0, shot_count=refuted_shots, seed=1), "faulty")
+    other = ledger.start_configuration("other", shots=other_shots, reuse_key="shared")
+    commit(ledger, create_batch(other, 0, shot_count=other_shots, seed=2), None)
+    ledger.apply(RefuteBatch(key, 0, "another digest"))
+    assert ledger.state.is_being_replaced(key)
+    assert ledger.state.get_sweep(other.sweep_id).state == "completed"
+
+
 def test_no_batch_counts_beyond_max_errors_during_an_audit(ledger):
     key = ledger.start_configuration(max_errors=1)
     for index in range(2):

@@ -52,9 +52,12 @@ def _require_host_digest(state: LedgerState, entry: CommitBatch, auditor_id: str
 
 
 def refute_batch(state: LedgerState, entry: RefuteBatch) -> Outcome:
-    """Apply `entry`."""
+    """Apply `entry`. A batch of another length has other shots, so it is not refuted."""
+    index = entry.batch_index
+    shot_count = require_status(state, entry.key).get_shot_count(index)
     for key in _list_holders(state, entry.key):
-        if state.get_recorded_digest(key, entry.batch_index) not in (None, entry.shot_digest):
+        has_other_digest = state.get_recorded_digest(key, index) not in (None, entry.shot_digest)
+        if has_other_digest and require_status(state, key).get_shot_count(index) == shot_count:
             recompute_configuration(state, key, _REFUTED, is_refuted=True)
     return APPLIED
 

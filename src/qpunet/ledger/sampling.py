@@ -250,6 +250,12 @@ def _count_batch(
     counters: PackedCounters | None = None,
 ) -> ConfigurationStatus:
     row_key, totals = format_row_key(status.key), state.get_packed_totals(status.key)
+    if status.max_errors and totals.tally.errors >= status.max_errors and not status.reason:
+        reason = (
+            f"a new run ends after {totals.shot_count} shots, at max_errors = {status.max_errors}; "
+            f"these counts cover more, because they replace those of {status.min_shots} shots"
+        )
+        status = replace(status, reason=reason)
     # Maxima cannot be subtracted, so a top-up needs separate sums without the short last batch.
     if result.shot_count < status.batch_size:
         state.prefix_totals[row_key] = totals if status.batch_count > 1 else None
@@ -288,4 +294,4 @@ def store_progress(state: LedgerState, status: ConfigurationStatus) -> None:
     """Store `status`, and complete its configuration if it has all batches and no open audit."""
     update_status(state, status)
     if _is_complete(state, status) and not state.get_audits(format_row_key(status.key)):
-        finish_configuration(state, status.key, "completed", None)
+        finish_configuration(state, status.key, "completed", status.reason)
