@@ -79,6 +79,9 @@ def test_a_plugin_that_changes_under_a_running_cluster_commits_nothing(tmp_path,
             return (row["committed_shots"] or "has changed" in str(row["reason"])) and row
 
         assert wait_until(find_outcome)["committed_shots"] == 0
+        install_plugin("vacuous")  # A process may have imported the other version meanwhile.
+        sweep_id = cluster.client.submit(create_sweep(decoder="plugin:mine", shots=1000))
+        assert wait_until(find_outcome)["committed_shots"] == 0
     with RunningCluster(tmp_path / "cluster", SIZE) as cluster:
         wait_until(lambda: cluster.client.get_progress(sweep_id)["state"] == "completed")
 

@@ -20,6 +20,7 @@ from qpunet.nodes.messages import (
     Probe,
     encode_message,
 )
+from qpunet.spec.optional_decoders import get_decoder_versions
 from tests.support.decoder_plugins import install_plugins
 from tests.support.node_pools import (
     build_program,
@@ -285,6 +286,30 @@ def test_a_decoder_that_sleeps_is_not_a_straggler(build_plugin_program, tmp_path
             return await pool.run_batch(sleeping_program, 0, 64)
 
     assert asyncio.run(run()).costs["attempt_count"] == 1
+
+
+def test_a_node_decodes_only_with_the_version_that_it_has_imported(build_plugin_program, tmp_path):
+    program = build_plugin_program("sleeping")
+
+    def add_installed_version():
+        version = get_decoder_versions()["plugin:sleeping"]
+        return dataclasses.replace(program, decoder_version=version)
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(1, 1, 1)) as pool:
+            await pool.run_batch(old_program := add_installed_version(), 0, 1)
+            [metadata_path] = (tmp_path / "plugins").glob("*/METADATA")
+            metadata_path.write_text(
+                metadata_path.read_text().replace("\nVersion: ", "\nVersion: 9")
+            )
+            for key in (program.key, "not yet loaded"):
+                with pytest.raises(UnavailableError, match="a node has version"):
+                    await pool.run_batch(
+                        dataclasses.replace(add_installed_version(), key=key), 0, 1
+                    )
+            return await pool.run_batch(old_program, 0, 1)
+
+    assert asyncio.run(run()).tally.shot_count == 1
 
 
 def test_a_slow_decoder_blocks_no_other_user_and_can_be_cancelled(

@@ -2,7 +2,9 @@
 
 import pytest
 
-from qpunet.leases.reports import Availability
+from qpunet.leases.reports import Availability, ExecutorInfo
+from qpunet.scheduler.machines import MachineTable
+from qpunet.scheduler.protocol import SessionOpened
 from qpunet.scheduler.work import WorkTraits
 from tests.support.scheduling import Simulation
 
@@ -158,6 +160,25 @@ def test_a_configuration_never_mixes_decoder_versions():
     assert len(simulation.compile_counts) == 1 and not job.verdict
     simulation.run(15)
     assert job.verdict == ("obsolete", 'no machine can run decoder "tesseract" 1 any more')
+
+
+def test_a_worker_with_a_changed_decoder_does_not_block_its_plans_replacement():
+    simulation, [worker] = create_cluster(0, 1, decoders=["tesseract"])
+    [job] = simulation.submit("ada", 1, 1000, 0.5, 0.5, traits=WorkTraits(decoder="tesseract"))
+    simulation.run(5)
+    worker.failure = lambda _: ("transient", "the decoder has changed", 0, False, False, True)
+    simulation.add_machine(2, decoders=["tesseract"], decoder_version="2")
+    simulation.run(60)
+    assert job.verdict == ("obsolete", 'no machine can run decoder "tesseract" 1 any more')
+
+
+def test_a_machine_has_the_new_decoder_version_after_its_hosts_restart_in_turn():
+    table, executors = MachineTable(), []
+    for version in "12":
+        info = ExecutorInfo(version, "machine", 1, 1, 1, decoder_versions={"tesseract": version})
+        executors.append(table.add_executor(info.name, 0, SessionOpened(info, False)))
+    table.remove_executor(executors[0])
+    assert table.by_name["machine"].decoder_versions == {"tesseract": "2"}
 
 
 def test_an_endless_compilation_is_repeated():

@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Sequence
 
 from qpunet.engine.frame_format import BLOCK_SHOTS
+from qpunet.errors import UnavailableError
 from qpunet.gangs.batch import Batch
 from qpunet.gangs.batch_costs import BatchCostModel
 from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
@@ -16,6 +17,7 @@ from qpunet.gangs.slices import assign_shots, count_units
 from qpunet.nodes import messages
 from qpunet.nodes.messages import Report, ShotRange
 from qpunet.spec.batches import LinkStatistics
+from qpunet.spec.optional_decoders import DecoderChangedError
 
 _IDLE_TIMEOUT_TICKS = 15
 """Ticks in which every node answers and none works on the attempt, after which a frame is lost."""
@@ -67,12 +69,11 @@ class Attempt:
     def start(self, decoder_nodes: Sequence[NodeHandle]) -> None:
         """Start the decoder and QPU tasks. They wait for the link tasks of a `LinkDispatcher`."""
         header, gang = self._header, self._gang
+        shot_ns, version = self._decoder_shot_ns, self._batch.program.decoder_version
         slices = []
         for node, ranges in self._assign_decoders(decoder_nodes):
             self._add_task(node, self._decoder_shot_ns * sum(part.shot_count for part in ranges))
-            node.send(
-                messages.RunDecoder(header, ranges, self._decoder_shot_ns, len(gang.qpu_nodes))
-            )
+            node.send(messages.RunDecoder(header, ranges, shot_ns, len(gang.qpu_nodes), version))
             slices += [(node.address, shots) for shots in ranges]
         if self._is_collecting:
             self._is_collecting = False
@@ -137,7 +138,7 @@ class Attempt:
         self.add_costs(report.costs)
         try:
             self._apply_result(node, report.result)
-        except (BatchFailedError, ProgramUnavailableError) as error:
+        except (BatchFailedError, UnavailableError) as error:
             self._finish_attempt(error)
         if report.is_final and node in self._assigned_ns:
             self._remove_task(node)
@@ -187,6 +188,8 @@ class Attempt:
                 node.assigned_ns -= finished_ns
             case messages.TaskFailure(cause="program"):
                 raise ProgramUnavailableError(result.description)
+            case messages.TaskFailure(cause="decoder_version"):
+                raise DecoderChangedError(result.description)
             case messages.TaskFailure():
                 self._batch.add_fault(self._header.attempt_id, result.description)
                 self.fail(result.description)

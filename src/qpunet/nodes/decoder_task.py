@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 
 from qpunet.arrays import Array, map_arrays
+from qpunet.decoding.bundles import decode_text
 from qpunet.decoding.tally import ScannedChunk, Tallier
 from qpunet.engine.frame_format import BLOCK_SHOTS, BLOCK_WORDS
 from qpunet.kernels.simd import allocate_aligned
@@ -17,6 +18,7 @@ from qpunet.nodes.messages import WORD_SHOTS, DecoderResult, Label, RunDecoder, 
 from qpunet.nodes.task import AmortizingStepSizer, LoadedPrograms, StepSizer, Task
 from qpunet.nodes.transport import Transport
 from qpunet.spec.batches import Tally
+from qpunet.spec.optional_decoders import record_importable_versions, require_imported_version
 
 _REPORT_INTERVAL_S = 0.5
 """Bounds the work that is lost when an attempt is cancelled."""
@@ -81,11 +83,18 @@ class DecoderTask(Task):
     @cached_property
     def _loaded(self) -> tuple[Tallier, StepSizer]:
         """Held by the task, because other tasks may evict it from the cache between steps."""
-        return self._programs.get(self.header.program_key, self._load_tallier)
+        name, tallier, step_sizer = self._programs.get(self.header.program_key, self._load_tallier)
+        if expected_version := self._request.decoder_version:
+            require_imported_version(name, expected_version)
+        return tallier, step_sizer
 
-    def _load_tallier(self) -> tuple[Tallier, StepSizer]:
+    def _load_tallier(self) -> tuple[str, Tallier, StepSizer]:
+        if self._request.decoder_version:
+            record_importable_versions()
         paths = (Path(self.header.directory, name) for name in ("readout.bin", "decoder.bin"))
-        return Tallier(*map(map_arrays, paths)), AmortizingStepSizer(BLOCK_SHOTS)
+        readout, model = map(map_arrays, paths)
+        name = decode_text(model["decoder"])
+        return name, Tallier(readout, model), AmortizingStepSizer(BLOCK_SHOTS)
 
     def is_runnable(self) -> bool:
         return bool(self._complete_slices)

@@ -11,7 +11,7 @@ import msgspec
 
 from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 WORD_SHOTS = 64
 RESERVATION_TIMEOUT_S = 10.0
 
@@ -150,6 +150,7 @@ class RunDecoder(_Message, frozen=True):
     slices: list[ShotRange]
     shot_ns: float
     qpu_count: int
+    decoder_version: str | None = None
 
 
 class CancelAttempt(_Message, frozen=True):
@@ -237,7 +238,7 @@ class DecoderResult(_Message, frozen=True):
 
 
 class TaskFailure(_Message, frozen=True):
-    cause: Literal["exception", "program"]
+    cause: Literal["exception", "program", "decoder_version"]
     description: str
 
 

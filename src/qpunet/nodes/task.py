@@ -14,6 +14,7 @@ from qpunet.arrays import Array
 from qpunet.nodes.messages import Label, NodeAddress, Role, TaskFailure, TaskHeader, TaskResult
 from qpunet.nodes.process import measure_data_bytes
 from qpunet.nodes.transport import Transport
+from qpunet.spec.optional_decoders import DecoderChangedError
 
 STEP_NS = 50_000_000
 """The target duration of a step. It bounds how long one task delays another."""
@@ -77,6 +78,8 @@ class Task(ABC):
         description = f"a {self.role} node raised {type(error).__name__}: {error}"
         if isinstance(error, MemoryError):
             failure = TaskFailure("exception", f"a {self.role} node exceeded its memory limit")
+        elif isinstance(error, DecoderChangedError):
+            failure = TaskFailure("decoder_version", str(error))
         elif isinstance(error, OSError) and str(error.filename).startswith(self.header.directory):
             failure = TaskFailure("program", description)
         else:

@@ -282,7 +282,9 @@ class MachineTable:
         machine = executor.machine
         machine.executors.remove(executor)
         machine.update_capacity()
-        if not machine.executors:
+        if machine.executors:  # Its hosts may restart in turn, with another decoder version.
+            machine.decoder_versions = machine.executors[0].info.decoder_versions
+        else:
             if self.by_name.pop(machine.name, None):
                 self.core_count -= machine.core_count
             if machine.worker_id and self.by_worker_id.get(machine.worker_id) is machine:

@@ -337,6 +337,8 @@ class Scheduler:
         if lease.assignment.is_audit and failure.cause != "transient" and not may_blame_plan:
             # The audited worker could run it, so this excludes only the auditor.
             failure = replace(failure, cause="unsupported", required_memory_bytes=1)
+        if failure.has_changed_decoder and machine.is_worker:
+            machine.decoders -= {work.traits.decoder}
         restriction.record_failure(machine, failure, now)
         self._review_failures(work, restriction)
         for holder in list(work.machines):

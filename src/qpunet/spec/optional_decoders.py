@@ -2,10 +2,14 @@
 
 import functools
 import hashlib
+import socket
+import sys
 from collections.abc import Callable
 from importlib.metadata import distributions, entry_points
 from importlib.util import find_spec
 from pathlib import Path
+
+from qpunet.errors import UnavailableError
 
 PLUGIN_PREFIX = "plugin:"
 """Starts the name of a decoder that the operator has installed as an entry point."""
@@ -19,6 +23,12 @@ OPTIONAL_MODULES = {
 
 ENTRY_POINT_GROUP = "qpunet.decoders"
 """Each entry point names a callable without arguments that returns a `sinter.Decoder`."""
+
+_imported_versions: dict[str, str] = {}
+
+
+class DecoderChangedError(UnavailableError):
+    """A process may have another version of a decoder than the expected one, until its restart."""
 
 
 def is_optional_decoder(name: str) -> bool:
@@ -69,3 +79,23 @@ def create_version_readers() -> dict[str, Callable[[], str]]:
 def get_decoder_versions() -> dict[str, str]:
     """Return the version of the package of each of `list_optional_decoders`."""
     return {name: read_version() for name, read_version in create_version_readers().items()}
+
+
+def record_importable_versions() -> None:
+    """Before this process loads a decoder, record the version of each that it has not imported."""
+    modules = OPTIONAL_MODULES | {
+        PLUGIN_PREFIX + point.name: point.module.partition(".")[0]
+        for point in entry_points(group=ENTRY_POINT_GROUP)
+    }
+    for name, read_version in create_version_readers().items():
+        if name not in _imported_versions or modules.get(name) not in sys.modules:
+            _imported_versions[name] = read_version()
+
+
+def require_imported_version(name: str, expected_version: str) -> None:
+    """Raise `DecoderChangedError` if this process has recorded another version of `name`."""
+    if (version := _imported_versions.get(name, expected_version)) != expected_version:
+        raise DecoderChangedError(
+            f'decoder "{name}" has changed: a node has version {version}, expected '
+            f"{expected_version}; restart every host or worker on {socket.gethostname()}"
+        )

@@ -16,7 +16,11 @@ from qpunet.leases import reports
 from qpunet.leases.channel import LeaseChannel
 from qpunet.leases.orders import Lease, PlanLease, PrepareLease, Programs, RunLease, Source
 from qpunet.spec.decoder_options import PLUGIN_PREFIX
-from qpunet.spec.optional_decoders import create_version_readers, is_optional_decoder
+from qpunet.spec.optional_decoders import (
+    DecoderChangedError,
+    create_version_readers,
+    is_optional_decoder,
+)
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
@@ -44,6 +48,8 @@ class LeaseResources:
     builder: ProgramBuilder
     prepared: PreparedPrograms
     version_readers: dict[str, Callable[[], str]] = field(default_factory=create_version_readers)
+    changed_versions: dict[str, str] = field(default_factory=dict)
+    """By decoder, another version than `info` has that was on the disk at some time."""
 
 
 @dataclass
@@ -150,7 +156,8 @@ class LeaseRunner:
             exc_info=None if isinstance(error, _TRANSIENT_ERRORS) else error,
             extra={"configuration": key, "error": str(error)},
         )
-        return create_report("transient", str(error))
+        has_changed_decoder = isinstance(error, DecoderChangedError)
+        return create_report("transient", str(error), has_changed_decoder=has_changed_decoder)
 
     def _require_decoder(self, source: Source) -> None:
         name = msgspec.json.decode(source.configuration_json, type=_DecoderChoice).decoder
@@ -161,16 +168,25 @@ class LeaseRunner:
                 'or use decoder = "auto"'
             )
 
-    async def _require_unchanged_decoder(self, key: ConfigurationKey) -> None:
+    async def _require_unchanged_decoder(
+        self, key: ConfigurationKey, plan_version: str | None = None
+    ) -> None:
         """A process imports a decoder at its first use, so it may get a later version."""
         configuration_json = self.members[key].source.configuration_json
         name = msgspec.json.decode(configuration_json, type=_DecoderChoice).decoder
         if read_version := self._resources.version_readers.get(name):
             info, version = self._resources.info, await asyncio.to_thread(read_version)
             if version != (expected := info.decoder_versions.get(name, version)):
-                raise UnavailableError(
-                    f'decoder "{name}" has changed from {expected} to {version}; '
+                self._resources.changed_versions[name] = version
+            if changed_version := self._resources.changed_versions.get(name):
+                raise DecoderChangedError(
+                    f'decoder "{name}" has changed from {expected} to {changed_version}; '
                     f"restart qpunet on the machine of {info.name}"
+                )
+            if plan_version not in (None, version):  # Another host of its machine may have that.
+                raise UnavailableError(
+                    f'decoder "{name}" has changed: {info.name} has version {version}, but the '
+                    f"plan has {plan_version}; restart every host of its machine"
                 )
 
     async def _report_result(self, report: reports.BatchFinished | reports.RunFinished) -> None:
@@ -179,6 +195,7 @@ class LeaseRunner:
 
     async def _find_plan(self, member: _Member, lease: PlanLease) -> None:
         self._require_decoder(lease.source)
+        await self._require_unchanged_decoder(lease.source.key)
         builder, fetch_file = self._resources.builder, self._channel.fetch_file
         plan, directory = await builder.find_plan(
             lease,
@@ -210,7 +227,7 @@ class LeaseRunner:
 
     async def _run_batches(self, member: _Member, programs: Programs, lease: RunLease) -> None:
         key, prepared = programs.source.key, self._resources.prepared
-        await self._require_unchanged_decoder(key)
+        await self._require_unchanged_decoder(key, programs.plan.decoder_version)
         if summary := lease.audited_summary:
             self._require_decoder(programs.source)
             builder = self._resources.builder
