@@ -9,11 +9,13 @@ from qpunet.analysis.rows import get_own_estimate
 from qpunet.ledger.entries import (
     CancelSweep,
     CommitEstimateRun,
+    CommitResults,
     EndConfiguration,
     RecomputeConfiguration,
     RequestEstimates,
     SetEngineVersion,
 )
+from qpunet.ledger.model import Attestation
 from qpunet.ledger.state import format_row_key
 from qpunet.ledger.upgrades import has_other_engine
 from qpunet.scheduler.estimate_publisher import build_judgement, build_publication
@@ -195,4 +197,32 @@ def test_further_requests_keep_the_figures_of_the_sampled_decoder_version(ledger
     assert get_rates() == expected
     run_estimate(2e-9)
     assert get_rates() == pytest.approx(expected)
+    assert ledger.state.get_estimate(key).state == "completed" and not ledger.state.sweeps.active
+
+
+def test_refuted_runs_of_another_plan_keep_the_figures_of_the_sampled_one(ledger):
+    def publish_runs(key, rate, worker_id=None):
+        ledger.apply(create_batch(key, 0, errors=0))
+        ledger.apply(publication := build_publication(ledger.state, key))
+        for index in range(100):
+            run = CommitEstimateRun(key, publication.runs_key, index, RunResult(rate, 0, 0, 1))
+            ledger.apply(CommitResults([], [replace(run, attestation=Attestation(worker_id, ""))]))
+        ledger.apply(build_publication(ledger.state, key))
+        return run
+
+    def get_rates():
+        document = json.loads(ledger.state.get_estimate(key).document_json)
+        own = get_own_estimate({"estimate": document}) or {}
+        return own.get("logical_error_rate"), document.get("logical_error_rate")
+
+    key = ledger.start_configuration(shots=100, estimate_precision=2)
+    publish_runs(key, 1e-9)
+    ledger.apply(RequestEstimates(key.sweep_id, [0], 1.5, ledger.state.position.index))
+    ledger.apply(SetEngineVersion(4))
+    wrong_run = publish_runs(plan_replacement(ledger, key), 5e-9, "faulty")
+    ledger.apply(CommitResults([replace(wrong_run, result=RunResult(2e-9, 0, 0, 1))], []))
+    assert get_rates() == (pytest.approx(1e-9), None)
+    ledger.apply(build_judgement(ledger.state, key))
+    publish_runs(plan_replacement(ledger, key), 2e-9)
+    assert get_rates() == pytest.approx((1e-9, 2e-9))
     assert ledger.state.get_estimate(key).state == "completed" and not ledger.state.sweeps.active

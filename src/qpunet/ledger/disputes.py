@@ -1,5 +1,8 @@
 """Commits results that may contradict recorded ones, and withdraws those that are refuted."""
 
+import msgspec
+from msgspec.structs import replace
+
 from qpunet.ledger import audits, estimates, sampling
 from qpunet.ledger.entries import APPLIED, CommitBatch, CommitEstimateRun, Outcome, RefuteBatch
 from qpunet.ledger.errors import MismatchError, RejectionError
@@ -99,8 +102,17 @@ def _restart_runs(state: LedgerState, runs_key: str, known_key: ConfigurationKey
             state.active_estimates.get(key) if key.is_replacement else state.get_estimate(key)
         )
         if estimate and estimate.runs_key == runs_key:
-            new_state = "cancelled" if estimate.state == "cancelled" else "running"
-            estimates.store_estimate(state, key, EstimateStatus(estimate.precision, new_state))
+            estimates.store_estimate(state, key, _withdraw_figures(estimate))
+
+
+def _withdraw_figures(estimate: EstimateStatus) -> EstimateStatus:
+    """Only `own_plan_estimate` stays. It is from other runs, which no machine can repeat."""
+    new_state = "cancelled" if estimate.state == "cancelled" else "running"
+    restarted = EstimateStatus(estimate.precision, new_state)
+    if figures := msgspec.json.decode(estimate.document_json).get("own_plan_estimate"):
+        document = msgspec.json.encode({"has_other_plan": True, "own_plan_estimate": figures})
+        return replace(restarted, runs_key=estimate.runs_key, document_json=document.decode())
+    return restarted
 
 
 def _require_unrefuted(state: LedgerState, attestation: Attestation | None) -> None:

@@ -159,10 +159,11 @@ def _mark_recomputed_estimate(estimate: EstimateStatus, tally: Tally) -> Estimat
 def _retain_figures(estimate: EstimateStatus, original: EstimateStatus) -> EstimateStatus:
     """Add the figures of `original`, which no other plan can compute, to the new `estimate`."""
     figures = msgspec.json.decode(original.document_json)
-    if figures.get("logical_error_rate") is None and not figures.get("confidence_interval"):
+    has_rate = figures.get("logical_error_rate") is not None or figures.get("confidence_interval")
+    if not (has_rate or figures.get("own_plan_estimate")):
         return estimate
     document = msgspec.json.decode(estimate.document_json)
-    if not document.get("confidence_interval"):
+    if has_rate and not document.get("confidence_interval"):
         reason = f"the figures are from earlier runs; new runs: {estimate.reason or estimate.state}"
         return replace(original, state="failed", reason=reason)
     document["own_plan_estimate"] = figures.get("own_plan_estimate")
