@@ -46,7 +46,8 @@ class ClockSampler:
         Args:
             first_draws: shape (request_count, depth, LANE_COUNT): unit exponential samples, each
                 below 46, for the attempts of each request's first `depth` elementary pairs. A
-                direct request reads only the first.
+                direct request reads only the first. The last `count_outcome_rows` of them instead
+                decide its purification rounds.
         """
         workspace = self._workspace
         if first_draws is not None:

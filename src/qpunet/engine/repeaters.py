@@ -27,7 +27,7 @@ from qpunet.engine.pair_states import (
     complete_pair,
     purify_pairs,
 )
-from qpunet.engine.streams import draw_words, to_coarse_exponential, to_uniform
+from qpunet.engine.streams import compute_hazards, draw_words, to_coarse_exponential, to_uniform
 from qpunet.engine.timeline_format import (
     ATTEMPTS,
     EBITS,
@@ -48,6 +48,7 @@ from qpunet.kernels.simd import (
     load,
     max_lanes,
     pack_mask,
+    reinterpret,
     select,
     store,
     sum_lanes,
@@ -61,8 +62,17 @@ _X, _Z, _Y, _AGE, _SLOT_SIZE = range(SLOT_TIME, SLOT_TIME + 5)
 _TIME, _STOP, _BUSY_UNTIL, _INTEGER_COUNT = range(4)
 
 _STATE = np.dtype(
-    [*PARAMETERS.descr, ("key", "u8"), ("draw_count", "i8"), ("max_draw_count", "i8")]
+    [
+        *PARAMETERS.descr,
+        ("key", "u8"),
+        ("draw_count", "i8"),
+        ("max_draw_count", "i8"),
+        ("outcome_row_count", "i8"),
+    ]
 )
+# Addresses in `Route.pair_counts`.
+_SUCCESS_COUNT, _FAILURE_HAZARD = LANE_COUNT, 2 * LANE_COUNT
+_MAX_OUTCOME_ROW_COUNT, _NESTED_RETRY_COUNT = 128, 6
 
 
 class Route(NamedTuple):
@@ -73,8 +83,9 @@ class Route(NamedTuple):
         slots: float32, one slot per hop, followed by one per purification level.
         integers: the integer rows of the same slots, in the time type.
         first_draws: float32, rows of `LANE_COUNT` exponential samples for each lane's first
-            elementary pairs.
+            elementary pairs. If there are several, the last ones are for `_draw_outcome`.
         pair_counts: int32, by lane: its elementary pairs so far, if `first_draws` has several rows.
+            Two more rows hold the state of `_draw_outcome`.
     """
 
     state: Array
@@ -85,6 +96,15 @@ class Route(NamedTuple):
     hops: Array
 
 
+def count_outcome_rows(timeline: Timeline) -> int:
+    """Return how many rows of a request's `first_draws` decide its purification rounds."""
+    round_count = int(timeline.hops["purification_rounds"].max(initial=0))
+    hop_count = int((timeline.requests["hop_stop"] - timeline.requests["hop_start"]).max(initial=0))
+    # A failure above the first level also repeats the successful rounds below it.
+    retry_count = _NESTED_RETRY_COUNT if round_count > 1 else 1
+    return min(((1 << round_count) - 1) * (hop_count + retry_count), _MAX_OUTCOME_ROW_COUNT)
+
+
 def create_route(timeline: Timeline, max_draw_count: int) -> Route:
     """Return a route without hops. A request stops after `max_draw_count` draws."""
     slot_count = len(timeline.finish_times) + int(
@@ -93,8 +113,9 @@ def create_route(timeline: Timeline, max_draw_count: int) -> Route:
     slots = allocate_aligned(slot_count * _SLOT_SIZE * LANE_COUNT, np.float32)
     slots[:] = 0
     integers = allocate_aligned(slot_count * _INTEGER_COUNT * LANE_COUNT, get_time_type(timeline))
-    state = np.array([(*timeline.parameters.item(), 0, 0, max_draw_count)], _STATE)
-    counts = allocate_aligned(LANE_COUNT, np.int32)
+    row_count = count_outcome_rows(timeline)
+    state = np.array([(*timeline.parameters.item(), 0, 0, max_draw_count, row_count)], _STATE)
+    counts = allocate_aligned(_FAILURE_HAZARD + LANE_COUNT, np.int32)
     return Route(state, slots, integers, slots[:0], counts, timeline.hops[:0])
 
 
@@ -176,11 +197,13 @@ def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
     if route.state[0].draw_count == 0:
         sample, route.state[0].draw_count = load(route.first_draws, 0), 1
         store(route.pair_counts, 0, 1)
+        store(route.pair_counts, _SUCCESS_COUNT, 0)
+        store(route.pair_counts, _FAILURE_HAZARD, 0)
     else:
         sample = to_coarse_exponential(_draw_bits(route))
         if len(route.first_draws) > LANE_COUNT:
             counts = load(route.pair_counts, 0)
-            row_count = len(route.first_draws) // LANE_COUNT
+            row_count = len(route.first_draws) // LANE_COUNT - route.state[0].outcome_row_count
             first_row = row_count - max_lanes(select(mask, row_count - counts, 0))
             for row in range(first_row, min(max_lanes(select(mask, counts, 0)) + 1, row_count)):
                 sample = select(counts == row, load(route.first_draws, row * LANE_COUNT), sample)
@@ -188,6 +211,28 @@ def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
     attempts = count_attempts(route.hops[hop], sample)
     _add_count(route, hop, ATTEMPTS, mask, attempts)
     return select(mask, start + to_ticks(route.hops[hop], attempts, route.integers.dtype), start)
+
+
+@inline_int64_kernel
+def _draw_outcome(route: Route, mask: Vector, success: Vector) -> Vector:
+    """Return the lanes in which a purification round with the probability `success` succeeds.
+
+    One sample of `first_draws` decides all rounds up to the next success, as it does for attempts:
+    they fail while it exceeds the sum of their hazards.
+    """
+    is_successful = to_uniform(_draw_bits(route)) < success
+    if len(route.first_draws) > LANE_COUNT:
+        counts = load(route.pair_counts, _SUCCESS_COUNT)
+        hazard = reinterpret(load(route.pair_counts, _FAILURE_HAZARD), np.float32)
+        hazard = select(mask, hazard + compute_hazards(success), hazard)
+        for row in range(route.state[0].outcome_row_count):
+            sample = load(route.first_draws, len(route.first_draws) - (row + 1) * LANE_COUNT)
+            is_current = counts == row
+            is_successful = (is_current & (sample < hazard)) | (~is_current & is_successful)
+        hazard = select(mask & is_successful, 0.0, hazard)
+        store(route.pair_counts, _FAILURE_HAZARD, reinterpret(hazard, np.int32))
+        store(route.pair_counts, _SUCCESS_COUNT, select(mask & is_successful, counts + 1, counts))
+    return is_successful
 
 
 @inline_int64_kernel
@@ -216,7 +261,7 @@ def _purify_fresh_pair(
         _add_count(route, hop, EBITS, mask, 2.0 * (level == 0))
         _store_integer(route, slot, _TIME, mask, -1)
         time = select(mask, time + state.protocol_time, time)
-        mask &= to_uniform(_draw_bits(route)) < success
+        mask &= _draw_outcome(route, mask, success)
     return mask, time, pair
 
 

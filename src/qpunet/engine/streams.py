@@ -137,6 +137,12 @@ def to_exponential(bits: Vector) -> Vector:
 
 
 @inline_kernel
+def compute_hazards(probability: Vector) -> Vector:
+    """Return -log(1 - probability) for float32 lanes, and at most 69."""
+    return _compute_negative_log(max(1 - probability, 1e-30), probability)
+
+
+@inline_kernel
 def to_coarse_exponential(bits: Vector) -> Vector:
     """Like `to_exponential` for int32 `bits` at half the cost, with an absolute error of 2e-6."""
     value, terms = convert(bits & 0x7FFFFFFF | 1, np.float32), _COARSE_LOG_SERIES

@@ -22,6 +22,7 @@ from qpunet.estimation.sampler import PlantedFailures, Sampler
 from qpunet.estimation.settings import RunSettings
 from qpunet.estimation.shots import FaultShots, Noise
 from qpunet.estimation.strata import list_late_strata
+from qpunet.estimation.stretched_waits import LatenessRule, LevelKind
 from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
 
 ESTIMATION_FILE = "estimation.bin"
@@ -41,7 +42,9 @@ class Estimator:
         self.settings, self._late_strata = _read_settings(arrays), list_late_strata(arrays)
         self.sampler.timeline_sampler.tests[:] = [
             self.sampler.timeline_sampler.build_test(
-                late["thresholds"], late["levels"].tolist(), is_shifted=bool(late["is_shifted"])
+                LatenessRule(late["thresholds"], late["scores"]),
+                late["levels"].tolist(),
+                LevelKind(int(late["level_kind"])),
             )
             for late in self._late_strata
         ]
@@ -52,7 +55,7 @@ class Estimator:
         sampler.restart(xxhash.xxh3_64_intdigest(name.encode(), stream_key))
         parts: list[tuple[float, RunResult]] = []
         for index, arrays in enumerate(self._late_strata):
-            if result := sample_late_timelines(sampler, index):
+            if result := sample_late_timelines(sampler, index, is_minor=bool(arrays["is_minor"])):
                 late = sampler.restrict_timelines(result[0], index, arrays)
                 stratum = _Stratum(late, _read_settings(arrays), arrays)
                 parts.append((result[1], stratum.estimate_rates()))

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from qpunet.arrays import Array
 from qpunet.decoding.cost import estimate_decoder_cost
 from qpunet.decoding.models import get_decoder_name
 from qpunet.errors import RefusalError
@@ -28,6 +29,7 @@ _MIN_LIMIT_FACTOR = 32
 """The weight limit, relative to the mean weight. A higher one skews the runs more."""
 _PILOT_KEY = 0
 _PILOT_FAILURE_COUNT = 8
+_MEDIAN_TIMELINE_COUNT = 16
 _PILOT_SHOT_COUNT, _MAX_PILOT_SHOT_COUNT = 128, 1 << 15
 _MAX_RETRY_FAULT_COUNT = 2e8
 """Ends a pilot that is repeated with more shots, which could otherwise take many minutes."""
@@ -218,10 +220,13 @@ def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, FaultShots, 
 def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] | None:
     """Sample at rising scales until enough shots have failed. Returns None if none ever do."""
     noise = sampler.build_noise(1.0)
+    intensities = sampler.restriction.get_intensities(sampler.timelines)
+    medians = np.median(intensities[:: len(intensities) // _MEDIAN_TIMELINE_COUNT + 1], axis=0)
     # Faults that are saturated at scale 1 must not count as progress.
-    stop_total = noise.total + 0.9 * (sampler.build_noise(1e30).total - noise.total)
+    stop_total = 0.1 * _sum_intensities(medians, 1.0) + 0.9 * _sum_intensities(medians, 1e30)
     # Failures may need a few rare faults, which saturate long after the others.
-    stop_scale = 9 / noise.envelope.min(initial=np.inf, where=noise.envelope > 0)
+    usual = np.where(medians > 0, medians, noise.envelope)
+    stop_scale = 9 / usual.min(initial=np.inf, where=usual > 0)
     failures, retry_fault_count = sampler.draw_shots(noise, 0), 0
     while True:
         shots = sampler.draw_shots(noise, shot_count)
@@ -229,7 +234,7 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] 
         failures = FaultShots.from_parts([failures, shots.select(np.flatnonzero(is_failing))])
         if failures.shot_count >= _PILOT_FAILURE_COUNT:
             return noise, failures
-        is_saturated = noise.total >= stop_total
+        is_saturated = _sum_intensities(medians, noise.scale) >= stop_total
         if (is_saturated and noise.scale >= stop_scale) or not is_kept.any():
             return None
         if shot_count > _PILOT_SHOT_COUNT:
@@ -240,6 +245,11 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] 
         noise = sampler.build_noise(
             noise.scale * (2.0 if is_sparse else 1.3 if is_saturated else 1.025)
         )
+
+
+def _sum_intensities(intensities: Array, scale: float) -> float:
+    """A cumulative sum has the same order, and so the same bits, on every machine."""
+    return float(np.cumsum(scale_intensities(intensities, scale))[-1:].sum())
 
 
 def _measure_exponent(sampler: Sampler, noise: Noise, failures: FaultShots) -> float:

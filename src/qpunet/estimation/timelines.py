@@ -14,6 +14,7 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.decoherence import measure_wait
 from qpunet.engine.fault_format import LinkFaults
+from qpunet.engine.repeaters import count_outcome_rows
 from qpunet.engine.streams import derive_key, fill_exponentials
 from qpunet.engine.timeline_format import EBITS, EXPIRED, LANE_COUNT, Timeline
 from qpunet.estimation.fault_model import convert_exclusive_cases
@@ -27,7 +28,14 @@ from qpunet.estimation.random_numbers import (
     draw_uniforms,
 )
 from qpunet.estimation.shots import FaultShots, scale_intensity
-from qpunet.estimation.stretched_waits import LatenessTest, add_stretched_waits
+from qpunet.estimation.stretched_waits import (
+    MAX_DRAW,
+    LatenessRule,
+    LatenessTest,
+    LevelKind,
+    StretchedWaits,
+    add_stretched_waits,
+)
 from qpunet.kernels.jit import kernel, leaf_kernel
 from qpunet.kernels.simd import broadcast, load, store
 
@@ -37,8 +45,6 @@ WAIT_TERM = np.dtype(
 """A fault's intensity grows by `rate` for each tick from clock `start` to `stop` plus `offset`."""
 TIMELINE_PREFIX = "timeline_"
 
-_MAX_DRAW = 42.0
-"""Larger exponential samples have a probability of 6e-19, and could overflow the clocks."""
 _MAX_STEP = 4.0
 _MAX_WAIT_INTENSITY = np.float32(20)
 """A fault with this intensity acts with probability 1/2 to double precision. Longer waits would
@@ -54,9 +60,10 @@ class Timelines(NamedTuple):
     """Each array has a row for each timeline.
 
     Attributes:
-        draws: float32: the exponential samples that set the attempts of elementary pairs.
+        draws: float32: the exponential samples for attempts and purification outcomes.
         intensities: float32, by fault, at scale 1.
-        level_counts: by `LatenessTest`, the result of its `count_levels`.
+        level_counts: by `LatenessTest`, the result of its `count_levels`. Unless it was the
+            sampler's `counted_test`, that is replaced by 0 for a timeline that is not late.
     """
 
     draws: Array
@@ -104,11 +111,13 @@ class TimelineSampler:
         size: roughly the arithmetic operations for one timeline, or 0 if no fault depends on it.
         has_retries: whether a long wait can consist of many elementary pairs whose draws are kept.
         tests: those that each new timeline takes.
+        counted_test: the one of them whose levels are being sampled, if any.
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
         self._noise = noise = LinkNoise._make(arrays[name] for name in LinkNoise._fields)
-        self.wait_terms, self.tests = noise.wait_terms, list[LatenessTest]()
+        self.tests, self.has_retries = list[LatenessTest](), False
+        self.counted_test: LatenessTest | None = None
         self.size, self._depth, self._draw_count = 0, 1, 0
         if term_count := len(noise.wait_terms) + 30 * noise.pair_faults.size:
             program = Timeline._make(arrays[TIMELINE_PREFIX + name] for name in Timeline._fields)
@@ -116,19 +125,26 @@ class TimelineSampler:
             self.program, self._clock_sampler = (program, faults), ClockSampler(program, faults)
             if len(noise.pair_faults):
                 self._depth = self._choose_depth(len(program.requests))
+            self.has_retries = self._depth > _MIN_DEPTH
+            self._depth += count_outcome_rows(program) * (self._depth > 1)
             self._draw_count = self._depth * len(program.requests)
-            draw_cost = 6 if self._depth > _MIN_DEPTH else 20
+            draw_cost = 6 if self.has_retries else 20
             self.size = (
                 term_count + 4 * len(noise.constant_intensities) + draw_cost * self._draw_count
             )
-        self.has_retries = self._depth > _MIN_DEPTH
+
+    def build_waits(self, fault_mask: Array | None = None) -> StretchedWaits:
+        """Return the waits of the faults in `fault_mask` (bool), or of all."""
+        _, terms, pair_faults = self._noise
+        if fault_mask is not None:
+            terms = terms[fault_mask[terms["fault"]]]
+            pair_faults = np.where(fault_mask[pair_faults], pair_faults, -1)
+        return StretchedWaits(self.program, terms, pair_faults)
 
     def build_test(
-        self, thresholds: Array, levels: Sequence[int], *, is_shifted: bool
+        self, rule: LatenessRule, levels: Sequence[int], kind: LevelKind
     ) -> LatenessTest:
-        return LatenessTest(
-            self.program, self.wait_terms, thresholds, levels, is_shifted=is_shifted
-        )
+        return LatenessTest(self.build_waits(rule.thresholds < np.inf), rule, levels, kind)
 
     def find_late(self, timelines: Timelines) -> Array:
         """Return whether each timeline is late in each test: shape (timeline_count, len(tests))."""
@@ -172,7 +188,7 @@ class TimelineSampler:
         draws, count = timelines.draws, len(timelines.draws)
         widths = ((1 << draw_integers(generator, count, 6)) / 8).astype(np.float32)[:, None]
         moved = draws - draws % widths + self.sample_draws(generator, count) % widths
-        is_moved = (self.sample_draws(generator, count) * widths < 0.5) & (moved < _MAX_DRAW)
+        is_moved = (self.sample_draws(generator, count) * widths < 0.5) & (moved < MAX_DRAW)
         return self._simulate_timelines(generator, np.where(is_moved, moved, draws))
 
     def move_timelines(
@@ -222,7 +238,11 @@ class TimelineSampler:
             sampler.run(key, first_draws := self.arrange_lanes(draws[rows]))
             _add_link_noise(self._noise, sampler.clocks, sampler.pair_errors, intensities[rows])
             for index, test in enumerate(self.tests):
-                level_counts[rows, index] = test.count_levels(key, first_draws)
+                level_counts[rows, index] = (
+                    test.count_levels(key, first_draws)
+                    if test is self.counted_test
+                    else test.find_late_lanes(key, first_draws) * len(test.levels)
+                )
         return Timelines(draws, intensities, level_counts[: len(draws)])
 
 
@@ -294,7 +314,7 @@ def _move_draws(generator: Generator, draws: Array) -> None:
             if value >= threshold and draw_uniform(generator) < probability:
                 step = (2 * draw_uniform(generator) - 1) * _MAX_STEP
                 moved = threshold + abs(value - threshold + step)
-                if moved - value < draw_exponential(generator) and moved < _MAX_DRAW:
+                if moved - value < draw_exponential(generator) and moved < MAX_DRAW:
                     row[index] = moved
 
 
