@@ -52,6 +52,24 @@ def test_join_file_from_before_a_removal_admits_no_host(tmp_path):
         assert len(client.get_cluster_status()["hosts"]) == 2
 
 
+def test_refused_host_stops_and_can_leave(tmp_path):
+    first, removed, refused = (tmp_path / name for name in ("first", "removed", "refused"))
+    start_member(first, 7420)
+    copy = shutil.copy(first / "join.json", tmp_path)
+    start_member(removed, 7430, copy)
+    run_cluster_command("leave", removed)
+    assert "a host was removed since" in start_member(refused, 7440, copy, expected_code=1)
+    is_running = launcher.is_local_cluster_running(refused)
+    run_cluster_command("leave", refused)
+    assert not is_running
+    assert [*refused.glob("join.json"), *refused.glob("identity/*"), *refused.glob("h7440")] == []
+
+    start_member(refused, 7450, first / "join.json")
+    run_cluster_command("down", refused)
+    run_cluster_command("leave", refused, expected_code=1)
+    assert (refused / "h7450" / "ledger").exists()
+
+
 @run_async
 async def test_caller_refuses_a_revoked_callee(tmp_path):
     async def count_call(_):

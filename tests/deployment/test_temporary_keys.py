@@ -83,3 +83,16 @@ def test_start_repairs_an_interrupted_deletion(tmp_path):
         with RunningCluster(tmp_path, IDLE_SIZE) as cluster:
             assert cluster.client.list_sweeps() == []
             (tmp_path / "temporary-keys").unlink()
+
+
+def test_copy_without_the_marker_and_empty_files_starts_and_keeps_no_keys(tmp_path):
+    enable_temporary_keys(tmp_path)
+    with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=1)) as cluster:
+        user_name, _ = cluster.add_user()
+    (tmp_path / "temporary-keys").unlink()
+    for path in list(tmp_path.rglob("*")):
+        if path.is_file() and not path.stat().st_size:
+            path.unlink()
+    with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=1)) as cluster:
+        assert user_name in cluster.client.request("GET", "/v1/users").text
+    assert list_secret_files(tmp_path, cluster.settings.token) == []

@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import time
 from collections.abc import AsyncIterator, Iterable
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 from qpunet.deployment.backup import write_backup
@@ -12,15 +12,22 @@ from qpunet.deployment.hosts import is_host_running
 from qpunet.deployment.machine import DataDirectory
 from qpunet.errors import InvalidInputError, QpunetError, UnavailableError
 from qpunet.ledger.model import Position
-from qpunet.network.identity import HostIdentity, list_identities, load_identity
+from qpunet.network.identity import (
+    HostIdentity,
+    list_identities,
+    load_identity,
+    read_known_membership,
+)
 from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
+from qpunet.replication.join_file import read_join_request
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.messages import MemberAction, MemberChange, ReplicaReport
 
 _POLL_TIMEOUT_S = 2.0
 _POLL_INTERVAL_S = 0.5
 _REVOCATION_TIMEOUT_S = 10.0
+_SEED_TIMEOUT_S = 10.0
 _REQUEST_TIMEOUT_S = 60.0
 _CHANGE_ATTEMPT_COUNT = 4
 """The leader also rejects a change if a running host misses a single round of heartbeats."""
@@ -100,6 +107,24 @@ async def list_members(data_directory: Path) -> dict[str, Member]:
     """Return the members, as the running host that is furthest ahead knows them."""
     async with _connect_endpoint(data_directory) as (rpc, host):
         return await rpc.call(host, messages.LIST_MEMBERS, None, _REQUEST_TIMEOUT_S)
+
+
+async def has_never_joined(identity: HostIdentity) -> bool:
+    """Return whether `identity` has stored no membership, and a seed confirms that it has none."""
+    if identity.name in read_known_membership(identity).names:
+        return False
+    seeds, _ = read_join_request(identity)
+    rpc = RpcEndpoint(identity)
+    try:
+        for seed in seeds:
+            with suppress(UnavailableError):
+                await rpc.call(seed, messages.SYNCHRONIZE, None, _SEED_TIMEOUT_S)
+                members = await rpc.call(seed, messages.LIST_MEMBERS, None, _SEED_TIMEOUT_S)
+                hosts = {Member(m.name, m.address, m.port) for m in members.values()}
+                return identity.member not in hosts
+    finally:
+        await rpc.close()
+    return False
 
 
 async def change_member(data_directory: Path, action: MemberAction, host_name: str) -> None:

@@ -32,6 +32,7 @@ from qpunet.deployment.machine import (
 )
 from qpunet.deployment.ports import PortReservations
 from qpunet.deployment.replaced_authorities import register_cluster, retire_if_replaced
+from qpunet.deployment.temporary_keys import restore_temporary_marker
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.gangs.node_options import NodeCounts
 from qpunet.network.identity import load_identity
@@ -131,6 +132,8 @@ def start_local_cluster(
         if detach:  # Hosts that are not ready keep running, for other hosts or for an operator.
             directory.users_file.unlink(missing_ok=True)
         if unready_reason:
+            if OUTDATED_JOIN_FILE in unready_reason and not settings.is_standalone:
+                directory.stop_watchdog()
             raise QpunetError(unready_reason)
         if not detach:
             _usages.setdefault(directory.path, []).append(usage.pop_all())
@@ -203,6 +206,7 @@ def _require_startable(directory: DataDirectory) -> None:
     removal.finish_removals(directory)
     retire_if_replaced(directory)
     directory.require_not_retired()
+    restore_temporary_marker(directory)
     provisioning.require_cluster_or_new_directory(directory)
     try:
         directory.get_log_file("").parent.mkdir(0o700, exist_ok=True)

@@ -72,6 +72,19 @@ def resolve_unconfirmed_removal(data_directory: Path, name: str) -> None:
     remove_host(data_directory, name)
 
 
+def _cancel_join(directory: DataDirectory, name: str) -> bool:
+    """Stop the directory's only host if it has never joined, and return whether that is so."""
+    import asyncio
+
+    from qpunet.deployment.administration import has_never_joined
+
+    identity = load_identity(directory.path, name)
+    if not asyncio.run(has_never_joined(identity)):
+        return False
+    directory.stop_watchdog()
+    return asyncio.run(has_never_joined(identity))  # It may have joined before it stopped.
+
+
 def remove_host(data_directory: Path, host_name: str | None) -> str:
     """Remove the host `host_name`, by default the directory's last one, and return its name."""
     import asyncio
@@ -89,8 +102,9 @@ def remove_host(data_directory: Path, host_name: str | None) -> str:
             return name
         if name in names[:-1]:
             raise InvalidInputError(f"--host is {name}, but {names[-1]} must leave first")
-        with _record_request(directory, name):
-            asyncio.run(change_member(directory.path, "remove", name))
+        if not (names == [name] and _cancel_join(directory, name)):
+            with _record_request(directory, name):
+                asyncio.run(change_member(directory.path, "remove", name))
         if name in names:
             write_durably(_get_marker(directory, name), b"")
             finish_removals(directory)

@@ -14,6 +14,7 @@ from qpunet.errors import QpunetError
 
 _MARKER_NAME = "temporary-keys"
 _PERMANENT_MARKER_NAME = "permanent-keys"
+_MARKER_TEXT = b"qpunet reads only the name of this file.\n"  # Some copy tools omit empty files.
 
 
 def enable_temporary_keys(data_directory: Path) -> None:
@@ -21,7 +22,7 @@ def enable_temporary_keys(data_directory: Path) -> None:
     with contextlib.suppress(OSError):  # The start reports a directory that cannot be used.
         create_private_directory(data_directory)
         if not (data_directory / _MARKER_NAME).exists():
-            write_durably(data_directory / _MARKER_NAME, b"")
+            write_durably(data_directory / _MARKER_NAME, _MARKER_TEXT)
 
 
 def choose_key_lifetime(data_directory: Path, has_earlier_output: bool) -> None:
@@ -41,7 +42,7 @@ def choose_key_lifetime(data_directory: Path, has_earlier_output: bool) -> None:
         if is_new or (has_earlier_output and was_attached):
             enable_temporary_keys(data_directory)
         else:
-            write_durably(data_directory / _PERMANENT_MARKER_NAME, b"")
+            write_durably(data_directory / _PERMANENT_MARKER_NAME, _MARKER_TEXT)
 
 
 def _has_any_entry(directory: DataDirectory, *patterns: str) -> bool:
@@ -57,9 +58,20 @@ def has_temporary_keys(directory: DataDirectory) -> bool:
     return False
 
 
+def restore_temporary_marker(directory: DataDirectory) -> None:
+    """Replace a lost marker: only `delete_temporary_keys` leaves identities without any secret."""
+    has_secrets = any(path.exists() for path in _list_secret_files(directory))
+    if not has_secrets and _has_any_entry(directory, "identity/host-0/host.json"):
+        enable_temporary_keys(directory.path)
+
+
+def _list_secret_files(directory: DataDirectory) -> list[Path]:
+    paths = [directory.client_file, directory.token_file, directory.path / "join.json"]
+    return [*paths, *directory.path.glob("identity/*/key.pem")]
+
+
 def delete_temporary_keys(directory: DataDirectory) -> None:
     """Delete the secrets of a stopped cluster, in an order that the next start can repair."""
     if has_temporary_keys(directory):
-        paths = [directory.client_file, directory.token_file, directory.path / "join.json"]
-        for path in [*paths, *directory.path.glob("identity/*/key.pem")]:
+        for path in _list_secret_files(directory):
             delete_durably(path)
