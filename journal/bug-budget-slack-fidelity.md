@@ -8,3 +8,5 @@ ebits.
 **Fix.** It adds them only if a pair of the greatest possible age could miss the limit.
 
 **Test.** `test_min_pair_fidelity_that_no_pair_can_miss_adds_no_ebit`.
+
+A second tester showed that a loss linear in the age still refused long cutoffs. The check now uses `find_max_age`.

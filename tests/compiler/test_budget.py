@@ -86,9 +86,17 @@ def test_budget_that_only_a_discarded_two_hop_pair_exceeds_is_refused():
         )
 
 
-@pytest.mark.parametrize("link", [{}, {"memory_t2": "inf", "cutoff": "inf"}])
-def test_min_pair_fidelity_that_no_pair_can_miss_adds_no_ebit(link):
+@pytest.mark.parametrize(
+    ("link", "fidelity"),
+    [
+        ({}, 0.8),
+        ({"memory_t2": "inf", "cutoff": "inf"}, 0.8),
+        ({"cutoff": 0.5}, 0.5),
+        ({"cutoff": "inf"}, 0.25),
+    ],
+)
+def test_min_pair_fidelity_that_no_pair_can_miss_adds_no_ebit(link, fidelity):
     network = {"qpu_count": 3, "topology": "line"}
-    budget = {"max_ebits": 2, "min_pair_fidelity": 0.8}
+    budget = {"max_ebits": 2, "min_pair_fidelity": fidelity}
     sections = {"network": network, "budget": budget, "link": link}
     assert compile_plan_file(TEXT, {"placement": [0, 2]}, sections).summary["ebits_per_shot"] == 2

@@ -130,3 +130,12 @@ def test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two(tmp_path_f
         rate = estimate_rate(compiled, tmp_path_factory.mktemp("estimate"))
         rows.append((compiled.summary["predicted_error_rate"], rate))
     assert min(rows)[1] < 2 * max(rows)[1]
+
+
+@pytest.mark.xfail(
+    reason="the conversion was fitted up to distance 31", raises=AssertionError, strict=True
+)
+def test_prediction_of_a_long_code_is_within_a_factor_of_twenty():
+    text, expected = build_repetition_codes((101, 0.1))
+    circuit = parse_circuit(text)
+    assert predict_error_rate(circuit, circuit) < 20 * expected

@@ -482,3 +482,16 @@ def test_schedule_has_the_pair_time_that_shots_have(hop_count, round_count, atte
     evaluation = change_options(batch.compiled.plan.evaluation, ScheduleOptions(prefetch=False))
     expected_s = evaluation.pilot.mean_duration_s / 20 - 0.001
     assert evaluation.routes.pair_times == pytest.approx(expected_s, rel=0.05)
+
+
+@pytest.mark.parametrize(("rate_hz", "attempt_count"), [(1500, 1), (3000, 2), (182, 5)])
+@pytest.mark.parametrize("hop_count", [1, 2])
+def test_pair_that_is_exactly_as_old_as_the_cutoff_is_used(hop_count, rate_hz, attempt_count):
+    """Both a purification and a swap wait for the later of two pairs."""
+    link = {"success_probability": 0.2, "purification_rounds": 2 - hop_count}
+    link |= {"attempt_time": 1 / rate_hz, "cutoff": attempt_count / rate_hz}
+    batch = simulate_choi_circuit(hop_count, network={"topology": "line"}, link=link)
+    expiry = 2 * 0.2 * 0.8 ** (attempt_count + 1)
+    expected = expiry / (1 - 0.8**2 - expiry)
+    deviation = math.sqrt(expected * (1 + expected))
+    assert batch.get_mean("link_expired_count") == approximate_mean(expected, deviation)

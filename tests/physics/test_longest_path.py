@@ -8,6 +8,7 @@ from qpunet.circuit import model
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.compiler.timeline_summary import summarize_timeline
 from tests.support.simulation import compile_plan_file, compile_text
 
 ONE_QUBIT_S, TWO_QUBIT_S, MEASUREMENT_S, RESET_S = 10e-6, 200e-6, 500e-6, 50e-6
@@ -296,3 +297,12 @@ def test_delays_of_blocks_do_not_add_up_with_random_pair_times():
     sections = {"network": {"qpu_count": 2, "comm_qubits": 200}, "link": link}
     pilot = compile_plan_file("\n".join(lines), plan, sections).plan.evaluation.pilot
     assert pilot.mean_duration_s < 1.03 * times.max(axis=0).mean()
+
+
+@pytest.mark.parametrize("gate_s", [3.01e-8, 3.02e-8, 3.03e-8, 3.04e-8])
+def test_shot_of_more_ticks_than_float64_holds_has_a_summary(gate_s):
+    link = {"success_probability": 3e-8, "attempt_time": 0.013}
+    qpu = {"two_qubit_gate_time": gate_s, "measurement_time": 1e-7}
+    evaluation = evaluate_text("CX 0 1", [0, 1], link, qpu)
+    assert evaluation.pilot.traced_clocks.max() > 2**53
+    assert 0 < max(summarize_timeline(evaluation)["occupancy"]) <= 1

@@ -3,11 +3,11 @@
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.compiler.lowering.link_resources import find_max_age
 from qpunet.compiler.pilot import Pilot
 from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_sampler import ClockSampler
-from qpunet.engine.fault_format import PAIR_CLASS
 from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.spec.configuration import Budget
 
@@ -35,14 +35,14 @@ def _sample_group(sampler: ClockSampler, key: int, pilot: Pilot) -> Array:
 def _can_miss_fidelity(pilot: Pilot) -> bool:
     """Return False if every pair meets `min_pair_fidelity` after each hop has waited `cutoff`."""
     hardware, routes = pilot.problem.hardware, pilot.problem.routes
-    error_rate = float(pilot.faults.decay_classes[PAIR_CLASS]["error_rate"]) / pilot.tick_s
-    max_ages_s = (
-        routes.hop_counts * hardware.link.cutoff + get_protocol_time(hardware) / PICOSECONDS
+    link, min_fidelity = hardware.link, hardware.min_pair_fidelity
+    rates = (pilot.tick_s / link.memory_t1, pilot.tick_s / link.memory_t2)
+    age_s = routes.hop_counts.max() * link.cutoff + get_protocol_time(hardware) / PICOSECONDS
+    age = int(min(age_s / pilot.tick_s + 1, 2**61))
+    rows = np.unique(pilot.faults.pairs["errors"][~routes.is_direct], axis=0).astype(float)
+    return min_fidelity > 0 and any(
+        find_max_age(rates, row, min_fidelity, age) < age for row in rows
     )
-    infidelities = pilot.faults.pairs["errors"].sum(axis=1, dtype=float)
-    if error_rate:
-        infidelities += np.minimum(error_rate * max_ages_s, 1)
-    return bool(hardware.min_pair_fidelity > max(1 - infidelities.max(), 0))
 
 
 def _compute_retry_costs(pilot: Pilot) -> Array:

@@ -42,7 +42,8 @@ def summarize_timeline(evaluation: Evaluation) -> Document:
     edges = np.arange(1, _TIME_BIN_COUNT + 1) * bin_ticks
     busy_ticks = np.zeros((len(comm_qubits), _TIME_BIN_COUNT))
     for times, sign in ((starts, 1), (stops, -1)):
-        bins = (qpus[:, None] * _TIME_BIN_COUNT + (times / bin_ticks).astype(np.int64)).ravel()
+        indices = np.minimum(times / bin_ticks, _TIME_BIN_COUNT - 1).astype(np.int64)
+        bins = (qpus[:, None] * _TIME_BIN_COUNT + indices).ravel()
         counts, sums = (
             np.bincount(bins, weights, busy_ticks.size).reshape(busy_ticks.shape).cumsum(axis=1)
             for weights in (None, times.ravel())

@@ -12,9 +12,12 @@ from qpunet.engine.streams import compute_decay, compute_geometric_scales
 from qpunet.engine.timeline_format import CLAIM, FIRST_POOL_ADDRESS, HOP, LANE_COUNT
 from qpunet.kernels.jit import kernel
 
+_ATTEMPT_BITS = 14
+"""With this many significant bits, float32 holds the time of up to 1,024 attempts exactly."""
+
 
 @kernel
-def _find_max_age(
+def find_max_age(
     rates: tuple[float, float], errors: Array, min_fidelity: float, cutoff: int
 ) -> int:
     """Return the most ticks that a pair keeps `min_fidelity`, with a margin for float32."""
@@ -60,6 +63,18 @@ def build_pairs(routes: Routes, hardware: Hardware) -> Array:
     return pairs
 
 
+def _align_cutoffs(hops: Array, attempt_times: Array, cutoff_s: float) -> None:
+    """Round down the `hops` whose cutoff is a whole number of attempts, so that ties are exact."""
+    counts = np.rint(hops["cutoff"] / np.maximum(hops["attempt_ticks"], 1.0)).clip(1)
+    ticks = np.minimum(hops["attempt_ticks"], hops["cutoff"] / counts)
+    units = np.ldexp(1.0, np.maximum(np.frexp(ticks)[1] - _ATTEMPT_BITS, 0))
+    ticks -= ticks % units
+    is_aligned = np.isclose(counts * attempt_times, cutoff_s, rtol=1e-9, atol=0)
+    is_aligned &= (hops["attempt_scale"] > 0) & (ticks >= 0.998 * hops["attempt_ticks"])
+    hops["attempt_ticks"][is_aligned] = hops["attempt_time"][is_aligned] = ticks[is_aligned]
+    hops["cutoff"][is_aligned] = (counts * ticks)[is_aligned]
+
+
 def build_hops(
     routes: Routes, hardware: Hardware, tick_s: float, max_ticks: int, *, prefetch: bool
 ) -> tuple[Array, Array]:
@@ -69,7 +84,7 @@ def build_hops(
     rates = (tick_s / link.memory_t1, tick_s / link.memory_t2)
     cutoff = int(min(link.cutoff / tick_s * (1 + 1e-14), max_ticks))
     max_ages = np.array(
-        [_find_max_age(rates, row, hardware.min_pair_fidelity, cutoff) for row in errors]
+        [find_max_age(rates, row, hardware.min_pair_fidelity, cutoff) for row in errors]
     )
     repeated = np.flatnonzero(~routes.is_direct[routes.hop_requests])
     classes = np.append(hardware.link_classes[tuple(routes.links.T)], routes.hop_classes[repeated])
@@ -82,6 +97,7 @@ def build_hops(
     hops["attempt_ticks"] = table["attempt_time"][classes] / tick_s
     hops["attempt_time"] = np.rint(hops["attempt_ticks"])
     route_hops, is_purified = hops[link_count:], routes.hop_rounds[repeated, None] > 0
+    _align_cutoffs(route_hops, table["attempt_time"][classes[link_count:]], link.cutoff)
     ends = routes.qpus[np.add.outer(routes.hop_entries[repeated], [0, 1])]
     route_hops["errors"] = np.where(is_purified, errors[classes[link_count:]], 0)
     route_hops["protocol_errors"] = hardware.qpu_table["protocol_error"][ends] * is_purified

@@ -1,0 +1,12 @@
+# Rounding expired pairs that were exactly as old as the cutoff
+
+**Found by** a tester (a model). With `attempt_time = cutoff = 1/1500`, 4.46 pairs expired in a shot instead of 2.46.
+
+**Cause.** The cutoff was rounded down to ticks, and each run of attempts to the nearest tick.
+
+**Fix.** Where a swapped or purified hop's cutoff is a whole number of attempts, its attempt time is rounded down to ticks that
+float32 multiplies exactly, and the cutoff with it. A tolerance would have consumed pairs beyond the cutoff.
+
+**Test.** `test_pair_that_is_exactly_as_old_as_the_cutoff_is_used`.
+
+**Cost.** Such attempts are up to 0.2% shorter. Finer ticks would halve that, but refused some very long shots.
