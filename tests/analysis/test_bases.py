@@ -217,7 +217,8 @@ def rotate_data_qubits(text):
 )
 def test_circuits_with_other_gates_pair_only_in_different_bases(template, change, tmp_path):
     names = [f"{template.format(letter)}.stim" for letter in "xz"]
-    for basis, expected in (("z", []), ("x", ["0+1"])):
+    is_noise_letter = template.startswith(("z_d3_", "d3_"))
+    for basis, expected in (("z", []), ("x", [] if is_noise_letter else ["0+1"])):
         texts = [build_memory_text(basis, "x"), change(build_memory_text("z", "z"))]
         results = build_planned_results(names, texts, tmp_path)
         assert list_combined(results) == expected
@@ -246,3 +247,45 @@ def test_names_declare_the_bases_that_observables_cannot_show(template, expected
     texts = [f"{gate} 0 0\nM(0.1) 0\nOBSERVABLE_INCLUDE(0) rec[-1]" for gate in "HI"]
     names = [template.format(basis) for basis in "xz"]
     assert list_combined(build_planned_results(names, texts, tmp_path)) == expected
+
+
+def build_steane_text(basis, first_pauli, style):
+    """Return a Steane code memory in `basis` whose rounds begin with the `first_pauli` checks."""
+    checks = ""
+    for pauli in "XZ" if first_pauli == "X" else "ZX":
+        for ancilla, qubits in enumerate(([0, 2, 4, 6], [1, 2, 5, 6], [3, 4, 5, 6]), 7):
+            if style == "mpp_checks":
+                checks += f"MPP {'*'.join(f'{pauli}{qubit}' for qubit in qubits)}\n"
+            else:
+                gates = "".join(f"C{pauli} {ancilla} {qubit}\n" for qubit in qubits)
+                checks += f"RX {ancilla}\n{gates}MX {ancilla}\n"
+    body = f"{checks}DEPOLARIZE1(0.01) 0 1 2\n{checks}"
+    if style == "mpp_boundaries":
+        boundary = f"MPP {basis}0*{basis}1*{basis}2\nOBSERVABLE_INCLUDE(0) rec[-1]\n"
+        return boundary + body + boundary
+    readout = f"M{basis} 0 1 2\nOBSERVABLE_INCLUDE(0) rec[-1] rec[-2] rec[-3]"
+    return f"R{basis} 0 1 2 3 4 5 6\n{body}{readout}"
+
+
+@pytest.mark.parametrize("style", ["reused_ancillas", "mpp_checks", "mpp_boundaries"])
+@pytest.mark.parametrize(
+    ("template", "contents", "expected"),
+    [
+        ("basis_z_{}_checks_first", "ZX ZZ", []),
+        ("{}_checks_first", "ZX ZZ", []),
+        ("d3_noise_{}", "XX ZZ", []),
+        ("d3_{}", "XX ZZ", ["0+1"]),
+        ("d3_{}", "XX ZX", ["0+1"]),
+    ],
+)
+def test_the_order_of_the_checks_is_no_basis(template, contents, expected, style, tmp_path):
+    texts = [build_steane_text(*content, style) for content in contents.split()]
+    names = [template.format(letter) for letter in "xz"]
+    assert list_combined(build_planned_results(names, texts, tmp_path)) == expected
+
+
+@pytest.mark.parametrize("word", ["basis", "memory"])
+def test_both_names_must_declare_their_basis(word, tmp_path):
+    texts = [build_memory_text("x", "x"), add_echo(build_memory_text("x", "z"))]
+    names = [f"x_{word}_{letter}_echo" for letter in "xz"]
+    assert list_combined(build_planned_results(names, texts, tmp_path)) == []

@@ -50,6 +50,11 @@ class _Content(NamedTuple):
     digest: str | None
     operators: tuple[str, ...] | None
 
+    @property
+    def is_certain(self) -> bool:
+        """Whether no change of local bases alters `operators`. Others can only rule out a pair."""
+        return not any("?" in text for text in self.operators or ())
+
 
 class Combination(NamedTuple):
     """The rows of X plus Z, and the pairs of bases that have none.
@@ -237,6 +242,20 @@ def _declares_basis(row: Row) -> bool:
     return bool(row.parameters["circuit.generator"])
 
 
+def _is_denied_by_name(name: str, letter: _Letter) -> bool:
+    """Return whether `name` rules out `letter`, as `basis_z_x`, `z_d3_bias_x` and `x_noise` do.
+
+    In `z_biased_x`, the word can describe either letter.
+    """
+    best = max(_find_basis_letters(name))
+    if best.role == _Role.BASIS or letter.role >= _Role.UNKNOWN:
+        return letter.role < best.role
+    if re.fullmatch(r"[-_ ]noise(\.[a-z]+)?", name[letter.offset + 1 :].lower()):
+        return True
+    between = name[best.offset + 1 : letter.offset].lower().strip("_-= .")
+    return best.role == _Role.UNKNOWN and between not in _WORD_ROLES
+
+
 def _choose_basis(
     row: Row, counterparts: Mapping[_Letter, Sequence[Row]], contents: Mapping[Row, _Content]
 ) -> tuple[_Letter | None, list[Row]]:
@@ -244,7 +263,9 @@ def _choose_basis(
     confirmed = [
         letter
         for letter, others in counterparts.items()
-        if any(_have_conjugate_observables(contents[row], contents[other]) for other in others)
+        if contents[row].is_certain
+        and not _is_denied_by_name(row.parameters["circuit"], letter)
+        and any(_have_conjugate_observables(contents[row], contents[other]) for other in others)
     ]
     if len(confirmed) == 1:
         return confirmed[0], []
@@ -309,7 +330,8 @@ def combine_bases(
     def is_confirmed(x: Row, z: Row) -> bool:
         if contents[x].operators is None or contents[z].operators is None:
             return True
-        return _declares_basis(x) or _have_conjugate_observables(contents[x], contents[z])
+        is_declared = _declares_basis(x) and _declares_basis(z)
+        return is_declared or _have_conjugate_observables(contents[x], contents[z])
 
     # Closest first: each basis may have its own plan file, and its own directory.
     for min_role in (None, _Role.BEFORE_NOISE_STRENGTH):
