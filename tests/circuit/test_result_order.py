@@ -158,8 +158,10 @@ def test_unrolled_loops_that_share_a_qubit_share_no_round(loops, register_names)
 
 
 def test_bit_that_fits_either_unrolled_loop_is_refused():
-    loops = [[0], [1], [0]]
-    assert "result_order" not in convert_qasm(write_loops(loops, "unrolled", "abc"))
+    loops, wide_loops = [[0], [1], [0]], [[0, 1], [2, 3], [0, 1]]
+    assert "result_order" not in convert_qasm(write_loops(wide_loops, "unrolled", "abc"))
+    with pytest.raises(InvalidInputError, match=r"line 7, .*which bits share its rounds"):
+        convert_qasm(write_loops(loops, "unrolled", "abc"))  # As a transpiled [[0], [1, 0]].
     with pytest.raises(InvalidInputError, match=r"line 5, .*which bits share its rounds"):
         convert_qasm(write_loops(loops, "unrolled", "ccc"))
 
@@ -192,3 +194,40 @@ def test_repeated_cirq_subcircuits_share_no_round(has_ids):
 def test_loops_need_not_match_the_registers(template, bodies):
     loops = " ".join(map(template.format, bodies))
     assert "result_order" not in convert_qasm(f"qubit[3] q; bit[2] a; bit[2] b; bit[2] c; {loops}")
+
+
+def test_half_rounds_outside_a_loop_share_its_rounds():
+    first, second = "c[0] = measure q[0];", "c[1] = measure q[1];"
+    loop = f"for int i in [0:1] {{ {second} {first} }}"
+    assert "result_order" not in convert_qasm(f"qubit[2] q; bit[2] c; {first} {loop} {second}")
+
+
+@pytest.mark.parametrize(
+    ("register_sizes", "loops", "expected"),
+    [
+        ((2, 1, 2), [[(1, 0), (2, 1)], [(0, 2), (1, 3), (2, 4)]], "0101101101"),
+        ((1, 1, 1), [[(1, 0)], [(0, 1), (1, 2)]], "001010"),
+        ((1, 1, 1), [[(1, 2)], [(1, 0), (2, 1)]], "010100"),
+    ],
+)
+def test_transpiled_loops_with_several_possible_boundaries_are_refused(
+    register_sizes, loops, expected
+):
+    registers = map(qiskit.ClassicalRegister, register_sizes)
+    circuit = qiskit.QuantumCircuit(qiskit.QuantumRegister(3), *registers)
+    circuit.x([0, 2])
+    for loop in loops:
+        for qubit, bit in 2 * loop:
+            circuit.measure(qubit, bit)
+    assert list_outcomes(convert_circuit_object(circuit)) == {expected}
+    with pytest.raises(InvalidInputError, match="give each result its own bit"):
+        convert_circuit_object(qiskit.transpile(circuit, optimization_level=0))
+
+
+@pytest.mark.parametrize(("ids", "expected"), [(["0", "1"], "001"), (["a", "z"], "010")])
+def test_keys_with_repetition_ids_keep_their_sorted_position(ids, expected):
+    ancilla, data = cirq.LineQubit.range(2)
+    body = cirq.FrozenCircuit(cirq.measure(ancilla, key="syndrome"))
+    loop = cirq.CircuitOperation(body, 2, repetition_ids=ids, use_repetition_ids=True)
+    circuit = cirq.Circuit(cirq.X(data), loop, cirq.measure(data, key="data"))
+    assert list_outcomes(convert_circuit_object(circuit)) == {expected}

@@ -244,7 +244,10 @@ class _CirqConverter:
             self.has_stimcirq_keys &= key == str(len(self.record_keys))
         self.results.setdefault(key, []).append(bits)
         *path, name = key.split(":")
-        path = [part for part in path if not any(part in ids for ids in self.repetition_ids)]
+        path = [  # Every round sorts as the first one does.
+            "0" if part.isdecimal() and any(part in ids for ids in self.repetition_ids) else part
+            for part in path
+        ]
         name = ":".join([*path, name])
         key_parts: list[Any] = _KEY_NUMBER.split(name)
         key_parts[1::2] = map(int, key_parts[1::2])  # "m2" precedes "m10".

@@ -25,10 +25,10 @@ class _History:
     loops: list[tuple[int, ...]] = field(default_factory=list)
     qubits: set[int] = field(default_factory=set)
 
-    def list_overwriting_loops(self) -> list[list[int]]:
-        """Return `loops` without those that write the bit once, as a loop over a register does."""
+    def identify_rounds(self) -> tuple[int, set[int]]:
+        """Return the record count, and the loops that write the bit more than once."""
         counts = Counter(itertools.chain(*self.loops))
-        return [[loop for loop in loops if counts[loop] > 1] for loops in self.loops]
+        return len(self.records), {loop for loop, count in counts.items() if count > 1}
 
 
 def _list_conflicts(histories: Sequence[_History]) -> list[range]:
@@ -84,21 +84,31 @@ def _find_loop_starts(histories: Sequence[_History]) -> set[int]:
     """Return where unrolled loops begin among adjacent bits with equally many records.
 
     A transpiler may change the order of execution, so that takes precedence over the registers
-    only if it runs exactly round by round.
+    only if it is exactly the resulting order. Otherwise all evidence must agree on one answer.
     """
     if len(histories[0].records) == 1 or not (conflicts := _list_conflicts(histories)):
         return set()
     by_register = _find_changes([history.register for history in histories])
     by_execution, indices = _find_execution_boundaries(histories), set(range(len(histories)))
-    order = list(_iterate_rounds(histories, by_execution))
-    evidence = (
-        (by_execution, by_register) if order == sorted(order) else (by_register, by_execution)
-    )
-    for candidates in (by_register & by_execution, *evidence, indices):
-        starts = _select_boundaries(conflicts, candidates, 1)
-        if starts and starts == _select_boundaries(conflicts, candidates, -1):
-            return starts
-    if _select_boundaries(conflicts, by_register & by_execution, 1):
+    bounds = itertools.pairwise([0, *sorted(by_execution), len(histories)])
+    groups = [histories[start:stop] for start, stop in bounds]
+    loops = [list(_iterate_rounds(group, set())) for group in groups]
+    evidence = [by_register, indices]
+    if all(records == sorted(records) for records in loops):
+        evidence = [by_register & by_execution, by_execution, *evidence]
+    solutions = [
+        starts
+        for candidates in evidence
+        if (starts := _select_boundaries(conflicts, candidates, 1))
+        and starts == _select_boundaries(conflicts, candidates, -1)
+    ]
+    order = list(itertools.chain(*loops))
+    is_exact = order == sorted(order)
+    if solutions and (is_exact or all(starts == solutions[0] for starts in solutions)):
+        return solutions[0]
+    # A transpiler runs one qubit's measurements together, which looks like a loop on that qubit.
+    spans_qubits = all(len(set().union(*(h.qubits for h in group))) > 1 for group in groups)
+    if is_exact and spans_qubits and _select_boundaries(conflicts, by_register & by_execution, 1):
         return by_register & by_execution
     raise LocatedError(histories[conflicts[0][-1]].location, _AMBIGUOUS_ROUNDS_PROBLEM)
 
@@ -145,6 +155,6 @@ class RecordSorter:
             LocatedError: some bits may belong to either of two unrolled loops.
         """
         ordered = (self._histories[address] for address in sorted(self._histories))
-        for _, group in itertools.groupby(ordered, _History.list_overwriting_loops):
+        for _, group in itertools.groupby(ordered, _History.identify_rounds):
             histories = list(group)
             yield from _iterate_rounds(histories, _find_loop_starts(histories))
