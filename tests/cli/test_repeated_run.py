@@ -142,3 +142,22 @@ def test_an_earlier_releases_estimates_are_repeated(tmp_path, change):
     for row in read_json_output(*command)["configurations"]:
         assert row["estimate"]["state"] == "completed"
         assert 1.01 < row["estimate"]["precision"] <= 2
+
+
+def test_each_estimate_is_repeated_with_its_own_precision(tmp_path):
+    sweep_file, output = tmp_path / "sweep.toml", tmp_path / "output"
+    (tmp_path / "a.stim").write_text(generate_circuit_text("repetition_code:memory", 5, 5, 0.01))
+    sweep_file.write_text(
+        'circuit.path = "a.stim"\nshots = 100\nnetwork.qpu_count = 2\nsweep.seed = [0, 1, 2]'
+    )
+    command = ["run", sweep_file, *SIZE_OPTIONS, "-o", output]
+    read_json_output(*command)
+    former = read_json_output("estimate", output, "--precision", 2)
+    _, partial, empty = (row["estimate"] for row in former["configurations"])
+    partial.update(state="cancelled", logical_error_rate=0.25, confidence_interval=[0.0625, 0.5])
+    empty.update(state="cancelled", logical_error_rate=None, confidence_interval=None)
+    empty.update(logical_error_rate_per_round=None, confidence_interval_per_round=None)
+    (output / "results.json").write_text(json.dumps(former))
+    (output / ".runs" / "scope").write_text("another")
+    estimates = [row["estimate"] for row in read_json_output(*command)["configurations"]]
+    assert [estimate and estimate["precision"] for estimate in estimates] == [2, 4, None]

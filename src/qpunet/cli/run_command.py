@@ -36,6 +36,7 @@ from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
 
 _MAX_LIST_WIDTH = 100
+_MAX_INDICES_PER_REQUEST = 500
 _OUTPUT_PATTERNS = ("results.json", "solutions.json", ".runs/*.sweep")
 
 
@@ -109,6 +110,20 @@ def _find_requested_precision(result: Document) -> float | None:
     return float(min(max(estimate["precision"], rate / low, high / rate), MAX_PRECISION))
 
 
+def _request_estimates(
+    client: qpunet.Client, sweep_id: str, precisions: list[float | None]
+) -> None:
+    """Request each configuration's estimate with its entry of `precisions`, unless that is None."""
+    from qpunet.analysis.rows import group_by
+
+    for indices in group_by(range(len(precisions)), precisions.__getitem__):
+        if precision := precisions[indices[0]]:
+            for start in range(0, len(indices), _MAX_INDICES_PER_REQUEST):
+                part = indices[start : start + _MAX_INDICES_PER_REQUEST]
+                body = {"precision": precision, "indices": part}
+                client.request("POST", f"/v1/sweeps/{sweep_id}/estimate", json=body)
+
+
 def _repeat_requested_estimates(
     client: qpunet.Client, sweep: qpunet.Sweep, sweep_id: str, output: Path
 ) -> None:
@@ -122,15 +137,19 @@ def _repeat_requested_estimates(
         former = qpunet.Results.from_file(output)
     except InvalidInputError:
         return
-    precisions = list(filter(None, map(_find_requested_precision, former.configurations)))
-    if former.sweep_id == sweep_id or not precisions:
+    precisions = list(map(_find_requested_precision, former.configurations))
+    distinct_precisions = set(filter(None, precisions))
+    if former.sweep_id == sweep_id or not distinct_precisions:
         return
     parameters = map(get_parameters, sweep.configurations)
     are_equal = map(_is_same_configuration, former.configurations, parameters)
-    if len(former.configurations) == len(sweep) and all(are_equal):
-        client.estimate(sweep_id, precision=min(precisions))
-    else:
+    states = {row["estimate"]["state"] for row in former.configurations if row.get("estimate")}
+    if len(former.configurations) != len(sweep) or not all(are_equal):
         print_message(f"The estimates in {output} are not repeated, because the sweep has changed")
+    elif len(distinct_precisions) > 1 or "cancelled" in states:
+        _request_estimates(client, sweep_id, precisions)
+    else:  # With new samples, other configurations may need an estimate too.
+        client.estimate(sweep_id, precision=distinct_precisions.pop())
 
 
 def _wait_for_sweep(

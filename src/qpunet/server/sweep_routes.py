@@ -10,6 +10,7 @@ from typing import Annotated
 import msgspec
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
 from msgspec.structs import replace
+from pydantic import StrictInt
 
 from qpunet.deployment import replay
 from qpunet.deployment.agent import Agent
@@ -266,10 +267,16 @@ async def cancel_sweep(
     return JsonResponse(views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id]))
 
 
+class EstimateRequest(EstimateOptions):
+    """With `indices`, only those configurations are considered."""
+
+    indices: list[StrictInt] | None = None
+
+
 @router.post(
     "/{sweep_id}/estimate",
     response_model=models.EstimateReply,
-    openapi_extra=describe_body(EstimateOptions),
+    openapi_extra=describe_body(EstimateRequest),
 )
 async def request_estimates(
     request: Request,
@@ -284,10 +291,14 @@ async def request_estimates(
     The estimate of an `[estimate]` table is continued whatever that interval.
     """
     body = await read_body(request, _MAX_OPTIONS_BYTES)
-    precision = parse_json(EstimateOptions, body or b"{}").precision
+    options = parse_json(EstimateRequest, body or b"{}")
     _require_owner(user, sweep, "estimate")
+    precision, count = options.precision, sweep.configuration_count
+    if invalid := [index for index in options.indices or () if not 0 <= index < count]:
+        raise InvalidInputError(f"indices has {invalid[0]}: expected 0 to {count - 1}")
+    candidates = range(count) if options.indices is None else sorted(set(options.indices))
     state, indices, other_plan = agent.host.state, [], None
-    async for index in iterate_cooperatively(range(sweep.configuration_count)):
+    async for index in iterate_cooperatively(candidates):
         key = ConfigurationKey(sweep.sweep_id, index)
         found, tally = state.get_status(key), state.get_packed_totals(key).tally
         is_wide = needs_estimate(tally.errors, tally.shot_count - tally.discards, precision)
