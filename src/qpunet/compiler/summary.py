@@ -10,7 +10,9 @@ from qpunet.circuit.model import Circuit
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.compiler.timeline_summary import summarize_timeline
+from qpunet.error_model.detector_model import build_error_model
 from qpunet.error_model.logical_operators import describe_basis
+from qpunet.errors import RefusalError
 from qpunet.estimation.prediction import predict_error_rate
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE
@@ -105,6 +107,18 @@ def _hash_routing(circuit: Circuit, evaluation: Evaluation) -> str:
     return routing.compute_digest(circuit)
 
 
+def _count_used_observables(circuit: Circuit, distributed: Circuit) -> int:
+    """Return how many observables a fault flips. Without an error model, all with terms count."""
+    count = int(np.count_nonzero(np.diff(circuit.observables.offsets)))
+    if count <= 1:
+        return count
+    try:
+        targets = build_error_model(distributed, should_decompose=False).faults.elements
+    except RefusalError:
+        return count
+    return len(np.unique(targets[targets >= len(distributed.detectors)])) or count
+
+
 def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
     """Return the summary of a plan for the input `circuit`."""
     hardware, pilot, routes = evaluation.hardware, evaluation.pilot, evaluation.routes
@@ -130,7 +144,7 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
         "qubit_count": circuit.qubit_count,
         "detector_count": len(circuit.detectors),
         "observable_count": len(circuit.observables),
-        "used_observable_count": int(np.count_nonzero(np.diff(circuit.observables.offsets))),
+        "used_observable_count": _count_used_observables(circuit, evaluation.distributed.circuit),
         "measurement_count": circuit.measurement_count,
         "ebits_per_shot": pilot.ebits_per_shot,
         "remote_gate_count": protocols.remote_gate_count,
