@@ -85,3 +85,13 @@ def test_si1000_finds_the_layers_of_a_circuit_without_ticks():
     )
     model = with_ticks.detector_error_model()
     assert without_ticks.detector_error_model().approx_equals(model, atol=1e-12)
+
+
+@pytest.mark.parametrize("model", ["standard", "si1000"])
+def test_two_qubit_identity_adds_no_noise(model):
+    template = "R 0 1\nTICK\n{}\nTICK\nM 0 1\nDETECTOR rec[-1]\nDETECTOR rec[-2]"
+    actual, expected = (
+        stim.Circuit(add_noise(template.format(line), 0.01, model)).detector_error_model()
+        for line in ("II 0 1", "")
+    )
+    assert actual == expected

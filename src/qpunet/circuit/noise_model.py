@@ -63,6 +63,8 @@ def _check_noiseless(scanned: ScannedText) -> None:
 
 
 def _is_operation(instruction: Instruction) -> bool:
+    if instruction.name == "II":
+        return False
     gate = instruction.gate
     is_gate = gate.is_unitary and not (instruction.is_wait or instruction.is_noiseless)
     return bool(is_gate or gate.is_reset or instruction.is_measurement)
