@@ -21,7 +21,7 @@ from qpunet.network.concurrency import TaskSet
 from qpunet.scheduler.attestations import attest_result
 from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.scheduler.ledger_feed import LedgerFeed
-from qpunet.scheduler.protocol import Assignment, SessionOpened
+from qpunet.scheduler.protocol import Assignment, LeaseUsage, SessionOpened
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.session_lease import SessionLease
 from qpunet.spec.estimates import RunResult
@@ -307,6 +307,21 @@ def test_an_audit_leaves_a_host_that_keeps_failing_it(ledger, outage_s, auditor)
             cluster.send_events("host", failure, LeaseEnded(lease_id))
     cluster.finish_leases(auditor)
     assert cluster.state.get_status(key).state == "completed"
+
+
+@pytest.mark.parametrize("decoder", [None, "plugin:blocking"])
+def test_an_audit_leaves_a_host_only_if_an_optional_decoder_blocks_there(ledger, decoder):
+    cluster, sweep_id = start_distinct_configurations(ledger, ["worker"], 2)
+    for work in cluster.scheduler.queue.works.values():
+        work.traits = work.traits._replace(decoder=decoder)
+    cluster.finish_leases("worker")
+    [lease] = cluster.leases["host"]  # It keeps the other audit off the host.
+    assert not cluster.list_completed_errors(sweep_id)
+    for _ in range(60):
+        cluster.now += 1
+        cluster.send_events("host", LeaseUsage(lease.lease_id, 0.0, 1, ()))
+    cluster.finish_leases("worker")
+    assert cluster.list_completed_errors(sweep_id) == ([0, 0] if decoder else [])
 
 
 async def start_audit_without_disk_space(ledger, is_computing):
