@@ -45,11 +45,13 @@ class _ProgressBar:
         )
         self._task = self.display.add_task("", total=None)
         self._next_log_time = 0.0
+        self._logged_text = ""
 
     def update(self, completed: int, total: int, text: str) -> None:
         self.display.update(self._task, completed=completed, total=total, description=text)
-        if not self._is_animated and (time.monotonic() > self._next_log_time or completed == total):
-            self._next_log_time = time.monotonic() + _LOG_INTERVAL_S
+        is_due = time.monotonic() > self._next_log_time or completed == total
+        if not self._is_animated and is_due and text != self._logged_text:
+            self._next_log_time, self._logged_text = time.monotonic() + _LOG_INTERVAL_S, text
             self._console.out(text, highlight=False)
 
 
@@ -69,6 +71,16 @@ def _count_runs(progress: Mapping[str, Any]) -> tuple[int, int]:
     )
 
 
+def _find_wait_reason(progress: Mapping[str, Any]) -> str | None:
+    """Return the first `reason` of what is running, or if nothing is, of what is queued."""
+    entries = progress["configurations"]
+    running = [
+        x for x in entries if "running" in (x["state"], (x.get("estimate") or {}).get("state"))
+    ]
+    waiting = running or [x for x in entries if x["state"] == "queued"]
+    return next((x["reason"] for x in waiting if x["reason"] and x["state"] != "cancelled"), None)
+
+
 def _describe_progress(progress: Mapping[str, Any]) -> str:
     counts = (f"{count} {state}" for state, count in progress["state_counts"].items() if count)
     text = f"{progress['committed_shots']:,} shots committed"
@@ -79,8 +91,8 @@ def _describe_progress(progress: Mapping[str, Any]) -> str:
         text += f"; about {datetime.timedelta(seconds=math.ceil(min(seconds, 1e10)))} left"
     if count := progress.get("active_estimate_count"):
         text += f"; estimating {count}, {_count_runs(progress)[0]:,} runs committed"
-    if progress["state"] == "queued":
-        text += f" ({progress['configurations'][0]['reason']})"
+    if reason := _find_wait_reason(progress):
+        text += f" ({reason})"
     return make_printable(text)
 
 

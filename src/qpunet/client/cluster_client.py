@@ -169,19 +169,22 @@ class Client:
 
     def watch_progress(self, sweep_id: str) -> Iterator[Document]:
         """Yield the value of `get_progress` now and whenever it changes, until the sweep ends."""
+        previous = None
+        for progress in self._poll_progress(sweep_id):
+            current = progress["revision"], progress.get("uncommitted_shots")
+            if current != previous or progress["state"] in FINAL_STATES:
+                yield progress
+            previous = current
+
+    def _poll_progress(self, sweep_id: str) -> Iterator[Document]:
+        """Yield every reply. A `reason` can change while `revision` stays."""
         yield (progress := self.get_progress(sweep_id))
         while progress["state"] not in FINAL_STATES:
-            revision, uncommitted_shots = progress["revision"], progress.get("uncommitted_shots")
             progress = self._get_document(
                 f"{_get_sweep_path(sweep_id)}/progress",
-                {"revision": revision, "wait": _LONG_POLL_S},
+                {"revision": progress["revision"], "wait": _LONG_POLL_S},
             )
-            is_unchanged = (
-                progress["revision"] == revision
-                and progress.get("uncommitted_shots") == uncommitted_shots
-            )
-            if not is_unchanged or progress["state"] in FINAL_STATES:
-                yield progress
+            yield progress
             if progress["state"] not in FINAL_STATES:
                 time.sleep(_MIN_POLL_INTERVAL_S)
 
@@ -201,7 +204,7 @@ class Client:
         from qpunet.analysis.progress import display_progress
 
         with display_progress(is_enabled=show_progress) as update_display:
-            for progress in self.watch_progress(sweep_id):
+            for progress in self._poll_progress(sweep_id):
                 update_display(progress)
         return self.get_results(sweep_id)
 
