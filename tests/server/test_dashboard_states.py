@@ -124,3 +124,15 @@ def test_wrong_token_leaves_the_focus_in_the_form(shared_cluster, page):
     page.keyboard.press("Enter")
     expect(page.locator("#message")).to_contain_text("unknown or revoked")
     assert page.evaluate("document.activeElement.id") == "token"
+
+
+def test_a_comparison_that_takes_a_minute_is_shown(shared_cluster, page):
+    """The page's `fetch` fails at once where the timeout would expire before such a reply."""
+    page.add_init_script("""
+        const sendFetch = window.fetch;
+        AbortSignal.timeout = (ms) => Object.assign(new AbortController().signal, { ms });
+        window.fetch = (url, options) => url.endsWith("/comparison") && options.signal.ms < 60000
+          ? Promise.reject(new DOMException("", "TimeoutError")) : sendFetch(url, options);""")
+    client = shared_cluster.client
+    open_dashboard(page, client, f"sweep={client.run(create_sweep()).sweep_id}")
+    expect(page.locator("#detail")).to_be_visible()

@@ -172,7 +172,7 @@ def show_dashboard_url(output_format: FormatOption = Format.TEXT) -> None:
     """Print the address of the live dashboard. The address contains your token."""
     with qpunet.Client() as client:
         response = client.request("GET", "/v1/sweeps", params={"limit": 1})
-        url = f"{response.url.join('/')}#token={quote(client.settings.token)}"
+        url = f"{response.url.join('..')}#token={quote(client.settings.token)}"
     if output_format == Format.JSON:
         print_json({"url": url})
     else:

@@ -44,7 +44,8 @@ async function refreshSweep(sweepId) {
   const previous = dashboard.sweep?.sweepId === sweepId ? dashboard.sweep : null;
   const view = previous?.view ?? new SweepView((index) => fetchDocument(`${path}/configurations/${index}`));
   if (progress.revision !== previous?.progress.revision) {
-    const [overview] = await Promise.all([fetchDocument(`${path}/comparison`), window.Plotly ?? loadPlotly()]);
+    const comparison = fetchDocument(`${path}/comparison`, { timeoutMs: COMPARISON_TIMEOUT_MS });
+    const [overview] = await Promise.all([comparison, window.Plotly ?? loadPlotly()]);
     view.setOverview(overview);
   }
   for (const { index, reason, estimate } of progress.configurations) {

@@ -2,6 +2,7 @@
 "use strict";
 
 const REQUEST_TIMEOUT_MS = 20000;
+const COMPARISON_TIMEOUT_MS = 120000;
 const POSITION_HEADER = "Qpunet-Position";
 const TOKEN_PATTERN = /^[!-~]{1,256}$/; // Any other text cannot be sent in a header.
 
@@ -36,8 +37,8 @@ async function sendRequest(path, { method = "GET", timeoutMs = REQUEST_TIMEOUT_M
   throw new Error(detail, { cause: response });
 }
 
-async function fetchDocument(path) {
-  return (await sendRequest(path)).json();
+async function fetchDocument(path, options) {
+  return (await sendRequest(path, options)).json();
 }
 
 function describeFailure(error) {
