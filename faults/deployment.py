@@ -214,7 +214,11 @@ class Deployment:
 
     def get_document(self, host: Host, path: str) -> dict[str, Any]:
         """Return a host's reply to `GET path`, whatever its status, or {} if there is none."""
-        with open_http_client(self.settings, 3) as http, contextlib.suppress(httpx.TransportError):
+        settings = self.settings
+        if path == "/v1/cluster":  # Earlier releases have no status token.
+            token = DataDirectory(host.machine.directory).read_status_token()
+            settings = replace(settings, token=token or settings.token)
+        with open_http_client(settings, 3) as http, contextlib.suppress(httpx.TransportError):
             return dict(http.get(host.endpoint + path).json())
         return {}
 

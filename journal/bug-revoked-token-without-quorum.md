@@ -4,10 +4,12 @@
 
 **Cause.** Both routes fell back to the host's own replica, so that the status could explain an outage.
 
-**Fix.** Only administrators keep that fallback. Other users get 503 with the reason. For administrators no fix keeps both promises:
-an isolated host cannot tell a valid token from one whose revocation it missed, and the status is how an operator finds the missing
-hosts. That case is a known issue.
+**Fix.** An isolated host cannot tell a valid token from one whose revocation it missed, so every user gets 503 with the reason.
+A first fix kept the fallback for administrators, which left the bug open for them. The operator now has a credential outside the
+ledger: the data directory's `status.token`, which only that directory's hosts accept, and only for `/v1/cluster`. Whoever can read it
+can read the host's key too. `cluster status` uses it, and so also works on a joined machine, which has no `client.toml`.
 
-**Test.** `tests/server/test_open_requests.py`: `test_a_host_that_missed_a_revocation_does_not_accept_the_token`.
+**Test.** `tests/server/test_open_requests.py`: `test_a_host_that_missed_a_revocation_does_not_accept_the_token`, and
+`tests/deployment/test_revoked_access.py`: `test_joined_host_shows_the_status_to_its_directory_without_a_quorum`.
 
-**Cost.** Without a quorum, users other than administrators see no list of hosts.
+**Cost.** Without a quorum, the dashboard and clients get the reason but no list of hosts, even with an administrator's token.

@@ -51,7 +51,9 @@ def test_clients_are_told_when_only_leave_or_recover_helps(tmp_path, caplog):
             get_mark_path(identity).unlink()  # As a reboot does.
         for agent in agents[:2]:
             agent.kill()
-        wait_until(lambda: "recover" in (cluster.client.get_cluster_status()["reason"] or ""))
+        wait_until(
+            lambda: "recover" in (cluster.status_client.get_cluster_status()["reason"] or "")
+        )
         with (
             Client(cluster.settings, retry_timeout=8.1) as client,
             pytest.raises(ClusterUnavailableError, match="`qpunet cluster recover`"),

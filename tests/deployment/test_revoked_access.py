@@ -16,7 +16,7 @@ from qpunet.errors import UnavailableError
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.protocol import messages
 from tests.deployment.test_data_directory import IDLE_SIZE, run_cluster_command
-from tests.support.cluster import RunningCluster, wait_until
+from tests.support.cluster import RunningCluster, run_command, wait_until
 from tests.support.ledger_cluster import run_async
 
 ADDRESS = f"127.81.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
@@ -68,6 +68,18 @@ def test_refused_host_stops_and_can_leave(tmp_path):
     run_cluster_command("down", refused)
     run_cluster_command("leave", refused, expected_code=1)
     assert (refused / "h7450" / "ledger").exists()
+
+
+def test_joined_host_shows_the_status_to_its_directory_without_a_quorum(tmp_path):
+    first, second = tmp_path / "first", tmp_path / "second"
+    start_member(first, 7420)
+    start_member(second, 7430, first / "join.json")
+    launcher.stop_local_cluster(first)
+    process = run_command("cluster", "status", "--data-dir", second, "--format", "json")
+    assert process.returncode == 0, process.stderr
+    hosts = json.loads(process.stdout)["hosts"]
+    assert [host["host"] for host in hosts] == ["h7420", "h7430"]
+    assert hosts[0]["state"] == "unreachable"
 
 
 @run_async

@@ -191,15 +191,7 @@ def test_a_repeated_rerun_adds_no_later_estimate(shared_cluster):
     client.wait_for_results(sweep_id)
 
 
-_ADMINISTRATOR_FALLBACK = pytest.mark.xfail(
-    reason="without a quorum, a host shows the status to the administrators that it knows",
-    strict=True,
-)
-
-
-@pytest.mark.parametrize(
-    "is_administrator", [False, pytest.param(True, marks=_ADMINISTRATOR_FALLBACK)]
-)
+@pytest.mark.parametrize("is_administrator", [False, True])
 def test_a_host_that_missed_a_revocation_does_not_accept_the_token(tmp_path, is_administrator):
     with RunningCluster(tmp_path) as cluster, contextlib.ExitStack() as stack:
         name, client = cluster.add_user(is_administrator=is_administrator)
@@ -222,6 +214,15 @@ def test_a_host_that_missed_a_revocation_does_not_accept_the_token(tmp_path, is_
                 return session.get("/v1/cluster").status_code
 
         assert wait_until(get_status_code) == 503
+        assert session.get("/v1/account").status_code == 503
+
+
+def test_the_status_token_gets_only_the_status(shared_cluster):
+    session = shared_cluster.open_session(token=shared_cluster.directory.read_status_token())
+    assert session.get("/v1/cluster").status_code == 200
+    for path in ("/v1/sweeps", "/v1/account", "/v1/users"):
+        assert session.get(path).status_code == 401
+    assert shared_cluster.directory.status_token_file.stat().st_mode & 0o077 == 0
 
 
 def test_requests_that_arrive_during_a_stop_leave_no_traceback(tmp_path):

@@ -100,6 +100,8 @@ class RunningCluster:
     def start(self):
         self.settings = launcher.start_local_cluster(self.directory.path, self.size)
         self.client = self._clients.enter_context(Client(self.settings))
+        status_settings = replace(self.settings, token=self.directory.read_status_token())
+        self.status_client = self._clients.enter_context(Client(status_settings))
 
     def stop(self):
         launcher.stop_local_cluster(self.directory.path)
@@ -120,7 +122,7 @@ class RunningCluster:
 
     def list_processes(self, **fields):
         """Return the `psutil.Process` of each row of the status that has the values `fields`."""
-        rows = self.client.get_cluster_status()["processes"]
+        rows = self.status_client.get_cluster_status()["processes"]
         return [psutil.Process(row["pid"]) for row in rows if fields.items() <= row.items()]
 
     def list_process_tree(self):
@@ -129,7 +131,7 @@ class RunningCluster:
         return [watchdog, *watchdog.children(recursive=True)]
 
     def get_leader_name(self):
-        hosts = self.client.get_cluster_status()["hosts"]
+        hosts = self.status_client.get_cluster_status()["hosts"]
         return next((host["host"] for host in hosts if host["is_leader"]), None)
 
     def wait_for_shots(self, sweep_id, shot_count=1):

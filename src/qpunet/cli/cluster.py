@@ -23,7 +23,7 @@ from qpunet.cli.cluster_options import (
 )
 from qpunet.cli.output import Format, FormatOption, print_json, print_message, print_rich
 from qpunet.cli.user import emit_client_file
-from qpunet.deployment.client_file import CLIENT_FILE_NAME
+from qpunet.deployment.client_file import CLIENT_FILE_NAME, ClientSettings
 from qpunet.errors import InvalidInputError
 
 if TYPE_CHECKING:
@@ -190,25 +190,45 @@ def refresh_client_file(
         emit_client_file(client, client.settings.token, output, output_format)
 
 
+def _fetch_status(client_file: Path | None) -> dict[str, Any]:
+    """Ask the hosts of the data directory that `client_file` is in first: they need no quorum."""
+    from qpunet.client.connection import ClusterUnavailableError
+    from qpunet.deployment.administrator_files import read_status_settings
+    from qpunet.deployment.machine import DataDirectory
+
+    def request_status(settings: ClientSettings | Path | None) -> dict[str, Any]:
+        with qpunet.Client(settings, retry_timeout=_STATUS_RETRY_TIMEOUT_S) as client:
+            return client.get_cluster_status()
+
+    if client_file is None or client_file.name != CLIENT_FILE_NAME:
+        return request_status(client_file)
+    directory = DataDirectory(client_file.parent)
+    try:
+        if local_settings := read_status_settings(directory):
+            try:
+                return request_status(local_settings)
+            except ClusterUnavailableError:
+                has_other_machines = local_settings.ca_certificate is not None
+                if not (has_other_machines and client_file.exists()):
+                    raise
+        return request_status(client_file)
+    except ClusterUnavailableError:
+        directory.raise_recent_failure()
+        raise
+
+
 @app.command("status")
 def show_status(
     data_directory: Annotated[
-        Path | None, typer.Option("--data-dir", help="Use this directory's client.toml.")
+        Path | None, typer.Option("--data-dir", help="Ask its hosts, even without a quorum.")
     ] = None,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Show the hosts, their processes, the workers and the users' shares."""
-    from qpunet.client.connection import ClusterUnavailableError, find_client_file
-    from qpunet.deployment.machine import DataDirectory
+    from qpunet.client.connection import find_client_file
 
     client_file = data_directory / CLIENT_FILE_NAME if data_directory else find_client_file()
-    try:
-        with qpunet.Client(client_file, retry_timeout=_STATUS_RETRY_TIMEOUT_S) as client:
-            status = client.get_cluster_status()
-    except ClusterUnavailableError:
-        assert client_file is not None
-        DataDirectory(client_file.parent).raise_recent_failure()
-        raise
+    status = _fetch_status(client_file)
     if output_format == Format.JSON:
         print_json(status)
     else:

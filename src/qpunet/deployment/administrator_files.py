@@ -33,14 +33,34 @@ def read_own_client_file(directory: DataDirectory, authority: str | None) -> Cli
     return None
 
 
+def _read_authority(directory: DataDirectory, settings: MachineSettings) -> str | None:
+    if not settings.uses_tls:
+        return None
+    return load_identity(directory.path, next(iter(settings.ports))).credentials.ca_path.read_text()
+
+
+def ensure_status_token(directory: DataDirectory) -> None:
+    """Create the status token of a stopped directory, unless it has one."""
+    if not directory.read_status_token():
+        write_durably(directory.status_token_file, secrets.token_urlsafe(32).encode())
+
+
+def read_status_settings(directory: DataDirectory) -> ClientSettings | None:
+    """Return the settings that get the status from the directory's hosts, if those run."""
+    token = directory.read_status_token()
+    if not (token and directory.get_watchdog_pid() and (settings := directory.read_settings())):
+        return None
+    endpoints = tuple(map(settings.get_endpoint, settings.ports))
+    return ClientSettings(endpoints, token, _read_authority(directory, settings))
+
+
 def update_client_file(directory: DataDirectory, settings: MachineSettings) -> ClientSettings:
     """Bring the client file's endpoints up to date, and return those of this machine.
 
     The file's token stays, since the administrator may have replaced the first one. The result has
     an empty token on a machine without one.
     """
-    host = load_identity(directory.path, next(iter(settings.ports)))
-    authority = host.credentials.ca_path.read_text() if settings.uses_tls else None
+    authority = _read_authority(directory, settings)
     endpoints = tuple(map(settings.get_endpoint, settings.ports))
     stored = read_own_client_file(directory, authority)
     token = stored.token if stored else read_token(directory)

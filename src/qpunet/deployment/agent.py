@@ -67,6 +67,7 @@ class Agent:
             raise QpunetError(f"{directory.path} holds no cluster")
         options, host_count = settings.options, len(settings.ports)
         self.settings = settings
+        self.status_token = directory.read_status_token()
         self._directory = directory
         token = read_token(directory) if has_temporary_keys(directory) else None
         self._new_token_hash = hash_token(token) if token else None

@@ -21,7 +21,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from qpunet.deployment import provisioning, removal
-from qpunet.deployment.administrator_files import update_client_file
+from qpunet.deployment.administrator_files import ensure_status_token, update_client_file
 from qpunet.deployment.client_file import ClientSettings
 from qpunet.deployment.machine import (
     LOADING_KERNELS,
@@ -266,6 +266,7 @@ def _prepare_directory(
     directory.left_marker.unlink(missing_ok=True)
     if not is_running:
         directory.claim_cache()
+        ensure_status_token(directory)
     for name in settings.ports:
         directory.get_error_file(name).unlink(missing_ok=True)
     return settings, update_client_file(directory, settings)

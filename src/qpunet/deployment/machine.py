@@ -101,6 +101,11 @@ class DataDirectory:
         return self.path / "administrator.token"
 
     @property
+    def status_token_file(self) -> Path:
+        """A token that only this directory's hosts accept, and only for the cluster's status."""
+        return self.path / "status.token"
+
+    @property
     def cache_directory(self) -> Path:
         """Compiled programs and stages. Every start and stop deletes it."""
         has_host_named_cache = (self.path / "identity" / "cache").exists()  # Up to version 0.3.
@@ -143,6 +148,12 @@ class DataDirectory:
     def get_error_file(self, host_name: str) -> Path:
         """Return the file in which the watchdog leaves the cause of an agent's recent failure."""
         return self.path / "logs" / f"{host_name}.error"
+
+    def read_status_token(self) -> str:
+        """Return the contents of `status_token_file`, or an empty string if it is unreadable."""
+        with contextlib.suppress(OSError, UnicodeError):
+            return self.status_token_file.read_text("ascii").strip()
+        return ""
 
     def read_failure(self, host_name: str) -> str | None:
         """Return why the agent of `host_name` failed, if it did so recently."""

@@ -125,6 +125,7 @@ def finish_removals(directory: DataDirectory) -> None:
             write_durably(directory.left_marker, name.encode())
             directory.stop_watchdog()
             delete_durably(directory.path / JOIN_FILE_NAME)
+            delete_durably(directory.status_token_file)
             delete_durably(directory.settings_file)
         identity_directory = directory.path / "identity" / name
         if (identity_directory / "host.json").exists():

@@ -73,5 +73,5 @@ def _list_secret_files(directory: DataDirectory) -> list[Path]:
 def delete_temporary_keys(directory: DataDirectory) -> None:
     """Delete the secrets of a stopped cluster, in an order that the next start can repair."""
     if has_temporary_keys(directory):
-        for path in _list_secret_files(directory):
+        for path in [*_list_secret_files(directory), directory.status_token_file]:
             delete_durably(path)

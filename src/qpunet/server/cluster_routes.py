@@ -19,7 +19,7 @@ from qpunet.replication.protocol.messages import LIST_CONTACTS, Contact
 from qpunet.scheduler.status import SchedulerStatus
 from qpunet.server import models
 from qpunet.server.bodies import JsonResponse
-from qpunet.server.context import AgentDependency, ViewsDependency, require_user_without_quorum
+from qpunet.server.context import AgentDependency, ViewsDependency, require_status_access
 
 _SHARES_TIMEOUT_S = 1.0
 """A busy leader takes longer than reads of results wait for it."""
@@ -114,13 +114,13 @@ def _list_user_shares(agent: Agent, scheduler: SchedulerStatus) -> list[models.U
     ]
 
 
-@router.get("/v1/cluster", dependencies=[require_user_without_quorum])
+@router.get("/v1/cluster", dependencies=[require_status_access])
 async def get_cluster_status(
     agent: AgentDependency, views: ViewsDependency, detail: bool = True
 ) -> models.ClusterStatus:
     """Return the hosts, their processes, the workers and the users' shares.
 
-    An administrator gets them even without a quorum.
+    The `status.token` of this host's data directory gets them even without a quorum.
     Without `detail`, `workers` is empty and only `worker_groups` describes them.
     """
     started_at = time.monotonic()

@@ -1,6 +1,7 @@
 """What every route depends on: the agent, a current replica and an authenticated user."""
 
 import contextlib
+import secrets
 from collections.abc import AsyncIterator
 from typing import Annotated
 
@@ -75,21 +76,27 @@ async def _authenticate_user(
             raise UnavailableError(f"{agent.host.name} replaced its replica during the request")
 
 
-async def _authenticate_without_quorum(
+async def _authenticate_without_position(
     request: Request, agent: AgentDependency, token: _Token
 ) -> User:
-    """Fall back to this host's replica for an administrator, who must diagnose an outage."""
-    if (user := agent.host.state.authenticate(token)) is None or not user.is_administrator:
-        await agent.host.synchronize()
-    else:
-        with contextlib.suppress(UnavailableError):
-            await agent.host.synchronize(timeout=_STATUS_TIMEOUT_S)
+    await agent.host.synchronize()
     return _identify_user(request, agent, token)
+
+
+async def _authorize_status(request: Request, agent: AgentDependency, token: _Token) -> None:
+    """The data directory's token is not in the ledger, so its check needs no quorum."""
+    expected = agent.status_token.encode()
+    if expected and secrets.compare_digest(expected, token.encode()):
+        with contextlib.suppress(UnavailableError):  # With a quorum, the status is current.
+            await agent.host.synchronize(timeout=_STATUS_TIMEOUT_S)
+    else:
+        await _authenticate_without_position(request, agent, token)
 
 
 require_user = Depends(_authenticate_user, scope="function")
 CurrentUser = Annotated[User, require_user]
-require_user_without_quorum = Depends(_authenticate_without_quorum)
+require_user_without_position = Depends(_authenticate_without_position)
+require_status_access = Depends(_authorize_status)
 
 
 async def _authenticate_administrator(user: CurrentUser) -> None:

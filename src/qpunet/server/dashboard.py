@@ -7,7 +7,7 @@ from fastapi import APIRouter, Response
 from qpunet.analysis.report import PLOTLY_ASSET, VIEW_SCRIPTS, read_asset
 from qpunet.ledger.model import User
 from qpunet.server import models
-from qpunet.server.context import require_user_without_quorum
+from qpunet.server.context import require_user_without_position
 
 router = APIRouter()
 
@@ -28,7 +28,7 @@ def _build_response(media_type: str, *asset_names: str) -> Response:
 
 
 @router.get("/v1/account", tags=["users"])
-async def get_account(user: Annotated[User, require_user_without_quorum]) -> models.Account:
+async def get_account(user: Annotated[User, require_user_without_position]) -> models.Account:
     """Return the user whose token the request has."""
     return models.Account(name=user.name, is_administrator=user.is_administrator)
 
