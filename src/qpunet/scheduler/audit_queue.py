@@ -7,7 +7,6 @@ from itertools import islice
 
 from qpunet.ledger.model import Audit
 from qpunet.scheduler.machines import Machine, MachineTable, Task
-from qpunet.scheduler.stragglers import has_stalled
 from qpunet.scheduler.work import Work
 from qpunet.spec.plans import ConfigurationKey
 
@@ -37,16 +36,6 @@ def _has_capacity(machine: Machine, work: Work) -> bool:
     if all(lease.is_long and not work.is_long for lease in own_leases):
         max_count += _MAX_EXTRA_AUDIT_COUNT
     return machine.accepts_leases(work.sweep.user) and len(leases) < max_count
-
-
-def _is_failing(machine: Machine, work: Work, now: float) -> bool:
-    """An optional decoder may also block a host's audits, such as for a device that it lacks."""
-    if work.restriction and work.restriction.has_lasting_failures(machine):
-        return True
-    if machine.is_worker or (decoder := work.traits.decoder) is None:
-        return False
-    leases = (x for x in machine.list_leases() if x.assignment.is_audit and x.running_count)
-    return any(x.works[0].traits.decoder == decoder and has_stalled(x, now) for x in leases)
 
 
 class AuditQueue:
@@ -116,8 +105,8 @@ class AuditQueue:
         due_hosts = [x for x in all_hosts if audit.challenges or now >= x.next_audit_time]
         if independent and work.restriction is None:  # Otherwise one may keep failing.
             return due_hosts + independent
-        preferred = due_hosts + independent + hosts
-        failing = [x for x in preferred if _is_failing(x, work, now)]
+        preferred, restriction = due_hosts + independent + hosts, work.restriction
+        failing = [x for x in preferred if restriction and restriction.has_lasting_failures(x)]
         if failing != preferred or not (table.hosts or table.standby_hosts):
             return sorted(preferred, key=failing.__contains__)
         machines = [x for x in machines if x not in failing]
