@@ -10,3 +10,6 @@ float32 multiplies exactly, and the cutoff with it. A tolerance would have consu
 **Test.** `test_pair_that_is_exactly_as_old_as_the_cutoff_is_used`.
 
 **Cost.** Such attempts are up to 0.2% shorter. Finer ticks would halve that, but refused some very long shots.
+
+A second tester showed that rounding each hop alone broke ties between unequal links, by 6% of the duration. The route's common unit
+is now rounded instead: `test_ties_with_the_cutoff_are_exact_on_unequal_links`.

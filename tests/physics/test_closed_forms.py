@@ -495,3 +495,24 @@ def test_pair_that_is_exactly_as_old_as_the_cutoff_is_used(hop_count, rate_hz, a
     expected = expiry / (1 - 0.8**2 - expiry)
     deviation = math.sqrt(expected * (1 + expected))
     assert batch.get_mean("link_expired_count") == approximate_mean(expected, deviation)
+
+
+@pytest.mark.parametrize(
+    ("steps", "cutoff", "unit_s"), [((1, 3), 3, 1e-3), ((1, 3), 3, 1 / 3000), ((2, 3), 1, 1 / 3000)]
+)
+def test_ties_with_the_cutoff_are_exact_on_unequal_links(steps, cutoff, unit_s):
+    """The reference simulates a swap in integers."""
+    generator, steps = np.random.default_rng(0), np.array(steps)
+    times = steps * generator.geometric(0.3, (SHOT_COUNT, 2))
+    while (is_expired := times[:, ::-1] - times > cutoff).any():
+        times += is_expired * (cutoff + steps * generator.geometric(0.3, times.shape))
+    link = {"success_probability": 0.3, "attempt_time": steps[0] * unit_s}
+    link["override"] = [{"qpus": [1, 2], "attempt_time": steps[1] * unit_s}]
+    batch = simulate_choi_circuit(
+        2,
+        network={"topology": "line"},
+        link=link | {"cutoff": cutoff * unit_s},
+        qpu={"two_qubit_gate_time": 68e-9},
+    )
+    expected = times.max(axis=1) * unit_s
+    assert get_mean_duration(batch) == approximate_mean(expected.mean(), 2**0.5 * expected.std())

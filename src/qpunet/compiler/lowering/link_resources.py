@@ -1,5 +1,8 @@
 """The hops that each request uses, and the slots that it claims along them."""
 
+import math
+from fractions import Fraction
+
 import numpy as np
 
 from qpunet.arrays import Array
@@ -14,6 +17,7 @@ from qpunet.kernels.jit import kernel
 
 _ATTEMPT_BITS = 14
 """With this many significant bits, float32 holds the time of up to 1,024 attempts exactly."""
+_MAX_DENOMINATOR = 4096
 
 
 @kernel
@@ -63,16 +67,28 @@ def build_pairs(routes: Routes, hardware: Hardware) -> Array:
     return pairs
 
 
-def _align_cutoffs(hops: Array, attempt_times: Array, cutoff_s: float) -> None:
-    """Round down the `hops` whose cutoff is a whole number of attempts, so that ties are exact."""
-    counts = np.rint(hops["cutoff"] / np.maximum(hops["attempt_ticks"], 1.0)).clip(1)
-    ticks = np.minimum(hops["attempt_ticks"], hops["cutoff"] / counts)
-    units = np.ldexp(1.0, np.maximum(np.frexp(ticks)[1] - _ATTEMPT_BITS, 0))
-    ticks -= ticks % units
-    is_aligned = np.isclose(counts * attempt_times, cutoff_s, rtol=1e-9, atol=0)
-    is_aligned &= (hops["attempt_scale"] > 0) & (ticks >= 0.998 * hops["attempt_ticks"])
-    hops["attempt_ticks"][is_aligned] = hops["attempt_time"][is_aligned] = ticks[is_aligned]
-    hops["cutoff"][is_aligned] = (counts * ticks)[is_aligned]
+def _find_denominator(ratio: float) -> int:
+    """Return the denominator of `ratio`, or 0 if it is no simple fraction."""
+    fraction = Fraction(ratio).limit_denominator(_MAX_DENOMINATOR)
+    return fraction.denominator if math.isclose(fraction, ratio) else 0
+
+
+def _align_cutoffs(hops: Array, requests: Array, ratios: Array, cutoff_ticks: float) -> None:
+    """Round down the common unit of each route's attempt times and cutoff, so that ties are exact.
+
+    `ratios` has each hop's attempt time divided by the cutoff.
+    """
+    values, value_rows = np.unique(ratios, return_inverse=True)
+    denominators = np.array([_find_denominator(value) for value in values])[value_rows]
+    _, starts, routes = np.unique(requests, return_index=True, return_inverse=True)
+    counts = np.lcm.reduceat(denominators, starts)[routes]
+    units = hops["cutoff"] // counts.clip(1)
+    units -= units % (1 << np.maximum(np.frexp(units)[1].astype(np.int64) - _ATTEMPT_BITS, 0))
+    is_aligned = np.maximum.reduceat(hops["attempt_scale"], starts)[routes] > 0
+    is_aligned &= units * counts.astype(float) >= 0.998 * cutoff_ticks
+    ticks = (np.rint(ratios * counts) * units)[is_aligned]
+    hops["attempt_ticks"][is_aligned] = hops["attempt_time"][is_aligned] = ticks
+    hops["cutoff"][is_aligned] = counts[is_aligned] * units[is_aligned]
 
 
 def build_hops(
@@ -97,7 +113,9 @@ def build_hops(
     hops["attempt_ticks"] = table["attempt_time"][classes] / tick_s
     hops["attempt_time"] = np.rint(hops["attempt_ticks"])
     route_hops, is_purified = hops[link_count:], routes.hop_rounds[repeated, None] > 0
-    _align_cutoffs(route_hops, table["attempt_time"][classes[link_count:]], link.cutoff)
+    if len(repeated) and 0 < cutoff < max_ticks:
+        ratios = table["attempt_time"][classes[link_count:]] / link.cutoff
+        _align_cutoffs(route_hops, routes.hop_requests[repeated], ratios, link.cutoff / tick_s)
     ends = routes.qpus[np.add.outer(routes.hop_entries[repeated], [0, 1])]
     route_hops["errors"] = np.where(is_purified, errors[classes[link_count:]], 0)
     route_hops["protocol_errors"] = hardware.qpu_table["protocol_error"][ends] * is_purified
