@@ -12,7 +12,7 @@ def test_a_follower_with_a_stalled_disk_keeps_no_lease(tmp_path, monkeypatch):
     for name, value in environment.items():
         monkeypatch.setenv(name, value)
     with RunningCluster(tmp_path / "cluster") as cluster:
-        leader_index = int(cluster.get_leader_name().removeprefix("host-"))
+        leader_index = int(wait_until(cluster.get_leader_name).removeprefix("host-"))
         session, follower_index = cluster.open_session(leader_index), (leader_index + 1) % 3
         axes = {"link.success_probability": [0.1, 0.2, 0.3, 0.4, 0.5, 0.6]}
         sweep_id = cluster.client.submit(
@@ -26,7 +26,8 @@ def test_a_follower_with_a_stalled_disk_keeps_no_lease(tmp_path, monkeypatch):
             wait_until(lambda: session.post(f"/v1/sweeps/{sweep_id}/cancel").is_success)
 
             def count_leased_batches():
-                users = session.get("/v1/cluster").json()["users"]
+                token = cluster.directory.read_status_token()
+                users = cluster.open_session(leader_index, token).get("/v1/cluster").json()["users"]
                 return sum(user["running_batches"] for user in users)
 
             wait_until(lambda: not count_leased_batches())
@@ -54,7 +55,8 @@ def test_a_follower_that_cannot_write_keeps_no_lease(tmp_path):
             wait_until(lambda: session.post(f"/v1/sweeps/{sweep_id}/cancel").is_success)
 
             def count_leased_batches():
-                users = session.get("/v1/cluster").json()["users"]
+                token = cluster.directory.read_status_token()
+                users = cluster.open_session(leader_index, token).get("/v1/cluster").json()["users"]
                 return sum(user["running_batches"] for user in users)
 
             wait_until(lambda: not count_leased_batches())

@@ -9,6 +9,7 @@ from qpunet import LocalCluster, Results
 from qpunet.deployment.client_file import read_client_file
 from qpunet.deployment.temporary_keys import enable_temporary_keys
 from qpunet.durable_files import delete_durably
+from qpunet.errors import QpunetError
 from tests.deployment.test_data_directory import IDLE_SIZE, run_cluster_command
 from tests.support.cluster import RunningCluster, get_outcomes, run_command
 
@@ -85,14 +86,23 @@ def test_start_repairs_an_interrupted_deletion(tmp_path):
             (tmp_path / "temporary-keys").unlink()
 
 
-def test_copy_without_the_marker_and_empty_files_starts_and_keeps_no_keys(tmp_path):
+def test_copy_without_empty_files_starts_and_keeps_no_keys(tmp_path):
     enable_temporary_keys(tmp_path)
     with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=1)) as cluster:
         user_name, _ = cluster.add_user()
-    (tmp_path / "temporary-keys").unlink()
     for path in list(tmp_path.rglob("*")):
         if path.is_file() and not path.stat().st_size:
             path.unlink()
     with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=1)) as cluster:
         assert user_name in cluster.client.request("GET", "/v1/users").text
     assert list_secret_files(tmp_path, cluster.settings.token) == []
+
+
+def test_missing_secrets_do_not_make_a_cluster_temporary(tmp_path):
+    with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=1)):
+        pass
+    for name in ("client.toml", "administrator.token", "join.json", "identity/host-0/key.pem"):
+        (tmp_path / name).unlink()
+    with pytest.raises(QpunetError), RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=1)):
+        pass
+    assert not (tmp_path / "temporary-keys").exists()

@@ -32,7 +32,6 @@ from qpunet.deployment.machine import (
 )
 from qpunet.deployment.ports import PortReservations
 from qpunet.deployment.replaced_authorities import register_cluster, retire_if_replaced
-from qpunet.deployment.temporary_keys import restore_temporary_marker
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.gangs.node_options import NodeCounts
 from qpunet.network.identity import load_identity
@@ -206,7 +205,6 @@ def _require_startable(directory: DataDirectory) -> None:
     removal.finish_removals(directory)
     retire_if_replaced(directory)
     directory.require_not_retired()
-    restore_temporary_marker(directory)
     provisioning.require_cluster_or_new_directory(directory)
     try:
         directory.get_log_file("").parent.mkdir(0o700, exist_ok=True)

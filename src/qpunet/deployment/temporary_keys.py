@@ -58,13 +58,6 @@ def has_temporary_keys(directory: DataDirectory) -> bool:
     return False
 
 
-def restore_temporary_marker(directory: DataDirectory) -> None:
-    """Replace a lost marker: only `delete_temporary_keys` leaves identities without any secret."""
-    has_secrets = any(path.exists() for path in _list_secret_files(directory))
-    if not has_secrets and _has_any_entry(directory, "identity/host-0/host.json"):
-        enable_temporary_keys(directory.path)
-
-
 def _list_secret_files(directory: DataDirectory) -> list[Path]:
     paths = [directory.client_file, directory.token_file, directory.path / "join.json"]
     return [*paths, *directory.path.glob("identity/*/key.pem")]
