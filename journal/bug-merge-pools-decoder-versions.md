@@ -9,3 +9,5 @@ another decoder, so rankings and fits keep them apart. The detail view now also 
 table does.
 
 **Test.** `test_versions_of_a_decoder_do_not_pool` and `test_versions_of_a_decoder_are_fitted_apart`.
+
+A second tester found the version missing from a data frame's rows of X plus Z: `test_row_of_both_bases_has_their_decoder_version`.

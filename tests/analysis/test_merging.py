@@ -244,3 +244,12 @@ def test_versions_of_a_decoder_are_fitted_apart(version, expected):
     small = run_with_decoder_version("1", 900, distances=(3, 5))
     merged = small.merge(run_with_decoder_version(version, 900, distances=(7, 9)))
     assert [fit["distances"] for fit in merged.fit()["fits"]] == expected
+
+
+def test_row_of_both_bases_has_their_decoder_version():
+    generators = [f"surface_code:rotated_memory_{basis}" for basis in "xz"]
+    keys = {"network": {"qpu_count": 2}, "sweep": {"circuit.generator": generators}}
+    results = build_results(Sweep(circuit=SURFACE_CODE, **keys), [(1,), (2,)])
+    for result in results.configurations:
+        result["decoder_version"] = "1"
+    assert results.to_dataframe()["decoder_version"].tolist() == ["1"] * 3

@@ -59,6 +59,7 @@ def _flatten_combined_row(row: Row) -> dict[str, Any]:
     """Return the parameters that both bases share, and the figures of X plus Z."""
     x, z = map(_flatten_result, row.results)
     keys = (*row.results[0]["parameters"], "requested_decoder", "state", ENGINE_KEY)
+    keys += ("decoder_version",) * ("decoder_version" in x)
     values = {key: x[key] for key in keys if x[key] == z.get(key)}
     for metric, columns in _COMBINED_COLUMNS.items():
         values.update(zip(columns, row.points.get(metric, ()), strict=False))
