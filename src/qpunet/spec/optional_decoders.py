@@ -25,6 +25,8 @@ ENTRY_POINT_GROUP = "qpunet.decoders"
 """Each entry point names a callable without arguments that returns a `sinter.Decoder`."""
 
 _imported_versions: dict[str, str] = {}
+_package_versions: dict[tuple[str | None, str], str] = {}
+"""By a plug-in's distribution and top-level module, its version before the module's import."""
 
 
 class DecoderChangedError(UnavailableError):
@@ -81,15 +83,31 @@ def get_decoder_versions() -> dict[str, str]:
     return {name: read_version() for name, read_version in create_version_readers().items()}
 
 
+def _record_package_version(distribution_name: str | None, module: str) -> str:
+    """Return the version that this process gets: an earlier one, if it has imported part of it."""
+    package = distribution_name, module
+    if package not in _package_versions or module not in sys.modules:
+        _package_versions[package] = _read_version(*package)
+    for (other_name, other_module), version in _package_versions.items():
+        is_related = other_name == distribution_name or other_module == module
+        if (
+            is_related
+            and other_module in sys.modules
+            and version != _read_version(other_name, other_module)
+        ):
+            return version
+    return _package_versions[package]
+
+
 def record_importable_versions() -> None:
     """Before this process loads a decoder, record the version of each that it has not imported."""
-    modules = OPTIONAL_MODULES | {
-        PLUGIN_PREFIX + point.name: point.module.partition(".")[0]
-        for point in entry_points(group=ENTRY_POINT_GROUP)
-    }
-    for name, read_version in create_version_readers().items():
-        if name not in _imported_versions or modules.get(name) not in sys.modules:
-            _imported_versions[name] = read_version()
+    for name, module in OPTIONAL_MODULES.items():
+        if (name not in _imported_versions or module not in sys.modules) and find_spec(module):
+            _imported_versions[name] = _read_version(module)
+    for point in entry_points(group=ENTRY_POINT_GROUP):
+        _imported_versions[PLUGIN_PREFIX + point.name] = _record_package_version(
+            point.dist.name if point.dist else None, point.module.partition(".")[0]
+        )
 
 
 def require_imported_version(name: str, expected_version: str) -> None:
