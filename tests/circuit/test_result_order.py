@@ -231,3 +231,23 @@ def test_keys_with_repetition_ids_keep_their_sorted_position(ids, expected):
     loop = cirq.CircuitOperation(body, 2, repetition_ids=ids, use_repetition_ids=True)
     circuit = cirq.Circuit(cirq.X(data), loop, cirq.measure(data, key="data"))
     assert list_outcomes(convert_circuit_object(circuit)) == {expected}
+
+
+def build_cirq_loop(operation, ids):
+    body = cirq.FrozenCircuit(operation)
+    return cirq.CircuitOperation(body, len(ids), repetition_ids=ids, use_repetition_ids=True)
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+@pytest.mark.parametrize("id_lists", ["0 1,2 3", "0,1", "8 9,10 11", "1 2,3"])
+def test_consecutive_repetition_ids_keep_the_order_of_their_loops(id_lists, is_nested):
+    first_ids, second_ids = map(str.split, id_lists.split(","))
+    first, second = cirq.LineQubit.range(2)
+    bodies = [cirq.measure(first, key="z"), cirq.measure(second, key="x")]
+    if is_nested:
+        bodies = [build_cirq_loop(body, ["0", "1", "2"]) for body in bodies]
+    loops = map(build_cirq_loop, bodies, (first_ids, second_ids))
+    circuit = cirq.Circuit(map(cirq.Moment, (cirq.X(second), *loops)))
+    inner_count = 3 if is_nested else 1
+    expected = "0" * inner_count * len(first_ids) + "1" * inner_count * len(second_ids)
+    assert list_outcomes(convert_circuit_object(circuit)) == {expected}

@@ -189,8 +189,8 @@ class _CirqConverter:
         self.record_keys: list[tuple[str, int]] = []
         """For stimcirq: the key of each record, and the length 1."""
         self.are_keys_renamed = False
-        self.repetition_ids: list[set[str]] = []
-        """Of each enclosing subcircuit. They number the rounds of a key, as in `0:m` and `1:m`."""
+        self.repetition_ids: list[tuple[int, dict[str, str]]] = []
+        """Per enclosing subcircuit: its index in key paths, and its lowest numeric ID by ID."""
         self.has_stimcirq_keys = True
         """Whether each key is the index of its first record."""
 
@@ -244,10 +244,9 @@ class _CirqConverter:
             self.has_stimcirq_keys &= key == str(len(self.record_keys))
         self.results.setdefault(key, []).append(bits)
         *path, name = key.split(":")
-        path = [  # Every round sorts as the first one does.
-            "0" if part.isdecimal() and any(part in ids for ids in self.repetition_ids) else part
-            for part in path
-        ]
+        for depth, lowest_ids in self.repetition_ids:  # Every round sorts as the lowest one does.
+            if depth < len(path):
+                path[depth] = lowest_ids.get(path[depth], path[depth])
         name = ":".join([*path, name])
         key_parts: list[Any] = _KEY_NUMBER.split(name)
         key_parts[1::2] = map(int, key_parts[1::2])  # "m2" precedes "m10".
@@ -314,7 +313,10 @@ class _CirqConverter:
         self.are_keys_renamed |= bool(operation.measurement_key_map) or (
             cirq.measurement_key_names(circuit) != cirq.measurement_key_names(operation.circuit)
         )
-        self.repetition_ids.append(set(operation.repetition_ids or ()))
+        numeric_ids = [text for text in operation.repetition_ids or () if text.isdecimal()]
+        lowest_id = min(numeric_ids, key=lambda text: (len(text), text), default="")
+        lowest_ids = dict.fromkeys(numeric_ids, lowest_id)
+        self.repetition_ids.append((len(operation.parent_path), lowest_ids))
         with self.builder.sorter.mark_loop(abs(operation.repetitions)):
             self.add_circuit(circuit, f"{self.builder.location.position}, subcircuit ", has_ticks)
         self.repetition_ids.pop()
