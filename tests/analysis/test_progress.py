@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from qpunet import Client
+from qpunet.analysis.progress import display_progress
 
 
 def build_progress(state, reason=None):
@@ -25,3 +26,12 @@ def test_a_reason_that_appears_without_a_commit_is_shown_once(monkeypatch, capsy
     monkeypatch.setattr("qpunet.client.cluster_client._MIN_POLL_INTERVAL_S", 0)
     client.wait_for_results("0123456789abcdef", show_progress=True)
     assert capsys.readouterr().err.count("(restart qpunet)") == 1
+
+
+def test_the_reason_of_a_queued_estimate_is_shown(capsys):
+    progress = build_progress("completed", "waiting for a worker") | {"active_estimate_count": 1}
+    estimate = {"state": "queued", "run_count": 0, "target_run_count": 8}
+    progress["configurations"][0]["estimate"] = estimate
+    with display_progress(is_enabled=True) as show_progress:
+        show_progress(progress)
+    assert "(waiting for a worker)" in capsys.readouterr().err

@@ -74,10 +74,11 @@ def _count_runs(progress: Mapping[str, Any]) -> tuple[int, int]:
 def _find_wait_reason(progress: Mapping[str, Any]) -> str | None:
     """Return the first `reason` of what is running, or if nothing is, of what is queued."""
     entries = progress["configurations"]
-    running = [
-        x for x in entries if "running" in (x["state"], (x.get("estimate") or {}).get("state"))
-    ]
-    waiting = running or [x for x in entries if x["state"] == "queued"]
+    running, queued = (
+        [x for x in entries if state in (x["state"], (x.get("estimate") or {}).get("state"))]
+        for state in ("running", "queued")
+    )
+    waiting = running or queued
     return next((x["reason"] for x in waiting if x["reason"] and x["state"] != "cancelled"), None)
 
 
