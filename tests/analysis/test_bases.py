@@ -256,6 +256,10 @@ def build_steane_text(basis, first_pauli, style):
         for ancilla, qubits in enumerate(([0, 2, 4, 6], [1, 2, 5, 6], [3, 4, 5, 6]), 7):
             if style == "mpp_checks":
                 checks += f"MPP {'*'.join(f'{pauli}{qubit}' for qubit in qubits)}\n"
+            elif style == "cz_gates":
+                rotation = f"H {' '.join(map(str, qubits))}\n" if pauli == "X" else ""
+                gates = "".join(f"CZ {ancilla} {qubit}\n" for qubit in qubits)
+                checks += f"RX {ancilla}\n{rotation}{gates}{rotation}MX {ancilla}\n"
             else:
                 gates = "".join(f"C{pauli} {ancilla} {qubit}\n" for qubit in qubits)
                 checks += f"RX {ancilla}\n{gates}MX {ancilla}\n"
@@ -288,4 +292,11 @@ def test_the_order_of_the_checks_is_no_basis(template, contents, expected, style
 def test_both_names_must_declare_their_basis(word, tmp_path):
     texts = [build_memory_text("x", "x"), add_echo(build_memory_text("x", "z"))]
     names = [f"x_{word}_{letter}_echo" for letter in "xz"]
+    assert list_combined(build_planned_results(names, texts, tmp_path)) == []
+
+
+@pytest.mark.parametrize("template", ["steane_{}_checks_first.stim", "d3_Z_{}_checks_first.stim"])
+def test_uncertain_operators_do_not_confirm_a_letter_before_a_word(template, tmp_path):
+    texts = [build_steane_text("Z", first_pauli, "cz_gates") for first_pauli in "XZ"]
+    names = [template.format(letter) for letter in "xz"]
     assert list_combined(build_planned_results(names, texts, tmp_path)) == []

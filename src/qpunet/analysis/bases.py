@@ -256,6 +256,13 @@ def _is_denied_by_name(name: str, letter: _Letter) -> bool:
     return best.role == _Role.UNKNOWN and between not in _WORD_ROLES
 
 
+def _differ_before_word(x: Row, z: Row) -> bool:
+    """Return whether a word follows a letter in which the names differ, as in `x_checks_first`."""
+    x_name, z_name = (row.parameters["circuit"].lower() for row in (x, z))
+    matches = re.finditer(r"x(?=[-_ ]+[a-z]{2})", x_name)
+    return any(z_name.startswith("z", match.start()) for match in matches)
+
+
 def _choose_basis(
     row: Row, counterparts: Mapping[_Letter, Sequence[Row]], contents: Mapping[Row, _Content]
 ) -> tuple[_Letter | None, list[Row]]:
@@ -330,8 +337,11 @@ def combine_bases(
     def is_confirmed(x: Row, z: Row) -> bool:
         if contents[x].operators is None or contents[z].operators is None:
             return True
-        is_declared = _declares_basis(x) and _declares_basis(z)
-        return is_declared or _have_conjugate_observables(contents[x], contents[z])
+        if _declares_basis(x) and _declares_basis(z):
+            return True
+        if not (contents[x].is_certain and contents[z].is_certain) and _differ_before_word(x, z):
+            return False
+        return _have_conjugate_observables(contents[x], contents[z])
 
     # Closest first: each basis may have its own plan file, and its own directory.
     for min_role in (None, _Role.BEFORE_NOISE_STRENGTH):
