@@ -300,3 +300,18 @@ def test_uncertain_operators_do_not_confirm_a_letter_before_a_word(template, tmp
     texts = [build_steane_text("Z", first_pauli, "cz_gates") for first_pauli in "XZ"]
     names = [template.format(letter) for letter in "xz"]
     assert list_combined(build_planned_results(names, texts, tmp_path)) == []
+
+
+@pytest.mark.xfail(reason="The readout's gates make only one basis's operator uncertain")
+def test_bases_pair_if_a_checks_ancilla_measures_the_logical_operator(tmp_path):
+    checks = ""
+    for pauli, first_ancilla in (("X", 7), ("Z", 10)):
+        for ancilla, qubits in enumerate(("0246", "1256", "3456"), first_ancilla):
+            gates = "".join(f"C{pauli} {ancilla} {qubit}\n" for qubit in qubits)
+            checks += f"RX {ancilla}\n{gates}MX {ancilla}\n"
+    texts = [
+        f"R{basis} 0 1 2 3 4 5 6\n{checks}DEPOLARIZE1(0.01) 0 1 2\n{checks}"
+        f"RX 7\nC{basis} 7 0 7 1 7 2\nMX 7\nOBSERVABLE_INCLUDE(0) rec[-1]"
+        for basis in "XZ"
+    ]
+    assert list_combined(build_planned_results(["d3_X", "d3_Z"], texts, tmp_path)) == ["0+1"]
