@@ -7,6 +7,7 @@ import stim
 
 from qpunet import Client, Results
 from qpunet.cli.estimate_command import estimate_sweep
+from qpunet.cli.run_command import _repeat_requested_estimates
 from tests.support.cluster import create_sweep
 from tests.support.commands import read_json_output, run_qpunet
 
@@ -111,6 +112,23 @@ def test_watch_fails_if_an_estimate_is_cancelled(config, shared_cluster):
     results = read_json_output("watch", sweep_id, config=config, expected_code=1)
     (result,) = results["configurations"]
     assert (result["state"], result["estimate"]["state"]) == ("completed", "cancelled")
+
+
+def test_run_respects_a_cancellation_that_its_directory_predates(shared_cluster, tmp_path):
+    client = shared_cluster.client
+    circuit = {"generator": "surface_code:rotated_memory_z", "distance": 7, "noise": 0.0002}
+    sweep = create_sweep(circuit=circuit, shots=100, network={"qpu_count": 3})
+    former_id = client.wait_for_results(client.submit(sweep)).sweep_id
+    client.estimate(former_id, precision=1.01)
+    saved = client.get_results(former_id)
+    client.cancel(former_id)
+    saved.write_files(tmp_path)
+    assert saved.configurations[0]["estimate"]["precision"] == 1.01
+    sweep_id = client.submit(sweep)
+    _repeat_requested_estimates(client, sweep, sweep_id, tmp_path)
+    estimate = client.get_results(sweep_id).configurations[0]["estimate"]
+    client.cancel(sweep_id)
+    assert estimate is None or estimate["precision"] > 1.01
 
 
 def test_estimate_leaves_the_results_of_a_later_run(config, results, tmp_path, monkeypatch):

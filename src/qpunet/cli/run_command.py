@@ -29,7 +29,7 @@ from qpunet.cli.output import (
     print_results,
 )
 from qpunet.cli.run_records import RunRecords, lock_output
-from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.errors import InvalidInputError, QpunetError, UnavailableError
 from qpunet.paths import PLAN_CACHE_VARIABLE, get_plan_cache_directory
 from qpunet.spec.aliases import Document
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -124,6 +124,18 @@ def _request_estimates(
                 client.request("POST", f"/v1/sweeps/{sweep_id}/estimate", json=body)
 
 
+def _refresh_cancelled_estimates(client: qpunet.Client, saved: qpunet.Results) -> qpunet.Results:
+    """Return the cluster's results if an estimate is cancelled, which `saved` may predate."""
+    try:
+        current = client.get_results(saved.sweep_id, is_detailed=False) if saved.sweep_id else saved
+    except UnavailableError:
+        raise
+    except QpunetError:  # It may be another cluster's sweep, or another user's.
+        return saved
+    estimates = filter(None, (row.get("estimate") for row in current.configurations))
+    return current if any(estimate["state"] == "cancelled" for estimate in estimates) else saved
+
+
 def _repeat_requested_estimates(
     client: qpunet.Client, sweep: qpunet.Sweep, sweep_id: str, output: Path
 ) -> None:
@@ -137,9 +149,12 @@ def _repeat_requested_estimates(
         former = qpunet.Results.from_file(output)
     except InvalidInputError:
         return
+    if former.sweep_id == sweep_id:
+        return
+    former = _refresh_cancelled_estimates(client, former)
     precisions = list(map(_find_requested_precision, former.configurations))
     distinct_precisions = set(filter(None, precisions))
-    if former.sweep_id == sweep_id or not distinct_precisions:
+    if not distinct_precisions:
         return
     parameters = map(get_parameters, sweep.configurations)
     are_equal = map(_is_same_configuration, former.configurations, parameters)
