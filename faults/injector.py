@@ -136,10 +136,10 @@ class Injector:
 
     @contextlib.contextmanager
     def stall_disk(self, host: Host) -> Iterator[None]:
-        """Block the syncs of the agent of `host`. Those of etcd continue."""
+        """Block the syncs of the agents on the machine of `host`. Those of etcd continue."""
         path = Path(host.machine.environment["FAULTS_DISK_STALL_FILE"])
         with self.record_fault("stall disk", host.name):
-            path.write_text(host.name)
+            path.touch()
             yield
             path.unlink()
 

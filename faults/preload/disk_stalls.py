@@ -1,4 +1,4 @@
-"""Blocks an agent's syncs and SQLite commits while `FAULTS_DISK_STALL_FILE` holds its name."""
+"""Blocks syncs and SQLite commits while `FAULTS_DISK_STALL_FILE` is empty or names the host."""
 
 import contextlib
 import os
@@ -11,7 +11,7 @@ from typing import Any
 
 def _wait_for_disk() -> None:
     with contextlib.suppress(FileNotFoundError):
-        while Path(os.environ["FAULTS_DISK_STALL_FILE"]).read_text() in sys.orig_argv:
+        while Path(os.environ["FAULTS_DISK_STALL_FILE"]).read_text() in ("", *sys.orig_argv):
             time.sleep(0.05)
 
 
