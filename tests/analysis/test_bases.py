@@ -315,3 +315,11 @@ def test_bases_pair_if_a_checks_ancilla_measures_the_logical_operator(tmp_path):
         for basis in "XZ"
     ]
     assert list_combined(build_planned_results(["d3_X", "d3_Z"], texts, tmp_path)) == ["0+1"]
+
+
+@pytest.mark.xfail(
+    reason="uncertain operators confirm a name's last letter", raises=AssertionError, strict=True
+)
+def test_uncertain_operators_do_not_confirm_a_last_letter(tmp_path):
+    texts = [build_steane_text("Z", first_pauli, "cz_gates") for first_pauli in "XZ"]
+    assert list_combined(build_planned_results(["first_x", "first_z"], texts, tmp_path)) == []

@@ -7,7 +7,7 @@ from unittest.mock import Mock
 import pytest
 
 from qpunet.scheduler.work import WorkTraits
-from qpunet.spec.optional_decoders import DecoderChangedError
+from qpunet.spec.optional_decoders import DecoderChangedError, _hash_package
 from qpunet.worker.lease_runner import LeaseRunner
 from tests.support.scheduling import Simulation
 
@@ -48,3 +48,15 @@ def test_a_host_with_a_changed_decoder_does_not_block_its_plans_replacement():
     simulation.add_machine(2, is_worker=True, decoders=["tesseract"], decoder_version="2")
     simulation.run(60)
     assert job.verdict == ("obsolete", 'no machine can run decoder "tesseract" 1 any more')
+
+
+@pytest.mark.xfail(
+    reason="a plug-in's version covers its whole package", raises=AssertionError, strict=True
+)
+def test_a_script_that_nothing_imports_does_not_change_a_plugins_version(tmp_path, monkeypatch):
+    (package := tmp_path / "edited_plugin").mkdir()
+    (package / "__init__.py").touch()
+    monkeypatch.syspath_prepend(tmp_path)
+    expected = _hash_package(package.name)
+    (package / "plot.py").write_text("print(1)\n")
+    assert _hash_package(package.name) == expected
