@@ -56,7 +56,6 @@ def test_restore_retires_a_host_that_joined_after_the_backup(tmp_path, monkeypat
     wait_until((second / "replaced-by").exists, 20)
 
 
-@pytest.mark.xfail(reason="a restore reads only the record of the backup's authority")
 @pytest.mark.parametrize("has_source_file", [True, False])
 def test_plain_restore_repeats_every_recorded_revocation(tmp_path, has_source_file):
     operator = Operator(tmp_path, 0)
@@ -89,7 +88,6 @@ def test_original_join_file_restores_the_backup_of_a_lost_restore(tmp_path):
     assert host.predecessors[-1].ca_certificate == original_certificate
 
 
-@pytest.mark.xfail(reason="the token that a plain restore replaces counts as a revocation")
 def test_keep_authority_keeps_the_token_that_a_plain_restore_replaced(tmp_path):
     operator = Operator(tmp_path, 0)
     [backup], [original] = operator.backups, operator.directories
@@ -101,7 +99,6 @@ def test_keep_authority_keeps_the_token_that_a_plain_restore_replaced(tmp_path):
     assert {"admin", "admin-2"} <= list_user_names(host)
 
 
-@pytest.mark.xfail(reason="the registration is checked before the replacement")
 def test_join_file_of_a_replaced_restore_is_refused_as_replaced(tmp_path):
     operator = Operator(tmp_path, 0)
     operator.initialize_prepared()

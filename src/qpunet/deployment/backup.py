@@ -14,7 +14,7 @@ from typing import NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.deployment.administrator_files import move_credentials_aside
+from qpunet.deployment.administrator_files import ADMINISTRATOR_NAME, move_credentials_aside
 from qpunet.deployment.bootstrap import (
     append_bootstrap_record,
     get_bootstrap_directory,
@@ -30,6 +30,7 @@ from qpunet.deployment.machine import DataDirectory, lock_directory
 from qpunet.deployment.removal import finish_removals
 from qpunet.deployment.replaced_authorities import (
     list_replacements,
+    read_all_recorded_revocations,
     read_authorities,
     read_recorded_revocations,
     record_replacement,
@@ -332,9 +333,18 @@ def _repeat_revocations(
 ) -> frozenset[str]:
     """Revoke in the copied ledger, and return, what former clusters are known to have revoked."""
     tokens = set(read_document(join_file, JoinFile).revoked_tokens if join_file else ())
-    tokens.update(*map(read_recorded_revocations, _list_record_keys(source, join_file)))
+    certificates = _list_record_keys(source, join_file)
+    tokens.update(*map(read_recorded_revocations, certificates))
+    # Every restore without `join_file` starts a separate lineage, and revokes this token there.
+    replaced_tokens = {u.token_hash for u in state.list_users() if u.name == ADMINISTRATOR_NAME}
+    if join_file is None:  # Tokens are random, so those of unrelated clusters match nothing.
+        tokens |= read_all_recorded_revocations() - replaced_tokens
     for former in formers:
-        tokens |= _read_revoked_tokens(former, directory / "former")
+        revoked_tokens = _read_revoked_tokens(former, directory / "former")
+        with suppress(OSError):
+            if (lineage := _read_lineage(former)) and lineage.isdisjoint(certificates):
+                revoked_tokens -= replaced_tokens
+        tokens |= revoked_tokens
     if entries := list_token_revocations(state, tokens):
         append_bootstrap_record(directory / DATABASE_NAME, entries)
     return list_revoked_tokens(state) | tokens

@@ -38,7 +38,7 @@ from qpunet.deployment.machine import (
     MachineSettings,
 )
 from qpunet.deployment.ports import PORT_COUNT, PortReservations
-from qpunet.deployment.replaced_authorities import register_cluster
+from qpunet.deployment.replaced_authorities import register_cluster, retire_if_replaced
 from qpunet.deployment.temporary_keys import has_temporary_keys
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import AddUser
@@ -194,6 +194,8 @@ def provision_member(
         if not (_has_join_file(directory) or read_own_client_file(directory, authority)):
             move_credentials_aside(directory)
         host = create_joining_host(directory.path, join_file, address, port + 1, name)
+    retire_if_replaced(directory)
+    directory.require_not_retired()
     register_cluster(host.predecessors, directory)
     directory.write_settings(
         MachineSettings(secrets.token_hex(8), address, {host.name: port}, is_standalone=False)

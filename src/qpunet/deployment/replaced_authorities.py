@@ -32,8 +32,12 @@ from qpunet.paths import get_state_directory
 _logger = logging.getLogger(__name__)
 
 
+def _get_record_directory() -> Path:
+    return get_state_directory() / "replaced"
+
+
 def _get_record_path(ca_certificate: str) -> Path:
-    return get_state_directory() / "replaced" / hashlib.sha256(ca_certificate.encode()).hexdigest()
+    return _get_record_directory() / hashlib.sha256(ca_certificate.encode()).hexdigest()
 
 
 @contextmanager
@@ -104,11 +108,24 @@ def retire_if_replaced(directory: DataDirectory) -> None:
             write_durably(directory.retirement_marker, bytes(paths[0]))
 
 
+def _read_token_hashes(record: Path) -> set[str]:
+    with suppress(OSError):
+        return set(record.read_text("ascii", errors="ignore").split())
+    return set()
+
+
 def read_recorded_revocations(ca_certificate: str) -> set[str]:
     """Return the token hashes that `record_revocations` has stored for `ca_certificate`."""
+    with suppress(RuntimeError):
+        return _read_token_hashes(_get_record_path(ca_certificate).with_suffix(".revoked"))
+    return set()
+
+
+def read_all_recorded_revocations() -> set[str]:
+    """Return the token hashes that `record_revocations` has stored for any cluster."""
     with suppress(OSError, RuntimeError):
-        path = _get_record_path(ca_certificate).with_suffix(".revoked")
-        return set(path.read_text("ascii", errors="ignore").split())
+        records = _get_record_directory().glob("*.revoked")
+        return {token_hash for record in records for token_hash in _read_token_hashes(record)}
     return set()
 
 
