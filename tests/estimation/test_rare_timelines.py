@@ -8,9 +8,11 @@ import pytest
 from scipy.stats import binom, geom
 
 from benchmarks.estimation.exact_rates import build_late_code
+from qpunet.circuit.generators import generate_circuit_text
 from qpunet.errors import RefusalError
+from qpunet.estimation.strata import choose_strata, list_late_strata
 from tests.estimation.test_hidden_modes import check_estimate
-from tests.support.estimates import create_estimator
+from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import compile_plan_file, compile_text
 
 ATTEMPTS = np.arange(1, 3000)
@@ -120,3 +122,49 @@ def test_wait_for_a_rarely_expired_pair_is_found(tmp_path):
     expected_rate = geom.pmf(ATTEMPTS, 0.05) @ binom.sf(4, 9, -np.expm1(-waits / 1e-3) / 2)
     compiled = compile_code([*lines, f"I[delay=1us] {DATA}"], 9, 1e-3, [1] * 10 + [0, 1, 2], layer)
     check_estimate(create_estimator(compiled, tmp_path), expected_rate)
+
+
+def build_readout(start, distance, observable):
+    lines = [f"MX {format_qubits(start, start + distance)}"]
+    lines += [f"OBSERVABLE_INCLUDE({observable}) rec[-1]"]
+    return lines + [f"DETECTOR rec[{-index}] rec[{-index - 1}]" for index in range(1, distance)]
+
+
+@pytest.mark.parametrize(
+    ("probability", "attempt_count"), [(0.05, 250), (0.99999, 1)], ids=["late pair", "retry"]
+)
+def test_wait_of_a_code_without_planted_paths_gets_a_stratum(
+    probability, attempt_count, tmp_path, monkeypatch
+):
+    """Distance 71 is too long to plant. Qubit 71 waits too, and is on a minor planted path."""
+    data = format_qubits(72)
+    lines = [f"I[barrier] 89 90 {data}", "CX 89 90", f"I[delay={attempt_count}ms] {data}"]
+    lines += [f"RX {data}", f"I[barrier] 89 {data}", f"I[delay=1us] {data}"]
+    for start, stop, noise in (72, 80, 1e-4), (80, 89, 0.002):
+        lines += [f"{gate} {format_qubits(start, stop)}" for gate in ("RX", f"Z_ERROR({noise})")]
+    lines += build_readout(71, 9, 1) + build_readout(80, 9, 2)
+    layer = {"network": {"data_qubits": 200}, "link": {"success_probability": probability}}
+    strata = []
+
+    def record_strata(sampler):
+        arrays = choose_strata(sampler)
+        strata.extend(list_late_strata(arrays))
+        return arrays
+
+    monkeypatch.setattr("qpunet.estimation.model_file.choose_strata", record_strata)
+    create_estimator(compile_code(lines, 71, 1e-3, [0] * 90 + [1], layer), tmp_path)
+    late_probability = max((float(stratum["probability"]) for stratum in strata), default=0)
+    assert 1 / 3 < late_probability / geom.sf(attempt_count, probability) < 3
+
+
+@pytest.mark.xfail(raises=RefusalError, reason="the pilot's population for two late pairs dies out")
+def test_surface_code_with_minor_late_pairs_is_not_refused(tmp_path):
+    sections = {
+        "network": {"qpu_count": 3, "topology": "line", "comm_qubits": 32},
+        "link": {"attempt_time": 1e-4, "fidelity": 0.99, "success_probability": 0.5},
+        "qpu": {"t2": 10, "protocol_error": 1e-5},
+        "plan": {"partition": "graph", "remote_gate": "gate"},
+    }
+    text = generate_circuit_text("surface_code:rotated_memory_x", 7, 7, 1e-5)
+    estimate, _ = finish_estimate(create_estimator(compile_text(text, sections), tmp_path), 1)
+    assert estimate["state"] == "completed"

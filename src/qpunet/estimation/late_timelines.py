@@ -8,6 +8,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.engine.timeline_format import LANE_COUNT
+from qpunet.error_model.graphs import label_components
 from qpunet.errors import RefusalError
 from qpunet.estimation.random_numbers import compute_log, resample_indices
 from qpunet.estimation.sampler import Sampler
@@ -99,9 +100,30 @@ def choose_thresholds(
     return thresholds
 
 
+def _find_unbounded_faults(sampler: Sampler) -> Array:
+    """Return a mask of the faults of codes with an observable, but without planted paths.
+
+    A fault that shares a detector with a planted path belongs to the code of that path.
+    """
+    model = sampler.model
+    nodes = model.list_bits(0, model.detector_stop)
+    path_faults = sampler.planter.list_path_faults()
+    is_path_node = np.isin(nodes.elements, nodes.select(path_faults).elements)
+    is_outside, rows = np.ones(nodes.set_count, bool), nodes.list_rows()
+    is_outside[path_faults] = is_outside[rows[is_path_node]] = False
+    components = label_components(nodes.select(np.flatnonzero(is_outside)), model.detector_stop)
+    observables = model.list_bits(model.observable_start, 64 * len(model.base_row))
+    is_unbounded: Array = is_outside & (observables.sizes > 0)
+    labels = components[nodes.elements]
+    is_unbounded[rows[np.isin(labels, labels[is_unbounded[rows]])]] = True
+    return is_unbounded
+
+
 def _has_small_path_gain(sampler: Sampler, intensities: Array) -> bool:
     """Return whether `intensities` raise some logical paths, but those of no length much."""
     if not sampler.planter.has_paths:
+        return False
+    if (intensities > sampler.model.intensities)[_find_unbounded_faults(sampler)].any():
         return False
     bounds = sampler.planter.compute_path_bounds(intensities)
     usual_bounds = sampler.planter.compute_path_bounds(sampler.model.intensities)
@@ -124,6 +146,7 @@ def _measure_shifted_increases(
     timeline_sampler, increases = sampler.timeline_sampler, np.zeros_like(medians)
     planter, means = sampler.planter, sampler.model.intensities
     min_bounds = _MIN_SHIFTED_GAIN * planter.compute_path_bounds(means)
+    is_unbounded = _find_unbounded_faults(sampler) if planter.has_paths else True
     lane_count = LANE_COUNT if kind == LevelKind.SCALED else 4 * _get_particle_count(sampler)
     for key in range(lane_count // LANE_COUNT):
         draws = timeline_sampler.sample_draws(sampler.generator, LANE_COUNT)
@@ -149,11 +172,13 @@ def _measure_shifted_increases(
             lane = _find_worst_lane(added, means[waits.faults])
             intensities = means.copy()
             intensities[waits.faults] += added[:, lane]
-            if planter.has_paths:
-                is_significant = planter.compute_path_bounds(intensities) > min_bounds
-            else:
-                is_significant = intensities > _MIN_SHIFTED_GAIN * means
-            if not is_significant.any():
+            if not (
+                (is_unbounded & (intensities > _MIN_SHIFTED_GAIN * means)).any()
+                or (
+                    planter.has_paths
+                    and (planter.compute_path_bounds(intensities) > min_bounds).any()
+                )
+            ):
                 continue
             increases = np.maximum(increases, added[:, lane])
             if kind == LevelKind.SCALED:  # The search keeps only a few of many similar requests.

@@ -12,6 +12,8 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+import scipy.sparse
+from scipy.sparse.csgraph import dijkstra
 
 from qpunet.arrays import Array
 from qpunet.estimation.fault_model import FaultModel
@@ -89,6 +91,19 @@ class PathPlanter:
         edge_intensities = np.minimum(weights[graph.edge_offsets[1:] - 1], 0.25)
         _sum_paths(graph, np.sqrt(edge_intensities), self._sums)
         return np.array(self._sums[0])
+
+    def list_path_faults(self) -> Array:
+        """Return the indices of the faults on the paths that `compute_path_bounds` sums."""
+        graph, vertex_count = self._edges.graph, len(self._sums)
+        sources = SetTable(graph.arc_offsets, graph.arc_targets).list_rows()
+        adjacency = scipy.sparse.csr_matrix(
+            (np.ones(self.arc_count), (sources, graph.arc_targets)), (vertex_count, vertex_count)
+        )
+        prefix_lengths = dijkstra(adjacency, indices=0, unweighted=True)
+        suffix_lengths = dijkstra(adjacency.T, indices=vertex_count - 1, unweighted=True)
+        lengths = prefix_lengths[sources] + 1 + suffix_lengths[graph.arc_targets]
+        edges = np.unique(graph.arc_edges[lengths < VECTOR_LANES])
+        return SetTable(graph.edge_offsets, graph.edge_faults).select(edges).elements
 
     def compute_weights(self, noise: Noise, shots: FaultShots) -> Array:
         """Return each shot's weight, which is infinite if planting cannot give the shot."""
