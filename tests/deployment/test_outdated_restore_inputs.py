@@ -40,7 +40,6 @@ def write_source_file(backup, data_directory):
     write_document(backup / "source.json", source)
 
 
-@pytest.mark.xfail(reason="a restored host calls only the hosts in the backup and the join file")
 def test_restore_retires_a_host_that_joined_after_the_backup(tmp_path, monkeypatch):
     first, second, restored = (tmp_path / name for name in ("first", "second", "restored"))
     start_member(first, 22420)

@@ -345,6 +345,7 @@ def _wait_until_ready(
     started_at = phase_started_at = time.monotonic()
     last_timeout, has_warned = 0.0, False
     while reasons := _get_unready_reasons(settings, context):
+        directory.require_not_retired()
         directory.raise_recent_failure()
         if directory.get_watchdog_pid() is None:
             raise QpunetError(f"the cluster in {directory.path} was stopped while it started")

@@ -6,33 +6,33 @@ them, so a majority of them could accept sweeps and show counts of a separate hi
 
 import asyncio
 import logging
-import os
-import signal
 import ssl
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from types import NoneType
 
+from msgspec.structs import replace
+
 from qpunet.deployment.bootstrap import list_token_revocations
 from qpunet.deployment.machine import DataDirectory
 from qpunet.deployment.replaced_authorities import record_revocations
-from qpunet.durable_files import write_durably
-from qpunet.errors import UnavailableError
-from qpunet.network.identity import HostIdentity
+from qpunet.errors import QpunetError, UnavailableError
+from qpunet.network.identity import HostIdentity, JoinFile, update_join_file
 from qpunet.network.members import Member
 from qpunet.network.methods import Method
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.host import LedgerHost
 from qpunet.replication.join_file import list_revoked_tokens
-from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S
+from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S, LIST_MEMBERS
 
-_RETIRE = Method("retire", str, NoneType)
-"""The request is the caller's address."""
+RETIRE = Method("retire", str, NoneType)
+"""The request is the address of a restored host."""
 
-_LIST_REVOKED_TOKENS = Method("list_revoked_tokens", NoneType, frozenset[str])
+LIST_REVOKED_TOKENS = Method("list_revoked_tokens", NoneType, frozenset[str])
 
 _CALL_INTERVAL_S = 0.5
-_CALL_TIMEOUT_S = 2.0
+CALL_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -52,22 +52,6 @@ def require_not_retired(data_directory: Path) -> None:
     DataDirectory(data_directory).require_not_retired()
 
 
-def serve_retirement(host: LedgerHost, directory: DataDirectory) -> None:
-    """Let a restored cluster stop all hosts of `directory` for good. Their data stays."""
-
-    async def retire_hosts(address: str) -> None:
-        _logger.error("stopping: the restored cluster at %s has replaced this one", address)
-        write_durably(directory.retirement_marker, address.encode())
-        if watchdog_pid := directory.get_watchdog_pid():
-            os.kill(watchdog_pid, signal.SIGTERM)
-
-    async def serve_revoked_tokens(_: None) -> frozenset[str]:
-        return list_revoked_tokens(host.state)
-
-    host.register(_RETIRE, retire_hosts)
-    host.register(_LIST_REVOKED_TOKENS, serve_revoked_tokens)
-
-
 async def export_revocations(host: LedgerHost, identity: HostIdentity) -> None:
     """Record each revocation for a restore that cannot find this data directory."""
 
@@ -85,12 +69,32 @@ async def export_revocations(host: LedgerHost, identity: HostIdentity) -> None:
         await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
 
+def _add_former_members(identity: HostIdentity, members: Iterable[Member]) -> set[Member]:
+    """Store `members` among the join file's replaced hosts, and return all of those.
+
+    A retired host never answers again, so a restart, a join or a restore could not ask it.
+    """
+    former_members = {Member(member.name, member.address, member.port) for member in members}
+
+    def add_members(join_file: JoinFile) -> JoinFile:
+        stored = {member for cluster in join_file.predecessors for member in cluster.members}
+        former_members.update(stored)
+        added = tuple(former_members - stored)
+        latest = [replace(p, members=p.members + added) for p in join_file.predecessors[:1]]
+        return replace(join_file, predecessors=(*latest, *join_file.predecessors[1:]))
+
+    with suppress(QpunetError, OSError):  # The operator may have removed the file.
+        update_join_file(identity.data_directory, add_members)
+    return former_members
+
+
 async def retire_predecessors(host: LedgerHost, identity: HostIdentity) -> None:
     """Call each replaced host until it has answered once, and repeat its revocations.
 
     A machine that starts its former directory takes the address of a current member, and may take
     the restored cluster's majority with it. So every host calls, and at members' addresses too:
-    a current host fails the TLS handshake.
+    a current host fails the TLS handshake. Each replaced host also names its cluster's members,
+    which may have joined after the backup.
     """
 
     async def repeat_revocations(tokens: frozenset[str]) -> None:
@@ -102,21 +106,28 @@ async def retire_predecessors(host: LedgerHost, identity: HostIdentity) -> None:
                 return
             await asyncio.sleep(_CALL_INTERVAL_S)
 
+    def start_calls(members: Iterable[Member]) -> None:
+        for member in set(members) - called_members:
+            called_members.add(member)
+            if (member.address, member.port) != (identity.address, identity.port):
+                tasks.create_task(retire_member(member))
+
     async def retire_member(member: Member) -> None:
         while True:
             with suppress(UnavailableError):
-                tokens = await rpc.call(member, _LIST_REVOKED_TOKENS, None, _CALL_TIMEOUT_S)
+                peers = await rpc.call(member, LIST_MEMBERS, None, CALL_TIMEOUT_S)
+                start_calls(await asyncio.to_thread(_add_former_members, identity, peers.values()))
+                tokens = await rpc.call(member, LIST_REVOKED_TOKENS, None, CALL_TIMEOUT_S)
                 tasks.create_task(repeat_revocations(tokens))
-            with suppress(UnavailableError):
-                return await rpc.call(member, _RETIRE, identity.address, _CALL_TIMEOUT_S)
+                return await rpc.call(member, RETIRE, identity.address, CALL_TIMEOUT_S)
             await asyncio.sleep(_CALL_INTERVAL_S)
 
-    members = {member for cluster in identity.predecessors for member in cluster.members}
-    if members := {m for m in members if (m.address, m.port) != (identity.address, identity.port)}:
+    called_members: set[Member] = set()
+    if identity.predecessors:
         rpc = _PredecessorEndpoint(identity)
         try:
             async with asyncio.TaskGroup() as tasks:
-                for member in members:
-                    tasks.create_task(retire_member(member))
+                start_calls(m for cluster in identity.predecessors for m in cluster.members)
+                start_calls(await asyncio.to_thread(_add_former_members, identity, ()))
         finally:
             await rpc.close()

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import logging
+import ssl
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -108,6 +109,7 @@ class RpcEndpoint:
         sent_bytes: of requests and successful responses, by method name, without TLS framing.
         is_revoked: says whether to refuse calls from and to the certificate with a serial number.
         is_refused: a peer has refused this endpoint's certificate as revoked.
+        untrusted_peers: those whose certificate failed verification at the last connection attempt.
         handle_disconnection: called when a peer has closed its connection to this endpoint.
     """
 
@@ -116,6 +118,7 @@ class RpcEndpoint:
         self.sent_bytes: Counter[str] = Counter()
         self.is_revoked: Callable[[str], bool] = lambda _: False
         self.is_refused = False
+        self.untrusted_peers: set[Member] = set()
         self.handle_disconnection: Callable[[], object] = lambda: None
         self._identity = identity
         self._client_context = identity.credentials.create_context(is_server=False)
@@ -206,8 +209,13 @@ class RpcEndpoint:
                     server_hostname=get_server_name(peer.name),
                     local_addr=(self._identity.address, 0),
                 )
-        except OSError as error:
+        except ssl.SSLCertVerificationError as error:
+            self.untrusted_peers.add(peer)
             return error
+        except OSError as error:
+            self.untrusted_peers.discard(peer)
+            return error
+        self.untrusted_peers.discard(peer)
         connection = _Connection(MessageStream(reader, writer), self.sent_bytes)
         connection.stream.send((0, _PROTOCOL, None))
         self._tasks.start(connection.receive_responses())
@@ -221,7 +229,7 @@ class RpcEndpoint:
             if isinstance(previous, _Connection) and not previous.stream.writer.is_closing():
                 return previous
         if task is None or task.done():
-            task = self._connections[key] = self._tasks.start(self._connect_peer(peer))
+            task = self._connections[key] = self._tasks.start(self._connect_peer(Member(*key)))
         connection = await asyncio.shield(task)
         if isinstance(connection, OSError):
             is_refused = isinstance(connection, ConnectionRefusedError)

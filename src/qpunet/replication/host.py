@@ -25,6 +25,7 @@ from qpunet.ledger.model import Position
 from qpunet.ledger.state import LedgerState
 from qpunet.network.concurrency import run_first
 from qpunet.network.identity import HostIdentity, lock_identity
+from qpunet.network.members import Member
 from qpunet.network.methods import Method, PeerStoppedError, Request, Response
 from qpunet.replication.driver import Driver, Subscriber
 from qpunet.replication.enrollment import Enrollment
@@ -155,6 +156,11 @@ class LedgerHost:
     def sent_bytes(self) -> Mapping[str, int]:
         """The bytes that this host has sent to other hosts, by method name."""
         return self._driver.rpc.sent_bytes
+
+    @property
+    def untrusted_peers(self) -> frozenset[Member]:
+        """The members at whose addresses this host's calls have found another certificate."""
+        return frozenset(self._driver.rpc.untrusted_peers)
 
     def get_status(self) -> HostStatus:
         """Return this host's view, without asking any other host."""

@@ -26,6 +26,7 @@ async def _run_agent(directory: DataDirectory, name: str) -> None:
     await start_task_server_early("qpunet.server.subprocess_main", directory.cache_directory)
     from qpunet.deployment import retirement
     from qpunet.deployment.agent import Agent
+    from qpunet.deployment.successor_monitor import SuccessorMonitor
     from qpunet.server.http_server import serve_http
 
     gc.freeze()
@@ -34,11 +35,11 @@ async def _run_agent(directory: DataDirectory, name: str) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(retirement.retire_predecessors(agent.host, agent.identity))
             tasks.create_task(retirement.export_revocations(agent.host, agent.identity))
-            await serve_http(agent)
+            await successor_monitor.serve_until_retired(serve_http(agent))
 
     retirement.require_not_retired(directory.path)
     agent = Agent(directory, name)
-    retirement.serve_retirement(agent.host, directory)
+    successor_monitor = SuccessorMonitor(agent, directory)
     task = asyncio.create_task(agent.serve(serve_clients))
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     with contextlib.suppress(asyncio.CancelledError):

@@ -1,0 +1,105 @@
+"""A replaced host's side of `retirement`: it learns of the restored cluster, and stops for good.
+
+A restored host cannot call a host that joined after the backup. But that host calls the addresses
+that it knows. If the client port at one of them presents another authority that its own has signed,
+a restored cluster serves its client files: only `restore --keep-authority` signs an authority.
+"""
+
+import asyncio
+import logging
+import os
+import signal
+import ssl
+from collections.abc import Coroutine
+from contextlib import suppress
+from typing import Any
+
+from qpunet.deployment.agent import Agent
+from qpunet.deployment.machine import DataDirectory
+from qpunet.deployment.retirement import CALL_TIMEOUT_S, LIST_REVOKED_TOKENS, RETIRE
+from qpunet.durable_files import write_durably
+from qpunet.errors import UnavailableError
+from qpunet.network.members import Member
+from qpunet.replication.join_file import list_revoked_tokens, read_join_request
+from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S
+
+_REMOVED_HOST_INTERVAL_S = 2.0
+_STOP_DELAY_S = 3.0
+"""Restored hosts that know this one fetch its revocations and members meanwhile."""
+
+_logger = logging.getLogger(__name__)
+
+
+class SuccessorMonitor:
+    """Stops all hosts of `directory` once a restored cluster replaces them. Their data stays."""
+
+    def __init__(self, agent: Agent, directory: DataDirectory) -> None:
+        self._host = agent.host
+        self._identity = agent.identity
+        self._uses_tls = agent.settings.uses_tls
+        self._directory = directory
+        self._tls_context = ssl.create_default_context(cafile=agent.identity.credentials.ca_path)
+        self._successor_address = ""
+        self._retired = asyncio.Event()
+        self._host.register(RETIRE, self._retire_directory)
+        self._host.register(LIST_REVOKED_TOKENS, self._serve_revoked_tokens)
+
+    async def serve_until_retired(self, serve_clients: Coroutine[Any, Any, None]) -> None:
+        """Run `serve_clients` until the retirement. Then retire the other members, and stop."""
+        probes = [self._probe_members(), self._probe_removed_hosts()] if self._uses_tls else []
+        async with asyncio.TaskGroup() as group:
+            tasks = list(map(group.create_task, [serve_clients, *probes]))
+            await self._retired.wait()
+            for task in tasks:
+                task.cancel()
+        calls = map(self._retire_member, self._host.state.members)
+        await asyncio.gather(*calls, asyncio.sleep(_STOP_DELAY_S))
+        if watchdog_pid := self._directory.get_watchdog_pid():
+            os.kill(watchdog_pid, signal.SIGTERM)
+
+    async def _serve_revoked_tokens(self, _: None) -> frozenset[str]:
+        return list_revoked_tokens(self._host.state)
+
+    async def _retire_directory(self, address: str) -> None:
+        """The host stops even if the marker cannot be written. Its caller then keeps calling."""
+        if not self._retired.is_set():
+            _logger.error("stopping: the restored cluster at %s has replaced this one", address)
+            self._successor_address = address
+            self._retired.set()
+        if not self._directory.retirement_marker.exists():
+            write_durably(self._directory.retirement_marker, address.encode())
+
+    async def _retire_member(self, name: str) -> None:
+        with suppress(UnavailableError):
+            await self._host.call(name, RETIRE, self._successor_address, CALL_TIMEOUT_S)
+
+    async def _probe_members(self) -> None:
+        while True:
+            await asyncio.gather(*map(self._probe_client_port, self._host.untrusted_peers))
+            await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+
+    async def _probe_removed_hosts(self) -> None:
+        """Client files may still list a removed host, whose address no member calls."""
+        while True:
+            await asyncio.sleep(_REMOVED_HOST_INTERVAL_S)
+            if self._host.is_leader:
+                seeds, _ = await asyncio.to_thread(read_join_request, self._identity)
+                current = {(m.address, m.port) for m in self._host.state.members.values()}
+                removed = (seed for seed in seeds if (seed.address, seed.port) not in current)
+                await asyncio.gather(*map(self._probe_client_port, removed))
+
+    async def _probe_client_port(self, peer: Member) -> None:
+        """Retire the directory if a restored host serves clients at the address of `peer`."""
+        with suppress(OSError):
+            async with asyncio.timeout(CALL_TIMEOUT_S):
+                _, writer = await asyncio.open_connection(
+                    peer.address,
+                    peer.port - 1,
+                    ssl=self._tls_context,
+                    local_addr=(self._identity.address, 0),
+                )
+            certificate = writer.get_extra_info("peercert")
+            writer.transport.abort()
+            own_authority = self._tls_context.get_ca_certs()[0]["subject"]
+            if certificate and certificate["issuer"] != own_authority:
+                await self._retire_directory(peer.address)

@@ -1,0 +1,97 @@
+"""A restore retires the hosts that neither its backup nor its join file lists."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from qpunet import Client
+from qpunet.deployment import launcher
+from qpunet.deployment.administration import back_up_cluster
+from qpunet.deployment.backup import restore_backup
+from qpunet.network.identity import JoinFile, read_document
+from tests.deployment.test_data_directory import (
+    ADDRESS,
+    IDLE_SIZE,
+    run_cluster_command,
+    stop_clusters,  # noqa: F401
+)
+from tests.support.cluster import create_sweep, wait_until
+
+
+class Machines:
+    """Data directories that share no records. `first` is backed up while it is the only host."""
+
+    def __init__(self, root, later_names):
+        self.root = root
+        self.create_host("first", 7420)
+        asyncio.run(back_up_cluster(root / "first", root / "backup"))
+        (root / "backup" / "source.json").unlink()  # Another machine has no such directory.
+        shutil.copy(root / "first" / "join.json", root)
+        for index, name in enumerate(later_names):
+            self.create_host(name, 7430 + 10 * index, root / "join.json")
+
+    def call_on_machine(self, name, function, *arguments, **options):
+        with pytest.MonkeyPatch.context() as environment:
+            environment.setenv("XDG_STATE_HOME", str(self.root / f"{name}-state"))
+            return function(*arguments, **options)
+
+    def create_host(self, name, port, join_file=None):
+        arguments = self.root / name, ADDRESS, port, name, join_file
+        self.call_on_machine(name, launcher.create_member, *arguments)
+        self.start_host(name)
+
+    def start_host(self, name):
+        arguments = self.root / name, IDLE_SIZE
+        self.call_on_machine(name, launcher.start_local_cluster, *arguments, detach=True)
+
+    def stop_host(self, name):
+        launcher.stop_local_cluster(self.root / name)
+
+    def restore_cluster(self, port, keeps_authority=True, name="restored"):
+        join_file = self.root / "join.json" if keeps_authority else None
+        restore = restore_backup(self.root / "backup", self.root / name, join_file)
+        self.call_on_machine(name, asyncio.run, restore)
+        self.create_host(name, port)
+
+    def wait_until_retired(self, name):
+        wait_until((self.root / name / "replaced-by").exists)
+        wait_until(lambda: not launcher.is_local_cluster_running(self.root / name))
+
+
+def test_later_majority_stops_only_for_a_restore_that_keeps_the_authority(tmp_path):
+    machines = Machines(tmp_path, ["second", "third"])
+    machines.stop_host("first")
+    machines.restore_cluster(7420, keeps_authority=False, name="separate")
+    client_file = tmp_path / "client.toml"
+    client_file.write_text((tmp_path / "first/client.toml").read_text().replace(":7420", ":7430"))
+    with Client(client_file) as client:
+        client.submit(create_sweep())
+    machines.stop_host("separate")
+    assert list(tmp_path.glob("*/replaced-by")) == []
+
+    machines.restore_cluster(7420)
+    machines.wait_until_retired("second")
+    machines.wait_until_retired("third")
+    assert not (tmp_path / "restored" / "replaced-by").exists()
+
+
+def test_later_host_finds_a_restore_at_the_address_of_a_removed_host(tmp_path):
+    machines = Machines(tmp_path, ["second"])
+    run_cluster_command("leave", tmp_path / "first")
+    machines.restore_cluster(7420)
+    machines.wait_until_retired("second")
+
+
+def test_restore_at_a_new_address_remembers_the_members_that_a_former_host_named(tmp_path):
+    machines = Machines(tmp_path, ["second"])
+    machines.stop_host("second")
+    machines.restore_cluster(7450)
+    machines.wait_until_retired("first")
+    machines.stop_host("restored")
+    [predecessor] = read_document(tmp_path / "restored" / "join.json", JoinFile).predecessors
+    assert {member.name for member in predecessor.members} == {"first", "second"}
+    machines.start_host("restored")
+    message = run_cluster_command("up", tmp_path / "second", "--cores=0", expected_code=1)
+    assert "has replaced the one in" in message
+    machines.wait_until_retired("second")
