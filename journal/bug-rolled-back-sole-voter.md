@@ -9,7 +9,4 @@
 **Fix.** The high-water mark in the machine's memory holds that index too, under a name that depends only on the authority and the host. Such a
 host now says that its disk is rolled back, and waits for the others.
 
-**What remains.** After a reboot, every byte that the host can read equals that of a real cluster of one host after a reboot, and it knows no peer
-to ask. Refusing would stop every such cluster at every reboot. It still runs as a split brain until a member reaches it, and saves a fork.
-
-**Tests.** `test_data_directory_from_a_sole_voter_does_not_serve_alone`. The case with a reboot is expected to fail.
+**Test.** `test_data_directory_from_a_sole_voter_does_not_serve_alone`. [A reboot](bug-rebooted-sole-voter.md) needed more.

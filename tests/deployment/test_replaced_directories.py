@@ -94,7 +94,7 @@ def test_restore_accepts_a_join_file_whose_hosts_have_left(tmp_path):
 
 
 @pytest.mark.xfail(
-    reason="a former majority that nothing reaches cannot learn of the restore",
+    reason="neither the former hosts nor the client have had contact with the restored cluster",
     raises=pytest.fail.Exception,
     strict=True,
 )

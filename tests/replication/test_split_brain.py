@@ -10,6 +10,7 @@ from qpunet.deployment.administration import change_member
 from qpunet.deployment.backup import restore_backup
 from qpunet.errors import UnavailableError
 from qpunet.network.rpc import RpcEndpoint
+from qpunet.replication.membership_record import get_membership_record_path
 from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
@@ -28,9 +29,14 @@ async def save_initial_member_and_grow(cluster):
     return key
 
 
+def roll_back_state_directory(cluster):
+    get_membership_record_path(cluster.identities[0]).unlink(missing_ok=True)
+
+
 async def start_split_brain(cluster, key, restart_count=0):
     """Start the stopped host 0 from its saved machine, and commit batches in its split brain."""
     cluster.roll_back_machine(0)
+    roll_back_state_directory(cluster)
     cluster.reboot(0)
     cluster.start(0)
     for _ in range(restart_count):
@@ -135,12 +141,14 @@ async def test_split_brain_from_after_a_shrink_to_one_voter_does_not_prevail(tmp
         assert [await cluster.count_batches(index) for index in (0, 2, 3)] == [1, 1, 1]
 
 
-async def assert_refuses_after_rollback(tmp_path, has_rebooted):
+async def assert_refuses_after_rollback(tmp_path, has_rebooted, keeps_state_directory=True):
     async with LedgerCluster(tmp_path, 1) as cluster:
         await save_initial_member_and_grow(cluster)
         await cluster.read(0)
         cluster.kill(0, 1, 2)
         cluster.roll_back_machine(0)
+        if not keeps_state_directory:
+            roll_back_state_directory(cluster)
         if has_rebooted:
             cluster.reboot(0)
         cluster.start(0)
@@ -156,7 +164,12 @@ async def test_data_directory_from_a_sole_voter_does_not_serve_alone(tmp_path):
     await assert_refuses_after_rollback(tmp_path, has_rebooted=False)
 
 
-@pytest.mark.xfail(reason="it equals a cluster of one host after a reboot", strict=True)
 @run_async
 async def test_rebooted_machine_from_a_sole_voter_does_not_serve_alone(tmp_path):
     await assert_refuses_after_rollback(tmp_path, has_rebooted=True)
+
+
+@pytest.mark.xfail(reason="all its files equal those of a cluster of one host", strict=True)
+@run_async
+async def test_snapshot_of_a_sole_voters_whole_machine_does_not_serve_alone(tmp_path):
+    await assert_refuses_after_rollback(tmp_path, has_rebooted=True, keeps_state_directory=False)

@@ -27,6 +27,7 @@ from qpunet.replication.etcd.member import EtcdMember
 from qpunet.replication.file_transfer import FileTransfer
 from qpunet.replication.high_water_mark import HighWaterMark
 from qpunet.replication.leader_calls import LeaderCalls
+from qpunet.replication.membership_record import read_membership_record
 from qpunet.replication.protocol import events, instructions
 from qpunet.replication.protocol.etcd_layout import get_client_url
 from qpunet.replication.protocol.host_state import HostSettings
@@ -78,6 +79,7 @@ class Driver:
         self.etcd = EtcdMember(identity, etcd_path)
         self.mark = HighWaterMark(identity)
         self.mark.record_membership(read_known_membership(identity).index)
+        self.mark.record_membership(read_membership_record(identity))
         host_settings = HostSettings(
             identity.member,
             self.mark.membership_index,

@@ -17,12 +17,15 @@ from qpunet.network.identity import (
 from qpunet.network.transfer import TRANSFER_TIMEOUT_S
 from qpunet.replication.driver import Driver
 from qpunet.replication.join_file import read_join_request
+from qpunet.replication.membership_record import write_membership_record
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.messages import (
     HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
     get_voter_names,
 )
+
+_EXPORT_RETRY_DELAY_S = 60.0
 
 _logger = logging.getLogger(__name__)
 
@@ -35,6 +38,7 @@ class Enrollment:
         self._replica = driver.replica
         self._identity = identity
         self._membership = read_known_membership(identity)
+        self._membership_changed = asyncio.Event()
 
     async def join_cluster(self) -> None:
         """Ask the seeds for membership, until a leader has filled this host's empty replica."""
@@ -78,9 +82,23 @@ class Enrollment:
             try:
                 await asyncio.to_thread(write_known_membership, self._identity, membership)
                 self._membership, recorded_voters = membership, voter_names
+                self._membership_changed.set()
             except OSError as error:
                 _logger.warning("cannot store the membership: %s", error)
                 await asyncio.sleep(LEADER_TIMEOUT_S)
+
+    async def export_membership(self) -> None:
+        """Copy each membership of several hosts to the user's state directory."""
+        while True:
+            self._membership_changed.clear()
+            try:
+                if len(self._membership.names) > 1:
+                    index = self._membership.index
+                    await asyncio.to_thread(write_membership_record, self._identity, index)
+                await self._membership_changed.wait()
+            except (OSError, RuntimeError) as error:  # The user may have no home directory.
+                _logger.warning("cannot store the membership in the state directory: %s", error)
+                await asyncio.sleep(_EXPORT_RETRY_DELAY_S)
 
     async def record_seeds(self) -> None:
         """Keep the join file's list of hosts current."""

@@ -111,6 +111,8 @@ class LedgerHost:
             self._join_file.run_periodically,
         ):
             driver.tasks.start(loop())
+        if self._settings.keeps_membership_record:
+            driver.tasks.start(self._enrollment.export_membership())
 
     async def stop(self) -> None:
         """Stop replicating, and end the etcd process."""

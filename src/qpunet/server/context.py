@@ -10,6 +10,7 @@ from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 
 from qpunet.deployment.agent import Agent
 from qpunet.deployment.client_file import POSITION_HEADER
+from qpunet.deployment.generations_header import GENERATIONS_HEADER
 from qpunet.errors import UnavailableError
 from qpunet.ledger.entries import UNKNOWN_CALLER
 from qpunet.ledger.model import Position, User
@@ -56,6 +57,11 @@ def _identify_user(request: Request, agent: Agent, token: str) -> User:
     return user
 
 
+def _require_current_cluster(request: Request) -> None:
+    if header := request.headers.get(GENERATIONS_HEADER):
+        request.app.state.generation_check.require_current_cluster(header)
+
+
 async def _authenticate_user(
     request: Request, agent: AgentDependency, token: _Token, position: _PositionHeader = "0.0"
 ) -> AsyncIterator[User]:
@@ -64,6 +70,7 @@ async def _authenticate_user(
     A host that repairs its replica starts again from an older state, which no read may return.
     """
     await agent.host.synchronize(minimum := Position.parse(position))
+    _require_current_cluster(request)
     request.state.checked_position = minimum
     request.state.open_request.needs_ledger = request.method != "GET"
     state = agent.host.state
@@ -80,6 +87,7 @@ async def _authenticate_without_position(
     request: Request, agent: AgentDependency, token: _Token
 ) -> User:
     await agent.host.synchronize()
+    _require_current_cluster(request)
     return _identify_user(request, agent, token)
 
 
