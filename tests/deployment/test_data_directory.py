@@ -231,7 +231,8 @@ def test_second_restore_needs_the_current_authority_and_retires_the_first(tmp_pa
     first, second, third = (tmp_path / name for name in ("first", "second", "third"))
     launcher.create_member(first, ADDRESS, 7420, None, None)
     restore(first, second, first)
-    launcher.create_member(second, ADDRESS, 7420, None, None)
+    start_member(second, 7420)
+    launcher.stop_local_cluster(second)
     moved_file = (second / "join.json").rename(tmp_path / "moved.json")
     assert "has started another restore" in restore(second, third, first, expected_code=2)
     with monkeypatch.context() as environment:

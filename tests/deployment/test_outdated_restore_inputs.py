@@ -1,5 +1,6 @@
 """Restores and joins whose backup or join file predates a join, a revocation or another restore."""
 
+import fcntl
 import re
 import shutil
 from contextlib import closing
@@ -7,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from qpunet.deployment import launcher
+from qpunet.deployment import launcher, replaced_authorities
 from qpunet.deployment.bootstrap import read_final_state
 from qpunet.deployment.replaced_authorities import record_revocations
 from qpunet.errors import InvalidInputError, QpunetError
@@ -15,8 +16,8 @@ from qpunet.ledger.database import Database
 from qpunet.ledger.model import hash_token
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.network.identity import list_identities, write_document
-from tests.deployment.test_data_directory import run_cluster_command
-from tests.deployment.test_restore_sequences import Operator
+from tests.deployment.test_data_directory import ADDRESS, run_cluster_command
+from tests.deployment.test_restore_sequences import Operator, assert_mutual_trust
 from tests.deployment.test_revoked_access import start_member
 from tests.support.cluster import wait_until
 
@@ -72,7 +73,6 @@ def test_plain_restore_repeats_every_recorded_revocation(tmp_path, has_source_fi
     assert list_user_names(restored_host) == {"admin"}
 
 
-@pytest.mark.xfail(reason="a backup does not name the predecessors of its cluster")
 def test_original_join_file_restores_the_backup_of_a_lost_restore(tmp_path):
     operator = Operator(tmp_path, 0)
     operator.initialize_prepared()
@@ -85,6 +85,51 @@ def test_original_join_file_restores_the_backup_of_a_lost_restore(tmp_path):
     host = operator.create_member(operator.restore_backup(*arguments))
     original_certificate = operator.remote_hosts[0].credentials.ca_path.read_text()
     assert host.predecessors[-1].ca_certificate == original_certificate
+
+
+def test_new_machine_restores_a_lost_restore_once_it_is_declared_lost(tmp_path, monkeypatch):
+    operator = Operator(tmp_path, 0)
+    operator.initialize_prepared()
+    lost_directory = operator.directories.pop()
+    run_cluster_command("up", lost_directory, "--cores=0")
+    run_cluster_command("backup", lost_directory, "--output", tmp_path / "backup")
+    launcher.stop_local_cluster(lost_directory)
+    shutil.rmtree(lost_directory)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "new-machine"))
+    arguments = tmp_path / "backup", operator.saved_files[0]
+    for _ in range(2):
+        with pytest.raises(InvalidInputError, match="lost or stopped for good") as refusal:
+            operator.restore_backup(*arguments)
+    Path(re.search("delete (.*) instead", str(refusal.value))[1]).unlink()
+    [unrelated_file] = Operator(tmp_path / "unrelated", 0).saved_files
+    with pytest.raises(InvalidInputError, match="belongs to another cluster") as refusal:
+        operator.restore_backup(tmp_path / "backup", unrelated_file)
+    assert "delete" not in str(refusal.value)
+    host = operator.create_member(operator.restore_backup(*arguments))
+    assert_mutual_trust(host, operator.remote_hosts[0])
+
+
+def test_init_that_started_no_host_blocks_no_restore(tmp_path):
+    operator = Operator(tmp_path, 0)
+    arguments = operator.backups[0], operator.saved_files[0]
+    directory = operator.restore_backup(*arguments)
+    options = "--address", ADDRESS, "--etcd", "/bin/false"
+    assert "etcd" in run_cluster_command("init", directory, *options, expected_code=2)
+    shutil.rmtree(directory)
+    operator.initialize_cluster(operator.restore_backup(*arguments))
+
+
+def test_restore_names_a_lock_that_is_never_released(tmp_path, monkeypatch):
+    operator = Operator(tmp_path, 0)
+    operator.initialize_prepared()
+    monkeypatch.setattr(replaced_authorities, "_LOCK_TIMEOUT_S", 0.1)
+    with (tmp_path / "state/qpunet/replaced/lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with pytest.raises(QpunetError, match=f"has locked {lock.name}"):
+            operator.prepare_restore()
+        record_revocations("certificate", frozenset({"hash"}))  # Agents use another lock.
+    assert replaced_authorities.read_recorded_revocations("certificate") == {"hash"}
+    operator.initialize_prepared()
 
 
 def test_keep_authority_keeps_the_token_that_a_plain_restore_replaced(tmp_path):

@@ -20,7 +20,7 @@ from qpunet.deployment import launcher
 from qpunet.deployment.backup import restore_backup
 from qpunet.deployment.bootstrap import append_bootstrap_record, read_final_state
 from qpunet.deployment.machine import DataDirectory
-from qpunet.deployment.replaced_authorities import retire_if_replaced
+from qpunet.deployment.replaced_authorities import register_cluster, retire_if_replaced
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.database import Database
 from qpunet.ledger.entries import AddUser, RevokeUser
@@ -67,7 +67,9 @@ class Operator:
 
     def create_member(self, directory, join_file=None):
         launcher.create_member(directory, ADDRESS, 7420, f"h{next(self.indices)}", join_file)
-        return list_identities(directory)[0]
+        [host] = list_identities(directory)
+        register_cluster(host.predecessors, DataDirectory(directory))  # As its start does.
+        return host
 
     def initialize_cluster(self, directory):
         """Start a cluster and check it. Then back it up, and revoke a user in it."""

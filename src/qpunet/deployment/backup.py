@@ -34,7 +34,9 @@ from qpunet.deployment.replaced_authorities import (
     read_authorities,
     read_recorded_revocations,
     record_replacement,
+    record_unretired_source,
     require_complete_lineage,
+    require_lost_source,
 )
 from qpunet.durable_files import (
     copy_file_durably,
@@ -86,16 +88,22 @@ _logger = logging.getLogger(__name__)
 
 
 class _Source(msgspec.Struct, frozen=True):
-    """The cluster of a backup. `ca_certificate` is public, and is PEM text."""
+    """The cluster of a backup. The certificates are public, and are PEM text.
+
+    Attributes:
+        original_certificate: the last authority of its lineage, if it has predecessors.
+    """
 
     data_directory: str
     ca_certificate: str
-    version: int = 1
+    original_certificate: str | None = None
+    version: int = 2
 
     @classmethod
     def from_host(cls, host: HostIdentity) -> "_Source":
         directory = bytes(host.data_directory.resolve()).decode(errors="replace")
-        return cls(directory, host.credentials.ca_path.read_text())
+        original = host.predecessors[-1].ca_certificate if host.predecessors else None
+        return cls(directory, host.credentials.ca_path.read_text(), original)
 
 
 def _find_host(ledger_directory: Path) -> HostIdentity | None:
@@ -196,7 +204,11 @@ def _create_successor(
     known_hosts += [member for cluster in previous.predecessors for member in cluster.members]
     seeds = {Member(host.name, host.address, host.port) for host in known_hosts}
     members = {Member(host.name, host.address, host.port) for host in state.members.values()}
+    lineage = list_lineage(previous)
     try:
+        if source and source.ca_certificate not in lineage:
+            is_descendant = source.original_certificate == lineage[-1]
+            record_unretired_source(lineage[-1], source.ca_certificate, is_descendant)
         base = replace(previous, seeds=list(seeds | members))
         successor = rebase_lineage(JoinFile(create_authority(), []), base)
         require_complete_lineage(successor.predecessors, _MISSING_JOIN_FILE_REMEDY)
@@ -208,10 +220,18 @@ def _create_successor(
         raise InvalidInputError(
             f"{join_file} belongs to another cluster: it lists none of the backup's hosts"
         )
-    if source and source.ca_certificate not in list_lineage(previous):
-        raise InvalidInputError(
+    if source and source.ca_certificate not in lineage:  # No restored host could retire its hosts.
+        require_lost_source(
+            lineage[-1],
+            source.ca_certificate,
             f"{join_file} belongs to another cluster: the backup has another or a later authority; "
-            f"pass a {JOIN_FILE_NAME} of the cluster that ran in {source.data_directory}"
+            f"pass a {JOIN_FILE_NAME} of the cluster that ran in {source.data_directory}",
+        )
+        _logger.warning(
+            "%s is not of the cluster that ran in %s, so client and worker files with that "
+            "cluster's own certificate must be replaced; those of earlier clusters stay valid",
+            join_file,
+            source.data_directory,
         )
     return successor
 

@@ -257,8 +257,8 @@ def _prepare_directory(
         provisioning.repair_member(directory, settings)
     if not is_running:
         first_host = load_identity(directory.path, next(iter(settings.ports)))
-        register_cluster(first_host.predecessors, directory)
         reservations.reserve_host_port(first_host.address, first_host.port)
+        register_cluster(first_host.predecessors, directory)
     settings = replace(settings, options=options, etcd_path=etcd)
     directory.write_settings(settings)
     directory.left_marker.unlink(missing_ok=True)

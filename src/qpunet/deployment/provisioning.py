@@ -38,7 +38,11 @@ from qpunet.deployment.machine import (
     MachineSettings,
 )
 from qpunet.deployment.ports import PORT_COUNT, PortReservations
-from qpunet.deployment.replaced_authorities import register_cluster, retire_if_replaced
+from qpunet.deployment.replaced_authorities import (
+    record_replacement,
+    require_latest_restore,
+    retire_if_replaced,
+)
 from qpunet.deployment.temporary_keys import has_temporary_keys
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import AddUser
@@ -196,7 +200,8 @@ def provision_member(
         host = create_joining_host(directory.path, join_file, address, port + 1, name)
     retire_if_replaced(directory)
     directory.require_not_retired()
-    register_cluster(host.predecessors, directory)
+    require_latest_restore(host.predecessors, directory)
+    record_replacement(host.predecessors, directory)
     directory.write_settings(
         MachineSettings(secrets.token_hex(8), address, {host.name: port}, is_standalone=False)
     )

@@ -12,22 +12,28 @@ replaced/
   <certificate hash>           the directories that replaced that cluster
   <certificate hash>.revoked   the token hashes that it or a restore of it has revoked
   <original's hash>.<predecessor count>-<key ID>   the directories of a registered cluster
+  <original's hash>.<key ID>.unretired   a backup's cluster, whose hosts may still run
+  <original's hash>.<key ID>.reported    a refusal has named the record of that cluster
 """
 
 import fcntl
 import hashlib
 import logging
 import os
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from qpunet.deployment.machine import DataDirectory
 from qpunet.durable_files import create_private_directory, write_durably
-from qpunet.errors import InvalidInputError
+from qpunet.errors import InvalidInputError, UnavailableError
 from qpunet.network.identity import JOIN_FILE_NAME, JoinFile, Predecessor, read_document
 from qpunet.network.tls import read_key_id
 from qpunet.paths import get_state_directory
+
+_LOCK_TIMEOUT_S = 30.0
+_LOCK_POLL_INTERVAL_S = 0.02
 
 _logger = logging.getLogger(__name__)
 
@@ -41,10 +47,20 @@ def _get_record_path(ca_certificate: str) -> Path:
 
 
 @contextmanager
-def _lock_records(directory: Path) -> Iterator[None]:
+def _lock_records(directory: Path, lock_name: str = "lock") -> Iterator[None]:
     create_private_directory(directory)
-    with open(os.open(directory / "lock", os.O_RDWR | os.O_CREAT, 0o600)) as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+    path, deadline = directory / lock_name, time.monotonic() + _LOCK_TIMEOUT_S
+    with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600)) as lock:
+        while True:
+            with suppress(BlockingIOError):
+                fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"another qpunet process has locked {path} for {_LOCK_TIMEOUT_S:g} s; resume "
+                    "or end it, and repeat the command"
+                )
+            time.sleep(_LOCK_POLL_INTERVAL_S)
         yield
 
 
@@ -132,7 +148,7 @@ def read_all_recorded_revocations() -> set[str]:
 def record_revocations(ca_certificate: str, token_hashes: frozenset[str]) -> None:
     """Add `token_hashes` to the record of `ca_certificate`, which outlives data directories."""
     path = _get_record_path(ca_certificate).with_suffix(".revoked")
-    with _lock_records(path.parent):
+    with _lock_records(path.parent, "revocations.lock"):  # A paused agent blocks no command.
         if not token_hashes <= (recorded := read_recorded_revocations(ca_certificate)):
             write_durably(path, "\n".join(sorted(recorded | token_hashes)).encode())
 
@@ -151,23 +167,68 @@ def require_complete_lineage(predecessors: Sequence[Predecessor], remedy: str) -
             )
 
 
+def _get_source_record(original_certificate: str, ca_certificate: str, kind: str) -> Path:
+    suffix = f".{read_key_id(ca_certificate)}.{kind}"
+    return _get_record_path(original_certificate).with_suffix(suffix)
+
+
+def _is_registered(original_certificate: str, ca_certificate: str) -> bool:
+    records = _list_registrations(original_certificate)
+    return any(record.name.endswith(read_key_id(ca_certificate)) for record in records)
+
+
+def record_unretired_source(
+    original_certificate: str, ca_certificate: str, is_descendant: bool
+) -> None:
+    """Give a backup's cluster one record, by whose deletion the operator declares it lost.
+
+    Args:
+        is_descendant: whether the backup names `original_certificate` as its cluster's ancestor.
+    """
+    is_registered = _is_registered(original_certificate, ca_certificate)
+    with suppress(OSError, RuntimeError):  # `require_lost_source` then refuses.
+        marker = _get_source_record(original_certificate, ca_certificate, "reported")
+        if (is_descendant or is_registered) and not marker.exists():
+            create_private_directory(marker.parent)
+            if not is_registered:
+                write_durably(marker.with_suffix(".unretired"), b"")
+            write_durably(marker, b"")
+
+
+def require_lost_source(original_certificate: str, ca_certificate: str, refusal: str) -> None:
+    """Raise with `refusal` unless the record of `record_unretired_source` has been deleted."""
+    with suppress(OSError, RuntimeError):
+        record = _get_source_record(original_certificate, ca_certificate, "unretired")
+        if record.exists():
+            refusal += f". If all its hosts are lost or stopped for good, delete {record} instead"
+        elif record.with_suffix(".reported").exists():
+            return
+    raise InvalidInputError(refusal)
+
+
+def require_latest_restore(predecessors: Sequence[Predecessor], directory: DataDirectory) -> None:
+    """Raise if the cluster with `predecessors` may not start in `directory`."""
+    if predecessors:
+        require_complete_lineage(
+            predecessors,
+            f"to replace it with the one in {directory.path}, repeat `qpunet cluster restore "
+            "--keep-authority` on this machine, with a new or emptied data directory",
+        )
+
+
 def register_cluster(predecessors: Sequence[Predecessor], directory: DataDirectory) -> None:
     """Record that the cluster with `predecessors` starts in `directory`, or raise if it may not."""
     if not predecessors:
         return
-    remedy = (
-        f"to replace it with the one in {directory.path}, repeat `qpunet cluster restore "
-        "--keep-authority` on this machine, with a new or emptied data directory"
-    )
     suffix = f".{len(predecessors):04}-{read_key_id(predecessors[0].cross_certificate)}"
     try:
         path = _get_record_path(predecessors[-1].ca_certificate).with_suffix(suffix)
         with _lock_records(path.parent):
-            require_complete_lineage(predecessors, remedy)
+            require_latest_restore(predecessors, directory)
             _add_directory(path, directory)
         record_replacement(predecessors, directory)
     except (OSError, RuntimeError) as error:  # The user may have no home directory.
-        require_complete_lineage(predecessors, remedy)
+        require_latest_restore(predecessors, directory)
         _logger.warning(
             "Cannot record the cluster in %s, so never start this machine's former data "
             "directories, and pass only its own %s to a later restore: %s",

@@ -31,6 +31,7 @@ RETIRE = Method("retire", str, NoneType)
 
 LIST_REVOKED_TOKENS = Method("list_revoked_tokens", NoneType, frozenset[str])
 
+_EXPORT_RETRY_DELAY_S = 10.0
 _CALL_INTERVAL_S = 0.5
 CALL_TIMEOUT_S = 2.0
 
@@ -63,9 +64,12 @@ async def export_revocations(host: LedgerHost, identity: HostIdentity) -> None:
     recorded_tokens: frozenset[str] = frozenset()
     while True:
         if (tokens := list_revoked_tokens(host.state)) != recorded_tokens:
-            with suppress(OSError, RuntimeError):  # The user may have no home directory.
+            try:
                 await asyncio.to_thread(record_for_lineage, tokens)
                 recorded_tokens = tokens
+            except (OSError, RuntimeError, UnavailableError) as error:
+                _logger.warning("cannot store the revocations in the state directory: %s", error)
+                await asyncio.sleep(_EXPORT_RETRY_DELAY_S)
         await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
 
