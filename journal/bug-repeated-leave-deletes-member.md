@@ -10,3 +10,7 @@
 **Test.** `tests/deployment/test_data_directory.py`: `test_simultaneous_leaves_remove_one_host`.
 
 **Cost.** Other commands for the directory wait for `leave`.
+
+**Not changed.** On one machine, a second `leave` that starts after the first has finished removes the next host. That is the documented way to
+shrink by two, and the command cannot tell it from a mistaken repetition. It loses no data, since the last host is never removed.
+`--host` makes the command safe to repeat.

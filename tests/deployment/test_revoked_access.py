@@ -70,6 +70,37 @@ def test_refused_host_stops_and_can_leave(tmp_path):
     assert (refused / "h7450" / "ledger").exists()
 
 
+def test_refused_host_in_the_foreground_exits_as_invalid_input(tmp_path):
+    first, removed, refused = (tmp_path / name for name in ("first", "removed", "refused"))
+    start_member(first, 7420)
+    launcher.create_member(refused, ADDRESS, 7440, None, first / "join.json")
+    start_member(removed, 7430, first / "join.json")
+    run_cluster_command("leave", removed)
+    message = run_cluster_command("up", refused, "--cores=0", "--foreground", expected_code=2)
+    assert "a host was removed since" in message
+
+
+def test_host_with_a_members_name_is_refused_and_can_join_with_another(tmp_path):
+    def join_cluster(directory, port, name, expected_code):
+        options = first / "join.json", "--address", ADDRESS, "--port", port, "--name", name
+        return run_cluster_command(
+            "join", directory, *options, "--cores=0", expected_code=expected_code
+        )
+
+    first, second, third = (tmp_path / name for name in ("first", "second", "third"))
+    start_member(first, 7420)
+    assert "the name of the only host" in join_cluster(second, 7430, "h7420", 2)
+    join_cluster(second, 7430, "second", 0)
+    assert "is already a member" in join_cluster(third, 7440, "second", 1)
+    assert not launcher.is_local_cluster_running(third)
+    assert "already holds host second" in join_cluster(third, 7440, "third", 2)
+    run_cluster_command("leave", third)
+    join_cluster(third, 7440, "third", 0)
+    with Client(first / "client.toml") as client:
+        hosts = client.get_cluster_status()["hosts"]
+    assert {host["host"] for host in hosts} == {"h7420", "second", "third"}
+
+
 def test_joined_host_shows_the_status_to_its_directory_without_a_quorum(tmp_path):
     first, second = tmp_path / "first", tmp_path / "second"
     start_member(first, 7420)

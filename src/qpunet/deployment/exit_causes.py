@@ -3,10 +3,18 @@
 import json
 import signal
 
+from qpunet.errors import QpunetError
 from qpunet.resource_limits import append_limits
+
+JOIN_REFUSED_EXIT_CODE = 77
+"""Of an agent after `JoinRefusedError`. The watchdog then stops instead of restarting it."""
 
 _REQUESTED_EXIT_CODES = (0, -signal.SIGTERM, -signal.SIGKILL)
 _MAX_LINE_LENGTH = 300
+
+
+class JoinRefusedError(QpunetError):
+    """The cluster does not admit this host."""
 
 
 def describe_failure(exit_code: int, log_text: str) -> str | None:

@@ -310,6 +310,12 @@ def create_joining_host(
     if _is_created(host):
         return load_identity(data_directory, host.name)
     contents = read_document(join_file, JoinFile)
+    match contents.seeds:  # No other host could be asked to admit or refuse this one.
+        case [seed] if seed.name == name and (seed.address, seed.port) != (host.address, port):
+            raise InvalidInputError(
+                f"--name is {name}, which is the name of the only host in {join_file}; choose "
+                f"another name, or copy a newer {JOIN_FILE_NAME}"
+            )
     if not host.ledger_directory.exists():
         require_unused_directory(host.state_directory)
     create_private_directory(data_directory)

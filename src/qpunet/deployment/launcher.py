@@ -37,15 +37,13 @@ from qpunet.gangs.node_options import NodeCounts
 from qpunet.network.identity import load_identity
 from qpunet.processes.supervisor import build_module_command
 from qpunet.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
-from qpunet.replication.join_file import OUTDATED_JOIN_FILE
+from qpunet.replication.join_file import is_join_refusal
 from qpunet.resource_limits import append_limits, require_file_limit
 
 _POLL_INTERVAL_S = 0.02
 _READY_TIMEOUT_S = 120
 _KERNEL_TIMEOUT_S = 1800
 _OPERATOR_TIMEOUT_S = 5
-_JOIN_REFUSAL_TIMEOUT_S = 20
-"""A joining host asks the members in turn, and only one of them may know its secret."""
 _WARNING_DELAY_S = 10
 _NO_ANSWER = "it does not answer"
 _REVOKED = "its certificate is revoked"
@@ -127,12 +125,15 @@ def start_local_cluster(
             else:
                 _spawn_watchdog(directory, reservations)
                 reservations.close()
-        unready_reason = _wait_until_ready(directory, settings, client)
+        try:
+            unready_reason = _wait_until_ready(directory, settings, client)
+        except QpunetError as error:
+            if is_join_refusal(str(error)):
+                directory.stop_watchdog()  # It is stopping, and the next command needs its ports.
+            raise
         if detach:  # Hosts that are not ready keep running, for other hosts or for an operator.
             directory.users_file.unlink(missing_ok=True)
         if unready_reason:
-            if OUTDATED_JOIN_FILE in unready_reason and not settings.is_standalone:
-                directory.stop_watchdog()
             raise QpunetError(unready_reason)
         if not detach:
             _usages.setdefault(directory.path, []).append(usage.pop_all())
@@ -380,8 +381,6 @@ def _choose_timeout(reasons: dict[str, str], is_standalone: bool) -> tuple[float
     others = {name: reason for name, reason in reasons.items() if reason != LOADING_KERNELS}
     if not others:
         return _KERNEL_TIMEOUT_S, next(iter(reasons))
-    if not is_standalone and OUTDATED_JOIN_FILE in next(iter(others.values())):
-        return _JOIN_REFUSAL_TIMEOUT_S, next(iter(others))
     if is_standalone and not any(reason.startswith(_NO_ANSWER) for reason in others.values()):
         for name, reason in others.items():
             if "cluster recover" in reason or ETCD_FAILURE in reason:

@@ -175,6 +175,12 @@ def provision_member(
         require_same_cluster(directory.path, join_file)
     if settings := directory.read_settings():
         if (settings.address, [*settings.ports.values()]) == (address, [port]):
+            if name and name not in settings.ports:
+                raise InvalidInputError(
+                    f"--name is {name}, but {directory.path} already holds host "
+                    f"{next(iter(settings.ports))}; remove that with `qpunet cluster leave`, or "
+                    "use a new --data-dir"
+                )
             if join_file:
                 adopt_join_secret(directory.path, join_file)
             return

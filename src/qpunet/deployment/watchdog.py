@@ -4,6 +4,7 @@ Usage: `python -m qpunet.deployment.watchdog DATA_DIRECTORY [DESCRIPTOR...]`, wh
 are its port reservations. It stops on SIGTERM or SIGINT, when its `pid_file` is deleted, or when
 the directory has a `users_file` that nobody locks. SIGHUP starts and stops hosts to match the
 settings. If it is killed, the kernel kills the agents, and their children in turn.
+It exits with 2 if the cluster refuses its host, so that a service manager does not restart it.
 """
 
 import asyncio
@@ -22,7 +23,7 @@ from pathlib import Path
 
 import psutil
 
-from qpunet.deployment.exit_causes import describe_failure
+from qpunet.deployment.exit_causes import JOIN_REFUSED_EXIT_CODE, describe_failure
 from qpunet.deployment.heartbeat import HANG_TIMEOUT_S, HEARTBEAT_VARIABLE, HangDetector
 from qpunet.deployment.machine import DataDirectory
 from qpunet.deployment.temporary_keys import delete_temporary_keys
@@ -50,6 +51,8 @@ class Watchdog:
     """Keeps one agent running for each host in the settings of `directory`."""
 
     def __init__(self, directory: DataDirectory) -> None:
+        self.exit_code = 0
+        self._stop_event = asyncio.Event()
         self._directory = directory
         self._pid_file_inode = directory.pid_file.stat().st_ino
         self._reaper = ChildReaper()
@@ -64,7 +67,7 @@ class Watchdog:
 
     async def run(self) -> None:
         """Supervise until a stop signal arrives, or until the last user has gone."""
-        loop, stop_event = asyncio.get_running_loop(), asyncio.Event()
+        loop, stop_event = asyncio.get_running_loop(), self._stop_event
         for signal_number in _STOP_SIGNALS:
             loop.add_signal_handler(signal_number, stop_event.set)
         loop.add_signal_handler(signal.SIGHUP, self._read_hosts)
@@ -157,6 +160,9 @@ class Watchdog:
         _logger.warning("an agent exited", extra={"host": name, "exit_code": exit_code})
         with contextlib.suppress(OSError):
             self._record_failure(name, exit_code)
+        if exit_code == JOIN_REFUSED_EXIT_CODE:
+            self.exit_code = 2
+            self._stop_event.set()
 
     def _record_failure(self, name: str, exit_code: int) -> None:
         with self._directory.get_log_file(name).open("rb") as log:
@@ -211,7 +217,7 @@ class Watchdog:
                     os.truncate(path, 0)
 
 
-async def _run_watchdog(directory: DataDirectory) -> None:
+async def _run_watchdog(directory: DataDirectory) -> int:
     watchdog = Watchdog(directory)
     try:
         await watchdog.run()
@@ -222,6 +228,7 @@ async def _run_watchdog(directory: DataDirectory) -> None:
             directory.delete_cache()
             if not directory.cache_directory.exists():
                 directory.cache_marker.unlink(missing_ok=True)
+    return watchdog.exit_code
 
 
 def main() -> None:
@@ -239,9 +246,10 @@ def main() -> None:
         kept_descriptors = sorted([2, pid_file.fileno(), *reservations, 1 << 20])
         for kept, next_kept in itertools.pairwise(kept_descriptors):
             os.closerange(kept + 1, next_kept)
-        asyncio.run(_run_watchdog(directory))
+        exit_code = asyncio.run(_run_watchdog(directory))
         for descriptor in reservations:  # The next launcher may start as soon as the lock is free.
             os.close(descriptor)
+    sys.exit(exit_code)
 
 
 if __name__ == "__main__":

@@ -22,6 +22,7 @@ from qpunet.network.identity import (
     update_join_file,
 )
 from qpunet.network.members import Member
+from qpunet.replication.protocol.membership import DUPLICATE_NAME
 from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S, MemberChange
 
 OUTDATED_JOIN_FILE = (
@@ -30,6 +31,11 @@ OUTDATED_JOIN_FILE = (
 )
 
 _logger = logging.getLogger(__name__)
+
+
+def is_join_refusal(message: str) -> bool:
+    """Return whether `message` says that a new host cannot join without an operator."""
+    return OUTDATED_JOIN_FILE in message or DUPLICATE_NAME in message
 
 
 def list_revoked_tokens(state: LedgerState) -> frozenset[str]:

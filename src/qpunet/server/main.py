@@ -10,6 +10,7 @@ from pathlib import Path
 
 import uvloop
 
+from qpunet.deployment.exit_causes import JOIN_REFUSED_EXIT_CODE, JoinRefusedError
 from qpunet.deployment.machine import DataDirectory
 from qpunet.errors import QpunetError
 from qpunet.logs import configure_logging
@@ -26,6 +27,7 @@ async def _run_agent(directory: DataDirectory, name: str) -> None:
     await start_task_server_early("qpunet.server.subprocess_main", directory.cache_directory)
     from qpunet.deployment import retirement
     from qpunet.deployment.agent import Agent
+    from qpunet.deployment.join_refusals import monitor_join_refusals
     from qpunet.deployment.successor_monitor import SuccessorMonitor
     from qpunet.server.http_server import serve_http
 
@@ -35,6 +37,8 @@ async def _run_agent(directory: DataDirectory, name: str) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(retirement.retire_predecessors(agent.host, agent.identity))
             tasks.create_task(retirement.export_revocations(agent.host, agent.identity))
+            if not agent.settings.is_standalone:
+                tasks.create_task(monitor_join_refusals(agent))
             await successor_monitor.serve_until_retired(serve_http(agent))
 
     retirement.require_not_retired(directory.path)
@@ -60,7 +64,7 @@ def main() -> None:
             error = error.exceptions[0]
         cause = str(error) if isinstance(error, QpunetError) else f"{type(error).__name__}: {error}"
         _logger.exception("agent failed", extra={"cause": cause})
-        sys.exit(1)
+        sys.exit(JOIN_REFUSED_EXIT_CODE if isinstance(error, JoinRefusedError) else 1)
 
 
 if __name__ == "__main__":

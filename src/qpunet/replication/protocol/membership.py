@@ -18,6 +18,8 @@ from qpunet.replication.protocol.messages import (
 )
 from qpunet.replication.protocol.procedures import Signal
 
+DUPLICATE_NAME = "is already a member"
+
 
 class Membership:
     """A host joins without a vote, and gets one once it holds every record and blob.
@@ -83,7 +85,7 @@ class Membership:
             if (existing.address, existing.port) == (change.member.address, change.member.port):
                 return Outcome("duplicate")
             reason = (
-                f"host {name} is already a member, at {existing.address} port {existing.port}; "
+                f"host {name} {DUPLICATE_NAME}, at {existing.address} port {existing.port}; "
                 f"if that one is lost, run `qpunet cluster leave --host {name}` on a member"
             )
             return Outcome("rejected", reason)
