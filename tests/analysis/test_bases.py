@@ -1,5 +1,7 @@
 """X plus Z stands for a cut only if both bases ran the same plan."""
 
+import itertools
+
 import numpy as np
 import pytest
 import stim
@@ -302,7 +304,6 @@ def test_uncertain_operators_do_not_confirm_a_letter_before_a_word(template, tmp
     assert list_combined(build_planned_results(names, texts, tmp_path)) == []
 
 
-@pytest.mark.xfail(reason="The readout's gates make only one basis's operator uncertain")
 def test_bases_pair_if_a_checks_ancilla_measures_the_logical_operator(tmp_path):
     checks = ""
     for pauli, first_ancilla in (("X", 7), ("Z", 10)):
@@ -317,9 +318,60 @@ def test_bases_pair_if_a_checks_ancilla_measures_the_logical_operator(tmp_path):
     assert list_combined(build_planned_results(["d3_X", "d3_Z"], texts, tmp_path)) == ["0+1"]
 
 
-@pytest.mark.xfail(
-    reason="uncertain operators confirm a name's last letter", raises=AssertionError, strict=True
-)
 def test_uncertain_operators_do_not_confirm_a_last_letter(tmp_path):
     texts = [build_steane_text("Z", first_pauli, "cz_gates") for first_pauli in "XZ"]
     assert list_combined(build_planned_results(["first_x", "first_z"], texts, tmp_path)) == []
+
+
+STEANE_CHECKS = dict.fromkeys("XZ", ("0246", "1256", "3456"))
+CODES = {
+    "steane": (STEANE_CHECKS, {"X": "012", "Z": "012"}),
+    "surface": (
+        {"X": ("0134", "4578", "12", "67"), "Z": ("1245", "3467", "03", "58")},
+        {"X": "036", "Z": "012"},
+    ),
+}
+
+
+def build_cz_memory(code, basis, order, ancilla_count, preparation, readout):
+    """Return a memory whose checks share ancillas, with H on the data around each X check."""
+    checks, operators = CODES[code]
+
+    def build_check(pauli, qubits, ancilla):
+        rotation = f"H {' '.join(qubits)}\n" * (pauli == "X")
+        gates = "".join(f"CZ {ancilla} {qubit}\n" for qubit in qubits)
+        return f"RX {ancilla}\n{rotation}{gates}{rotation}MX {ancilla}\n"
+
+    gates = "".join(
+        build_check(pauli, qubits, 9 + index % ancilla_count)
+        for pauli in order
+        for index, qubits in enumerate(checks[pauli])
+    )
+    data, support = "0 1 2 3 4 5 6 7 8", " ".join(operators[basis])
+    rotation = f"H {data}\n" * (basis == "X")
+    start = f"R{basis} {data}\n" if preparation == "reset" else rotation
+    end = {
+        "measurement": f"M{basis} {support}\nOBSERVABLE_INCLUDE(0) rec[-2] rec[-3]\n",
+        "rotation": f"{rotation}M {support}\nOBSERVABLE_INCLUDE(0) rec[-2] rec[-3]\n",
+        "product": f"MPP {'*'.join(basis + qubit for qubit in operators[basis])}\n",
+        "ancilla": build_check(basis, operators[basis], 9),
+    }[readout]
+    text = f"{start}{gates}DEPOLARIZE1(0.01) {data}\n{gates}{end}OBSERVABLE_INCLUDE(0) rec[-1]"
+    assert stim.Circuit(text).detector_error_model().num_observables == 1
+    return text
+
+
+@pytest.mark.parametrize("readout", ["measurement", "rotation", "product", "ancilla"])
+@pytest.mark.parametrize("preparation", ["reset", "rotation"])
+@pytest.mark.parametrize("ancilla_count", [1, 4])
+@pytest.mark.parametrize("code", CODES)
+def test_reused_ancillas_pair_exactly_the_different_bases(
+    code, ancilla_count, preparation, readout, tmp_path
+):
+    texts = {
+        (basis, order): build_cz_memory(code, basis, order, ancilla_count, preparation, readout)
+        for basis, order in itertools.product("XZ", ("XZ", "ZX"))
+    }
+    for first, second in itertools.combinations(texts, 2):
+        results = build_planned_results(["a_x", "a_z"], [texts[first], texts[second]], tmp_path)
+        assert list_combined(results) == ["0+1"] * (first[0] != second[0]), (first, second)
