@@ -13,3 +13,5 @@ the configuration's `reason` asks for a restart.
 
 **Cost.** One read of the package's metadata for each result, and of a plug-in's Python files. Any edit of those files stops the plug-in
 on that machine until its restart.
+
+A [later fix](bug-plugin-change-stops-machine.md) removed the need for a restart, and replaced the tests of that stop.

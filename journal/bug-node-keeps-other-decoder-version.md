@@ -18,3 +18,5 @@ decoder. A machine's versions are those of a host that is still connected.
 `test_a_machine_has_the_new_decoder_version_after_its_hosts_restart_in_turn`.
 
 **Cost.** The node protocol is 5. A node reads the versions whenever it loads a program with an optional decoder. A rollback needs a restart too.
+
+A [later fix](bug-plugin-change-stops-machine.md) removed the need for a restart, and replaced the tests of that stop.

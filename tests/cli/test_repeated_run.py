@@ -67,25 +67,6 @@ def test_an_unfinished_sweep_is_resumed_only_with_the_same_plugin(tmp_path, inst
     assert sweep_id not in new_ids
 
 
-def test_a_plugin_that_changes_under_a_running_cluster_commits_nothing(tmp_path, install_plugin):
-    install_plugin("vacuous")
-    with RunningCluster(tmp_path / "cluster", SIZE) as cluster:
-        cluster.client.run(create_sweep(shots=100))  # The host has stated its decoders' versions.
-        install_plugin("pymatching")
-        sweep_id = cluster.client.submit(create_sweep(decoder="plugin:mine", shots=2000))
-
-        def find_outcome():
-            [row] = cluster.client.get_progress(sweep_id)["configurations"]
-            return (row["committed_shots"] or "has changed" in str(row["reason"])) and row
-
-        assert wait_until(find_outcome)["committed_shots"] == 0
-        install_plugin("vacuous")  # A process may have imported the other version meanwhile.
-        sweep_id = cluster.client.submit(create_sweep(decoder="plugin:mine", shots=1000))
-        assert wait_until(find_outcome)["committed_shots"] == 0
-    with RunningCluster(tmp_path / "cluster", SIZE) as cluster:
-        wait_until(lambda: cluster.client.get_progress(sweep_id)["state"] == "completed")
-
-
 def test_a_moved_output_directory_keeps_its_estimates(tmp_path):
     (tmp_path / "sweep.toml").write_text(SWEEP.replace("2000", "100"))
     command = ["run", tmp_path / "sweep.toml", *SIZE_OPTIONS, "-o"]

@@ -6,6 +6,7 @@ from qpunet.leases.reports import Availability, ExecutorInfo
 from qpunet.scheduler.machines import MachineTable
 from qpunet.scheduler.protocol import SessionOpened
 from qpunet.scheduler.work import WorkTraits
+from qpunet.spec.optional_decoders import MISSING_VERSION
 from tests.support.scheduling import Simulation
 
 
@@ -162,14 +163,15 @@ def test_a_configuration_never_mixes_decoder_versions():
     assert job.verdict == ("obsolete", 'no machine can run decoder "tesseract" 1 any more')
 
 
-def test_a_worker_with_a_changed_decoder_does_not_block_its_plans_replacement():
+def test_an_uninstalled_decoder_makes_no_plan_obsolete():
     simulation, [worker] = create_cluster(0, 1, decoders=["tesseract"])
     [job] = simulation.submit("ada", 1, 1000, 0.5, 0.5, traits=WorkTraits(decoder="tesseract"))
     simulation.run(5)
-    worker.failure = lambda _: ("transient", "the decoder has changed", 0, False, False, True)
-    simulation.add_machine(2, decoders=["tesseract"], decoder_version="2")
+    simulation.disconnect(worker)
+    simulation.add_machine(2, decoders=["tesseract"], decoder_version=MISSING_VERSION)
     simulation.run(60)
-    assert job.verdict == ("obsolete", 'no machine can run decoder "tesseract" 1 any more')
+    [reason] = get_wait_reasons(simulation)
+    assert 'decoder "tesseract" 1 is not installed' in reason and not job.verdict
 
 
 def test_a_machine_has_the_new_decoder_version_after_its_hosts_restart_in_turn():

@@ -1,21 +1,16 @@
-"""The version that a process records for a plug-in whose upgrade changes its entry points."""
+"""Which changes of a plug-in's files change its version, and which need a new process."""
 
 import importlib
-import runpy
-import sys
-from types import SimpleNamespace
 
 import pytest
 
-from qpunet.spec import optional_decoders
+from qpunet.nodes.imported_decoders import ImportedDecoders
+from qpunet.spec.optional_decoders import get_decoder_versions
 
 
-@pytest.fixture
-def decoders(tmp_path, monkeypatch):
-    """A copy of `optional_decoders` without recorded versions, as in a new process."""
+@pytest.fixture(autouse=True)
+def extend_import_path(tmp_path, monkeypatch):
     monkeypatch.syspath_prepend(tmp_path)
-    yield SimpleNamespace(**runpy.run_path(optional_decoders.__file__))
-    sys.modules.pop("first_plugin", None)
 
 
 def install_plugin(directory, distribution, version, name, module):
@@ -38,19 +33,63 @@ def install_plugin(directory, distribution, version, name, module):
         ("second", 2, "second_plugin", False),
     ],
 )
-def test_a_new_entry_point_has_the_imported_version_of_its_package(
-    decoders, tmp_path, is_imported, distribution, version, module, is_related
+def test_a_new_entry_point_of_an_imported_package_needs_a_new_process(
+    tmp_path, is_imported, distribution, version, module, is_related
 ):
     install_plugin(tmp_path, "first", 1, "original", "first_plugin")
     install_plugin(tmp_path, "second", 1, "unused", "unused_plugin")
-    decoders.record_importable_versions()
+    decoders = ImportedDecoders()
     if is_imported:
-        importlib.import_module("first_plugin")
+        assert decoders.register_use("plugin:original", get_decoder_versions()["plugin:original"])
     install_plugin(tmp_path, distribution, version, "added", module)
-    decoders.record_importable_versions()
-    installed_version = decoders.get_decoder_versions()["plugin:added"]
-    if is_imported and is_related:
-        with pytest.raises(decoders.DecoderChangedError, match=r"a node has version 1\+"):
-            decoders.require_imported_version("plugin:added", installed_version)
-    else:
-        decoders.require_imported_version("plugin:added", installed_version)
+    is_usable = decoders.register_use("plugin:added", get_decoder_versions()["plugin:added"])
+    assert is_usable != (is_imported and is_related)
+
+
+def test_a_reverted_edit_needs_a_new_process(tmp_path):
+    install_plugin(tmp_path, "first", 1, "mine", "first_plugin")
+    decoders, version = ImportedDecoders(), get_decoder_versions()["plugin:mine"]
+    assert decoders.register_use("plugin:mine", version)
+    assert decoders.register_use("plugin:mine", version)
+    change_time_ns = (path := tmp_path / "first_plugin.py").stat().st_ctime_ns
+    while path.stat().st_ctime_ns == change_time_ns:
+        path.write_bytes(path.read_bytes())
+    assert not decoders.register_use("plugin:mine", version)
+    assert ImportedDecoders().register_use("plugin:mine", version)
+
+
+def test_another_target_of_an_entry_point_is_another_version(tmp_path):
+    install_plugin(tmp_path, "first", 1, "mine", "first_plugin")
+    version = get_decoder_versions()["plugin:mine"]
+    path = tmp_path / "first.dist-info" / "entry_points.txt"
+    path.write_text(path.read_text().replace(":create", ":create_other"))
+    assert get_decoder_versions()["plugin:mine"] != version
+
+
+@pytest.mark.parametrize(
+    ("files", "is_reachable"),
+    [
+        ({"__init__.py": "import os, sinter  # See other.py."}, False),
+        ({"__init__.py": "from . import core", "core.py": "import edited_plugin"}, False),
+        ({"plot.py": "import matplotlib, edited_plugin.other", "plot.png": ""}, False),
+        ({"__init__.py": "from .core import *", "core.py": "def f(): from . import other"}, True),
+        ({"__init__.py": "__all__ = ['other']"}, True),
+        ({"__init__.py": "from importlib import import_module"}, True),
+        ({"__init__.py": "import subprocess"}, True),
+        ({"__init__.py": "import numpy; numpy.load('model', allow_pickle=True)"}, True),
+        ({"__init__.py": "import os, torch"}, True),
+        ({"__init__.py": "print(__file__)"}, True),
+        ({"__init__.py": "def"}, True),
+        ({"extension.so": ""}, True),
+    ],
+)
+def test_a_version_covers_the_files_that_a_plugin_may_execute(tmp_path, files, is_reachable):
+    (package := tmp_path / "edited_plugin").mkdir()
+    for name, text in ({"__init__.py": ""} | files).items():
+        (package / name).write_text(text)
+    install_plugin(tmp_path, "first", 1, "mine", package.name)
+    versions = {get_decoder_versions()["plugin:mine"]}
+    for value in range(2):
+        (package / "other.py").write_text(f"VALUE = {value}\n")
+        versions.add(get_decoder_versions()["plugin:mine"])
+    assert len(versions) == (3 if is_reachable else 1)

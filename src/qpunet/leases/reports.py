@@ -127,7 +127,6 @@ class MemberFailed(_Report, frozen=True):
         required_memory_bytes: a lower bound, if memory was the cause.
         has_programs: the executor had built the plan's programs, so the plan is not the cause.
         has_other_model: the executor builds another decoder model than the plan's.
-        has_changed_decoder: the machine needs a restart before it can use the decoder.
     """
 
     lease_id: int
@@ -137,7 +136,6 @@ class MemberFailed(_Report, frozen=True):
     required_memory_bytes: _Count = 0
     has_programs: bool = False
     has_other_model: bool = False
-    has_changed_decoder: bool = False
 
 
 class LeaseEnded(_Report, frozen=True):

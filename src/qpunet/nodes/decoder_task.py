@@ -1,5 +1,7 @@
 """The work of a decoder node: the tally of some slices of a batch's shots."""
 
+import logging
+import signal
 import time
 from collections import deque
 from functools import cached_property
@@ -14,14 +16,17 @@ from qpunet.engine.frame_format import BLOCK_SHOTS, BLOCK_WORDS
 from qpunet.kernels.simd import allocate_aligned
 from qpunet.nodes.busy_clock import BusyClock
 from qpunet.nodes.connection import retain_payload
+from qpunet.nodes.imported_decoders import ImportedDecoders
 from qpunet.nodes.messages import WORD_SHOTS, DecoderResult, Label, RunDecoder, ShotRange
 from qpunet.nodes.task import AmortizingStepSizer, LoadedPrograms, StepSizer, Task
 from qpunet.nodes.transport import Transport
 from qpunet.spec.batches import Tally
-from qpunet.spec.optional_decoders import record_importable_versions, require_imported_version
 
 _REPORT_INTERVAL_S = 0.5
 """Bounds the work that is lost when an attempt is cancelled."""
+
+_logger = logging.getLogger(__name__)
+_imported_decoders = ImportedDecoders()
 
 
 class RecordSlice:
@@ -84,17 +89,21 @@ class DecoderTask(Task):
     def _loaded(self) -> tuple[Tallier, StepSizer]:
         """Held by the task, because other tasks may evict it from the cache between steps."""
         name, tallier, step_sizer = self._programs.get(self.header.program_key, self._load_tallier)
-        if expected_version := self._request.decoder_version:
-            require_imported_version(name, expected_version)
+        self._require_decoder_version(name)
         return tallier, step_sizer
 
     def _load_tallier(self) -> tuple[str, Tallier, StepSizer]:
-        if self._request.decoder_version:
-            record_importable_versions()
         paths = (Path(self.header.directory, name) for name in ("readout.bin", "decoder.bin"))
         readout, model = map(map_arrays, paths)
-        name = decode_text(model["decoder"])
+        self._require_decoder_version(name := decode_text(model["decoder"]))
         return name, Tallier(readout, model), AmortizingStepSizer(BLOCK_SHOTS)
+
+    def _require_decoder_version(self, name: str) -> None:
+        version = self._request.decoder_version
+        if version and not _imported_decoders.register_use(name, version):
+            _logger.warning("restarting, because the files of an imported decoder have changed")
+            signal.signal(signal.SIGTERM, signal.SIG_DFL)  # A plug-in may have set a handler.
+            signal.raise_signal(signal.SIGTERM)  # Unlike an exit code, it is no batch's fault.
 
     def is_runnable(self) -> bool:
         return bool(self._complete_slices)

@@ -192,7 +192,7 @@ class Scheduler:
                 restriction.version_missing_since = None
                 continue
             self._wait_reasons[work.key] = restriction.describe_wait()
-            if restriction.decoder_version and any(map(restriction.has_other_version, machines)):
+            if any(map(restriction.has_replacement_version, machines)):
                 name = f'decoder "{restriction.decoder}" {restriction.decoder_version}'
                 self._review_decoder_version(work, restriction, name)
             elif work.phase == "estimate" and restriction.has_other_model():
@@ -337,8 +337,6 @@ class Scheduler:
         if lease.assignment.is_audit and failure.cause != "transient" and not may_blame_plan:
             # The audited worker could run it, so this excludes only the auditor.
             failure = replace(failure, cause="unsupported", required_memory_bytes=1)
-        if failure.has_changed_decoder and machine.is_worker:
-            machine.decoders -= {work.traits.decoder}
         restriction.record_failure(machine, failure, now)
         self._review_failures(work, restriction)
         for holder in list(work.machines):

@@ -2,10 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
-from typing import Any
 
 import msgspec
 
@@ -17,8 +16,11 @@ from qpunet.leases.channel import LeaseChannel
 from qpunet.leases.orders import Lease, PlanLease, PrepareLease, Programs, RunLease, Source
 from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.optional_decoders import (
+    MISSING_VERSION,
     DecoderChangedError,
-    create_version_readers,
+    Installation,
+    InstallationReader,
+    create_installation_readers,
     is_optional_decoder,
 )
 from qpunet.spec.plans import ConfigurationKey, Phase
@@ -47,9 +49,9 @@ class LeaseResources:
     subprocesses: SubprocessPool
     builder: ProgramBuilder
     prepared: PreparedPrograms
-    version_readers: dict[str, Callable[[], str]] = field(default_factory=create_version_readers)
-    changed_versions: dict[str, str] = field(default_factory=dict)
-    """By decoder, another version than `info` has that was on the disk at some time."""
+    installation_readers: dict[str, InstallationReader] = field(
+        default_factory=create_installation_readers
+    )
 
 
 @dataclass
@@ -58,6 +60,7 @@ class _Member:
     account: CpuAccount
     batches: BatchSequence | None = None
     has_programs: bool = False
+    installation: Installation | None = None
     task: asyncio.Task[object] = field(init=False)
 
 
@@ -87,17 +90,19 @@ class LeaseRunner:
         self._compile_slots = asyncio.Semaphore(resources.info.compile_slot_count)
         if isinstance(lease, PlanLease):
             member = _Member(lease.source, CpuAccount(lease.is_urgent))
-            self._start_member(member, self._find_plan(member, lease))
+            self._start_member(member, partial(self._find_plan, member, lease))
         elif isinstance(lease, PrepareLease):
             member = _Member(lease.programs.source, CpuAccount(lease.is_urgent))
-            self._start_member(member, self._prepare_programs(member, lease.programs, lease.phase))
+            self._start_member(
+                member, partial(self._prepare_programs, member, lease.programs, lease.phase)
+            )
         else:
             barrier = BatchBarrier(resources.nodes, lease, len(lease.members))
             for programs in lease.members:
                 uses_nodes = lease.phase == "sample" and resources.info.is_computing
                 batches = BatchSequence(barrier) if uses_nodes else None
                 member = _Member(programs.source, CpuAccount(is_urgent=False), batches)
-                self._start_member(member, self._run_batches(member, programs, lease))
+                self._start_member(member, partial(self._run_batches, member, programs, lease))
 
     def cancel(self, key: ConfigurationKey | None = None) -> None:
         """Stop the member `key`, or all members."""
@@ -116,10 +121,18 @@ class LeaseRunner:
         shot_count = batches.batch.decoded_shot_count if batches and batches.batch else 0
         self._queue_report(reports.Progress(self.lease.lease_id, key, cpu_seconds, shot_count))
 
-    def _start_member(self, member: _Member, work: Coroutine[Any, Any, object]) -> None:
+    def _start_member(self, member: _Member, run_work: Callable[[], Awaitable[object]]) -> None:
         self.members[member.source.key] = member
-        member.task = asyncio.create_task(work)
+        member.task = asyncio.create_task(self._run_member(member, run_work))
         member.task.add_done_callback(lambda _: self._end_member(member))
+
+    async def _run_member(self, member: _Member, run_work: Callable[[], Awaitable[object]]) -> None:
+        await self._require_unchanged_decoder(member)
+        try:
+            await run_work()
+        except Exception:
+            await self._require_unchanged_decoder(member)  # A partly installed decoder may fail.
+            raise
 
     def _end_member(self, member: _Member) -> None:
         if member.batches:
@@ -156,8 +169,7 @@ class LeaseRunner:
             exc_info=None if isinstance(error, _TRANSIENT_ERRORS) else error,
             extra={"configuration": key, "error": str(error)},
         )
-        has_changed_decoder = isinstance(error, DecoderChangedError)
-        return create_report("transient", str(error), has_changed_decoder=has_changed_decoder)
+        return create_report("transient", str(error))
 
     def _require_decoder(self, source: Source) -> None:
         name = msgspec.json.decode(source.configuration_json, type=_DecoderChoice).decoder
@@ -168,34 +180,27 @@ class LeaseRunner:
                 'or use decoder = "auto"'
             )
 
-    async def _require_unchanged_decoder(
-        self, key: ConfigurationKey, plan_version: str | None = None
-    ) -> None:
-        """A process imports a decoder at its first use, so it may get a later version."""
-        configuration_json = self.members[key].source.configuration_json
-        name = msgspec.json.decode(configuration_json, type=_DecoderChoice).decoder
-        if read_version := self._resources.version_readers.get(name):
-            info, version = self._resources.info, await asyncio.to_thread(read_version)
-            if version != (expected := info.decoder_versions.get(name, version)):
-                self._resources.changed_versions[name] = version
-            if changed_version := self._resources.changed_versions.get(name):
-                raise DecoderChangedError(
-                    f'decoder "{name}" has changed from {expected} to {changed_version}; '
-                    f"restart qpunet on the machine of {info.name}"
-                )
-            if plan_version not in (None, version):  # Another host of its machine may have that.
-                raise UnavailableError(
-                    f'decoder "{name}" has changed: {info.name} has version {version}, but the '
-                    f"plan has {plan_version}; restart every host of its machine"
-                )
+    async def _require_unchanged_decoder(self, member: _Member) -> None:
+        """Raise unless the decoder has the session's version, and is as at the member's start."""
+        name = msgspec.json.decode(member.source.configuration_json, type=_DecoderChoice).decoder
+        if (read_installation := self._resources.installation_readers.get(name)) is None:
+            return
+        info, installation = self._resources.info, await asyncio.to_thread(read_installation)
+        member.installation = member.installation or installation
+        subject, version = f'decoder "{name}" of {info.name}', installation.version
+        if version == MISSING_VERSION:
+            raise DecoderChangedError(f"{subject} is not installed any more")
+        if version != (expected := info.decoder_versions.get(name, version)):
+            raise DecoderChangedError(f"{subject} has changed from {expected} to {version}")
+        if installation != member.installation:
+            raise DecoderChangedError(f"the files of {subject} were written while it ran")
 
     async def _report_result(self, report: reports.BatchFinished | reports.RunFinished) -> None:
-        await self._require_unchanged_decoder(report.key)
+        await self._require_unchanged_decoder(self.members[report.key])
         self._queue_report(report)
 
     async def _find_plan(self, member: _Member, lease: PlanLease) -> None:
         self._require_decoder(lease.source)
-        await self._require_unchanged_decoder(lease.source.key)
         builder, fetch_file = self._resources.builder, self._channel.fetch_file
         plan, directory = await builder.find_plan(
             lease,
@@ -227,7 +232,12 @@ class LeaseRunner:
 
     async def _run_batches(self, member: _Member, programs: Programs, lease: RunLease) -> None:
         key, prepared = programs.source.key, self._resources.prepared
-        await self._require_unchanged_decoder(key, programs.plan.decoder_version)
+        installation, plan_version = member.installation, programs.plan.decoder_version
+        if installation and plan_version not in (None, installation.version):
+            raise DecoderChangedError(  # Another host of its machine may still state that version.
+                f"the decoder has changed: {self._resources.info.name} has version "
+                f"{installation.version}, but the plan has {plan_version}"
+            )
         if summary := lease.audited_summary:
             self._require_decoder(programs.source)
             builder = self._resources.builder

@@ -122,11 +122,9 @@ async def _serve_until_idle(
         "loading kernels; the first start on a processor type compiles them",
         extra={"cores": info.core_count, "memory_limit_mib": info.memory_bytes >> 20},
     )
-    request = OpenSession(
-        info, await run_first(run_known_batch(runtime), _raise_if_refused(connector))
-    )
+    known_batch_digest = await run_first(run_known_batch(runtime), _raise_if_refused(connector))
     await run_first(
-        _serve_sessions(runtime.executor, connector, request),
+        _serve_sessions(runtime.executor, connector, known_batch_digest),
         _wait_until_idle(runtime.executor, idle_timeout_s),
     )
 
@@ -138,10 +136,10 @@ async def _raise_if_refused(connector: HostConnector) -> str:
 
 
 async def _serve_sessions(
-    executor: Executor, connector: HostConnector, request: OpenSession
+    executor: Executor, connector: HostConnector, known_batch_digest: str
 ) -> NoReturn:
     while True:
-        channel = await connector.open_session(request)
+        channel = await connector.open_session(OpenSession(executor.info, known_batch_digest))
         earliest_retry_time = time.monotonic() + _MIN_SESSION_INTERVAL_S
         try:
             await executor.serve_session(channel)
