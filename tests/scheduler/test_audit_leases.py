@@ -309,28 +309,58 @@ def test_an_audit_leaves_a_host_that_keeps_failing_it(ledger, outage_s, auditor)
     assert cluster.state.get_status(key).state == "completed"
 
 
-@pytest.mark.parametrize(
-    "decoder",
-    [
-        None,
-        pytest.param(
-            "plugin:blocking",
-            marks=pytest.mark.xfail(reason="a blocked audit stays on its host", strict=True),
-        ),
-    ],
-)
-def test_an_audit_leaves_a_host_only_if_an_optional_decoder_blocks_there(ledger, decoder):
-    cluster, sweep_id = start_distinct_configurations(ledger, ["worker"], 2)
+def start_host_audit(ledger, decoder, worker_seconds=0):
+    """Return a cluster whose host has the first of two audits of the worker `a:1`."""
+    cluster, sweep_id = start_distinct_configurations(ledger, ["a:1"], 2)
     for work in cluster.scheduler.queue.works.values():
         work.traits = work.traits._replace(decoder=decoder)
-    cluster.finish_leases("worker")
-    [lease] = cluster.leases["host"]  # It keeps the other audit off the host.
-    assert not cluster.list_completed_errors(sweep_id)
-    for _ in range(60):
+    while leases := cluster.leases["a:1"]:
+        cluster.now += worker_seconds * (leases[0].kind == "run")
+        cluster.send_events("a:1", LeaseUsage(leases[0].lease_id, 0.1, 1))
+        cluster.finish_lease("a:1")
+    assert len(cluster.leases["host"]) == 1
+    return cluster, sweep_id
+
+
+def block_host(cluster, duration_s, cpu_fraction=0.0):
+    for _ in range(duration_s):
         cluster.now += 1
-        cluster.send_events("host", LeaseUsage(lease.lease_id, 0.0, 1, ()))
-    cluster.finish_leases("worker")
+        usages = [
+            LeaseUsage(x.lease_id, cpu_fraction * cluster.now, 1) for x in cluster.leases["host"]
+        ]
+        cluster.send_events("host", *usages)
+
+
+@pytest.mark.parametrize("cpu_fraction", [0, 0.001])
+@pytest.mark.parametrize("decoder", [None, "plugin:blocking"])
+def test_an_audit_leaves_a_host_only_if_an_optional_decoder_blocks_there(
+    ledger, decoder, cpu_fraction
+):
+    cluster, sweep_id = start_host_audit(ledger, decoder)
+    cluster.connect_machine("b:1")
+    block_host(cluster, 100, cpu_fraction)
+    assert not cluster.leases["b:1"]
+    block_host(cluster, 60, cpu_fraction)
+    cluster.finish_leases("b:1")
     assert cluster.list_completed_errors(sweep_id) == ([0, 0] if decoder else [])
+
+
+def test_a_blocked_audit_never_moves_to_the_audited_hostname(ledger):
+    cluster, sweep_id = start_host_audit(ledger, "plugin:blocking")
+    cluster.connect_machine("a:2")
+    block_host(cluster, 600)
+    assert not cluster.leases["a:1"] and not cluster.leases["a:2"]
+    reasons = cluster.scheduler.get_status(cluster.now).wait_reasons.values()
+    assert ["a worker with another hostname" in reason for reason in reasons] == [True, True]
+    cluster.finish_leases("host")
+    assert cluster.list_completed_errors(sweep_id) == [0, 0]
+
+
+def test_an_audit_stays_on_a_host_if_its_decoder_is_slow_on_workers_too(ledger):
+    cluster, _ = start_host_audit(ledger, "plugin:external", worker_seconds=200)
+    cluster.connect_machine("b:1")
+    block_host(cluster, 600)
+    assert not cluster.leases["b:1"]
 
 
 async def start_audit_without_disk_space(ledger, is_computing):

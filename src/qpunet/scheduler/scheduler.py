@@ -272,9 +272,9 @@ class Scheduler:
             if lease.has_failed:
                 self._isolate_orphans(lease)
             elif lease.cpu_seconds or not lease.executor.info.is_computing:
-                self._record_success(lease)
+                self._record_success(lease, now)
 
-    def _record_success(self, lease: ActiveLease) -> None:
+    def _record_success(self, lease: ActiveLease, now: float) -> None:
         machine = lease.executor.machine
         if lease.is_compilation and not lease.works[0].has_ended:
             self._leases.record_compilation(lease)
@@ -283,6 +283,9 @@ class Scheduler:
         if lease.assignment.kind == "run":
             machine.end_suspensions()
         for work in lease.works:
+            if machine.is_worker and lease.assignment.kind == "run":
+                seconds = (now - lease.started_at) * machine.core_count
+                work.max_worker_seconds = max(work.max_worker_seconds, seconds)
             if work.restriction and lease.assignment.kind != "prepare":
                 work.restriction.retry_count = 0
                 work.restriction.transient_spans.pop(machine.name, None)

@@ -36,6 +36,7 @@ class SweepQueue:
 
     Attributes:
         sequence_number: higher for a later request.
+        blocked_decoders: the names of each host and decoder whose audit has blocked there.
         waiting: the families without a machine, in the order of their turns. One that waits for
             another's search is absent until that ends.
         active: the families with a machine.
@@ -51,6 +52,7 @@ class SweepQueue:
     sweep_id: str
     user: UserQueue
     sequence_number: int
+    blocked_decoders: set[tuple[str, str]] = field(default_factory=set)
     waiting: OrderedDict[Family, None] = field(default_factory=OrderedDict)
     active: dict[Family, None] = field(default_factory=dict)
     work_count: int = 0

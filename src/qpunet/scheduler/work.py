@@ -94,6 +94,7 @@ class Work:
         batch_seconds: the estimated CPU time of a batch that runs alone.
         link_seconds: the part of `batch_seconds` that a shared timeline saves.
         result_bytes: about the size of a batch's result; 0 before the first.
+        max_worker_seconds: the longest elapsed time of a worker's lease, times the worker's cores.
         discard_count: that of its status when it got its plan.
         timeline: equal for works whose batches can run together.
         machines: those that hold or compile its programs, with the number of reasons.
@@ -114,6 +115,7 @@ class Work:
     batch_seconds: float = 0.0
     link_seconds: float = 0.0
     result_bytes: int = 0
+    max_worker_seconds: float = 0.0
     discard_count: int = 0
     is_measured: bool = False
     timeline: str | None = None
