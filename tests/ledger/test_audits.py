@@ -13,10 +13,11 @@ from qpunet.ledger.entries import (
     ReuseBatches,
 )
 from qpunet.ledger.model import Plan
+from qpunet.ledger.reuse import renew_reuse_key
 from qpunet.ledger.state import format_row_key
 from qpunet.scheduler.attestations import attest_result
 from qpunet.scheduler.estimate_publisher import build_publication
-from qpunet.scheduler.reuse_keys import add_reuse_keys
+from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.traits import find_plan_source
 from qpunet.spec.estimates import RunResult
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
@@ -172,6 +173,20 @@ def test_no_batch_counts_beyond_max_errors_during_an_audit(ledger):
         commit_batch(ledger, key, index, "worker")
     commit_batch(ledger, key, 0, None, is_audit=True)
     assert get_counts(ledger, key) == ("completed", 100, 1)
+
+
+def test_the_batches_that_replace_refuted_ones_are_reused(ledger):
+    key = ledger.start_configuration(shots=100, reuse_key="shared")
+    plan = ledger.state.get_plan(key)
+    commit_batch(ledger, key, 0, "faulty", errors=0)
+    commit_batch(ledger, key, 0, None, is_audit=True)
+    hidden_key = ledger.state.replacements[format_row_key(key)].key
+    ledger.apply(create_plan(hidden_key, reuse_key=renew_reuse_key(ledger.state, plan).reuse_key))
+    commit_batch(ledger, hidden_key, 0, None)
+    later_plan = renew_reuse_key(ledger.state, plan)
+    later = ledger.start_configuration("later", shots=100, reuse_key=later_plan.reuse_key)
+    assert get_counts(ledger, later) == get_counts(ledger, key) == ("completed", 100, 1)
+    assert format_runs_key(later, later_plan) == format_runs_key(key, plan)
 
 
 def test_a_cancellation_keeps_no_refuted_counts(ledger):

@@ -231,8 +231,8 @@ def _adopt_results(
         new_status = replace(new_status, state="cancelled", reason=status.reason)
         new_status = replace(new_status, requested_shots=status.requested_shots)
     update_status(state, new_status)
-    estimate = state.get_estimate(key)
-    if estimate and estimate.runs_key and not estimate.runs_key.startswith(f"{plan.reuse_key}/"):
+    estimate, reuse_key = state.get_estimate(key), reuse.get_original_reuse_key(plan)
+    if estimate and estimate.runs_key and not estimate.runs_key.startswith(f"{reuse_key}/"):
         if estimate.runs_key.startswith(f"{row_key}/"):
             del state.estimate_runs[estimate.runs_key], state.audits[estimate.runs_key]
         new_estimate = EstimateStatus(estimate.precision, estimate.state, estimate.reason)

@@ -37,6 +37,8 @@ _MAX_PREFIX_COUNT = 32
 _MAX_BATCHES_PER_PLAN = 64
 """Bounds the time to apply a plan. `ReuseBatches` entries bring any further batches."""
 
+_SUCCESSOR_SUFFIX = "+"
+
 
 class _Prefix(NamedTuple):
     source: ConfigurationKey
@@ -73,6 +75,19 @@ def mark_disputed(state: LedgerState, reuse_key: str | None) -> None:
     """Disable all reuse under `reuse_key`."""
     if reuse_key:
         state.reuse_sources[reuse_key] = ReuseSources(is_disputed=True)
+
+
+def renew_reuse_key(state: LedgerState, plan: Plan) -> Plan:
+    """Return `plan` with the first undisputed successor of its reuse key, before its commit."""
+    reuse_key = plan.reuse_key
+    while reuse_key and (sources := state.reuse_sources.get(reuse_key)) and sources.is_disputed:
+        reuse_key += _SUCCESSOR_SUFFIX
+    return replace(plan, reuse_key=reuse_key)
+
+
+def get_original_reuse_key(plan: Plan) -> str | None:
+    """Undo `renew_reuse_key`. A dispute of batches does not affect an estimate's runs."""
+    return plan.reuse_key and plan.reuse_key.rstrip(_SUCCESSOR_SUFFIX)
 
 
 def register_prefix(state: LedgerState, status: ConfigurationStatus, reuse_key: str | None) -> None:

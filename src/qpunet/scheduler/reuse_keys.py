@@ -9,6 +9,7 @@ import hashlib
 import msgspec
 
 from qpunet.ledger.model import ConfigurationKey, Plan
+from qpunet.ledger.reuse import get_original_reuse_key
 from qpunet.ledger.state import format_row_key
 from qpunet.spec.code_digest import hash_installation
 from qpunet.spec.decoder_options import PLUGIN_PREFIX
@@ -58,4 +59,4 @@ def add_reuse_keys(plan: Plan, configuration_json: str) -> Plan:
 
 def format_runs_key(key: ConfigurationKey, plan: Plan) -> str:
     """Return the `EstimateStatus.runs_key` of the configuration `key`, for this estimator."""
-    return f"{plan.reuse_key or format_row_key(key)}/{ESTIMATOR_VERSION}"
+    return f"{get_original_reuse_key(plan) or format_row_key(key)}/{ESTIMATOR_VERSION}"

@@ -31,7 +31,7 @@ from qpunet.ledger.entries import (
 )
 from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.model import Position
-from qpunet.ledger.reuse import can_complete
+from qpunet.ledger.reuse import can_complete, renew_reuse_key
 from qpunet.ledger.state import format_row_key
 from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
@@ -221,7 +221,7 @@ class SessionLease:
             if plan and can_complete(state, status, plan):
                 await append_entry(ReuseConfiguration(key, source_key))
             elif plan and plan.decoder_digest in state.blob_references.rows:
-                await self._gateway.host.append(CommitPlan(key, plan))
+                await self._gateway.host.append(CommitPlan(key, renew_reuse_key(state, plan)))
 
     def _get_decoder_version(self, key: ConfigurationKey) -> str | None:
         name = get_decoder_name(self._gateway.host.state.get_spec(key).configuration_json)
@@ -383,7 +383,8 @@ class SessionLease:
             decoder_version=self._get_decoder_version(source.key),
             planner_id=self.session.info.machine if self.session.is_worker else None,
         )
-        entry = CommitPlan(source.key, add_reuse_keys(plan, source.configuration_json))
+        plan = add_reuse_keys(plan, source.configuration_json)
+        entry = CommitPlan(source.key, renew_reuse_key(self._gateway.host.state, plan))
         outcome = await self._gateway.committer.commit_plan(
             entry, self._model, self.assignment.is_urgent
         )
