@@ -19,6 +19,7 @@ from qpunet.scheduler.attestations import attest_result
 from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.traits import find_plan_source
+from qpunet.server.snapshots import read_row
 from qpunet.spec.estimates import RunResult
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 
@@ -195,6 +196,20 @@ def test_a_cancellation_keeps_no_refuted_counts(ledger):
     commit_batch(ledger, key, 0, None)
     ledger.apply(CancelSweep(key.sweep_id))
     assert run_replacement(ledger, key) == [("cancelled", 100, 1)]
+
+
+@pytest.mark.parametrize("is_cancelled_first", [False, True])
+def test_refuted_counts_of_a_cancelled_configuration_have_a_reason(ledger, is_cancelled_first):
+    key, audited = ledger.start_configuration(), ledger.start_configuration("audited")
+    for other in (key, audited):
+        commit_batch(ledger, other, 0, "faulty", errors=0)
+    if is_cancelled_first:
+        ledger.apply(CancelSweep(key.sweep_id))
+    commit_batch(ledger, audited, 0, None)
+    ledger.apply(CancelSweep(key.sweep_id))
+    assert "has refuted" in read_row(ledger.state, key).status.reason
+    run_replacement(ledger, key)
+    assert "has refuted" not in str(read_row(ledger.state, key).status.reason)
 
 
 def test_no_figure_covers_a_run_before_its_audit(ledger):

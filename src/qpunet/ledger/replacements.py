@@ -24,7 +24,10 @@ from qpunet.ledger.statuses import add_blob_references, require_status, store_st
 from qpunet.spec.batches import Tally
 from qpunet.spec.estimates import CONFLICT, find_count_conflict
 
-_RECOMPUTING = "all shots are running again, and will replace these counts"
+
+def describe_recomputation(cause: str) -> str:
+    """Return the reason of a configuration whose counts await their replacement."""
+    return f"{cause}; all shots are running again, and will replace these counts"
 
 
 def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Outcome:
@@ -89,7 +92,7 @@ def _freeze_original(state: LedgerState, status: ConfigurationStatus, reason: st
     state.plans[format_row_key(key)] = replace(plan, decoder_digest=None)
     if status.state != "cancelled":
         status = replace(status, state="running", outcome_digest=None)
-        status = replace(status, reason=f"{reason}; {_RECOMPUTING}")
+        status = replace(status, reason=describe_recomputation(reason))
     update_status(state, status)
     estimate = state.get_estimate(key)
     if estimate and estimate.state not in ("queued", "cancelled", "failed", "refused"):

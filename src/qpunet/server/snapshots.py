@@ -6,7 +6,8 @@ import msgspec
 
 from qpunet.ledger.caches import BoundedCache
 from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationStatus, EstimateStatus
-from qpunet.ledger.state import LedgerState
+from qpunet.ledger.replacements import describe_recomputation
+from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.replication.host import LedgerHost
 from qpunet.server.cooperation import iterate_cooperatively
 
@@ -19,10 +20,21 @@ class ConfigurationRow(NamedTuple):
     estimate: EstimateStatus | None
 
 
+def _add_replacement_reason(state: LedgerState, status: ConfigurationStatus) -> ConfigurationStatus:
+    """The stored reason of a cancelled configuration names only the cancellation."""
+    replacement = state.replacements[format_row_key(status.key)]
+    if replacement.keeps_counts:
+        return status
+    reasons = status.reason, describe_recomputation(replacement.reason)
+    return msgspec.structs.replace(status, reason="; ".join(filter(None, reasons)))
+
+
 def read_row(state: LedgerState, key: ConfigurationKey) -> ConfigurationRow:
     """Return the current row of an existing configuration."""
     status, estimate = state.get_status(key), None
     assert status is not None
+    if status.state == "cancelled" and state.is_being_replaced(key):
+        status = _add_replacement_reason(state, status)
     if not status.is_active or key in state.active_estimates:
         estimate = state.get_estimate(key)
     error_count = state.get_packed_totals(key).tally.errors if status.committed_shots else 0
