@@ -7,42 +7,32 @@ import pytest
 from qpunet.deployment import launcher
 from tests.support.cluster import RunningCluster, create_sweep, wait_until
 
-SHOT_COUNT = 4096
+SHOT_COUNT, ENDLESS_SHOTS = 4096, 500_000_000
 PLUGIN_SOURCE = """
-import os, time
 import numpy as np
 
 class Decoder:
-    shot_count = 0
-
     def compile_decoder_for_dem(self, dem):
         return self
 
     def decode_shots_bit_packed(self, bit_packed_detection_event_data):
-        while self.shot_count >= 1024 and not os.path.exists({resume_path!r}):
-            time.sleep(0.01)
-        self.shot_count += len(bit_packed_detection_event_data)
         return np.full((len(bit_packed_detection_event_data), 1), {prediction}, np.uint8)
 """
 
 
 class Plugin:
-    """`plugin:mine` has one prediction for all shots, and blocks in a sweep until `resume`."""
+    """`plugin:mine` has one prediction for all shots."""
 
     def __init__(self, directory):
         self.package, self.metadata = directory / "mine", directory / "mine-1.dist-info"
-        self._resume_path = directory / "resume"
 
     def install(self, prediction):
         self.package.mkdir(exist_ok=True)
-        source = PLUGIN_SOURCE.format(resume_path=str(self._resume_path), prediction=prediction)
+        source = PLUGIN_SOURCE.format(prediction=prediction)
         (self.package / "__init__.py").write_text(source)
         self.metadata.mkdir(exist_ok=True)
         (self.metadata / "METADATA").write_text("Name: mine\nVersion: 1\n")
         (self.metadata / "entry_points.txt").write_text("[qpunet.decoders]\nmine = mine:Decoder\n")
-
-    def resume(self):
-        self._resume_path.touch()
 
 
 @pytest.fixture
@@ -60,12 +50,12 @@ def client(tmp_path, plugin):
 
 
 @pytest.fixture
-def sweep(tmp_path):
+def submit_sweep(tmp_path, client):
     """Every shot is an error with the prediction 1, and none with 0."""
     path = tmp_path / "circuit.stim"
     path.write_text("R 0 1\nX_ERROR(0.1) 0\nM 0 1\nDETECTOR rec[-2]\nOBSERVABLE_INCLUDE(0) rec[-1]")
     options = {"decoder": "plugin:mine", "shots": SHOT_COUNT, "batch_size": 512}
-    return create_sweep(circuit={"path": str(path)}, **options)
+    return lambda **keys: client.submit(create_sweep(circuit={"path": str(path)}, **options | keys))
 
 
 def wait_for_counts(client, sweep_id):
@@ -74,31 +64,41 @@ def wait_for_counts(client, sweep_id):
     return result["state"], result["committed_shots"], result["errors"]
 
 
-@pytest.mark.parametrize("change", ["script", "reinstallation", "edit"])
-def test_a_sweep_completes_with_one_version_after_a_change(client, sweep, plugin, change):
-    sweep_id = client.submit(sweep)
-    wait_until(lambda: client.get_progress(sweep_id)["committed_shots"])
+@pytest.mark.parametrize("change", ["script", "reinstallation"])
+def test_a_sweep_continues_with_its_version_after_a_change(client, submit_sweep, plugin, change):
+    sweep_id = submit_sweep(shots=ENDLESS_SHOTS)
+
+    def get_result():
+        return client.get_results(sweep_id)["configurations"][0]
+
+    wait_until(lambda: get_result()["committed_shots"])
+    version = get_result()["decoder_version"]
     if change == "script":
         (plugin.package / "plot.py").write_text("print(1)\n")
-    elif change == "edit":
-        plugin.install(prediction=1)
     else:
         shutil.rmtree(plugin.metadata)
         shutil.rmtree(plugin.package)
-        plugin.resume()
-        wait_until(lambda: "not installed" in str(client.get_progress(sweep_id)["configurations"]))
+        wait_until(lambda: "not installed" in str(get_result()["reason"]))
         plugin.install(prediction=0)
-    plugin.resume()
-    expected_errors = SHOT_COUNT if change == "edit" else 0
-    assert wait_for_counts(client, sweep_id) == ("completed", SHOT_COUNT, expected_errors)
+    assert wait_for_counts(client, submit_sweep()) == ("completed", SHOT_COUNT, 0)
+    shot_count = get_result()["committed_shots"]
+    wait_until(lambda: get_result()["committed_shots"] > shot_count)
+    assert (get_result()["state"], get_result()["decoder_version"]) == ("running", version)
 
 
-def test_new_sweeps_follow_an_edit_and_its_rollback(client, sweep, plugin):
-    plugin.resume()
+def test_an_edit_replaces_all_counts_of_a_running_configuration(client, submit_sweep, plugin):
+    sweep_id = submit_sweep(shots=ENDLESS_SHOTS, max_errors=1)
+    wait_until(lambda: client.get_progress(sweep_id)["committed_shots"])
+    plugin.install(prediction=1)
+    state, shot_count, error_count = wait_for_counts(client, sweep_id)
+    assert (state, error_count) == ("completed", shot_count)
+
+
+def test_new_sweeps_follow_an_edit_and_its_rollback(client, submit_sweep, plugin):
     versions = []
     for prediction in (0, 1, 0):
         plugin.install(prediction)
-        sweep_id = client.submit(sweep)
+        sweep_id = submit_sweep()
         expected = "completed", SHOT_COUNT, prediction * SHOT_COUNT
         assert wait_for_counts(client, sweep_id) == expected
         versions.append(client.get_results(sweep_id)["configurations"][0]["decoder_version"])
