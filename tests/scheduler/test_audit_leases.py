@@ -38,6 +38,7 @@ class Cluster:
         self.ledger, self.now, self.faulty_ids = ledger, 0.0, set()
         self.leases = {name: [] for name in ("host", *worker_ids)}
         self.get_reuse_key = lambda key: str(int(key.sweep_id, 16) % 5)
+        self.has_errors = False  # If so, only the faulty workers report none.
         self.elect_leader()
 
     def elect_leader(self):
@@ -115,7 +116,11 @@ class Cluster:
         elif plan := self.state.get_plan(key):
             worker_id = None if name == "host" else name
             results = [self._compute_result(name, lease, index) for index in lease.indices]
-            results = [attest_result(x, plan, worker_id, lease.is_audit) for x in results]
+            is_unverified = name not in self.state.verified_workers.get(key.sweep_id, ())
+            results = [
+                attest_result(x, plan, worker_id, lease.is_audit, is_unverified=is_unverified)
+                for x in results
+            ]
             self.ledger.apply(
                 CommitResults([], results) if worker_id else CommitResults(results, [])
             )
@@ -128,7 +133,10 @@ class Cluster:
             return CommitEstimateRun(key, self.state.get_estimate(key).runs_key, index, result)
         shot_count = self.state.get_status(key).get_shot_count(index)
         return replace(
-            create_batch(None, index, shot_count=shot_count, errors=int(is_faulty)), key=key
+            create_batch(
+                None, index, shot_count=shot_count, errors=int(is_faulty != self.has_errors)
+            ),
+            key=key,
         )
 
 
@@ -204,6 +212,28 @@ def test_all_work_ends_right_despite_faults_cancellations_and_elections(ledger, 
             run_step()
     assert not (cluster.state.sweeps.active or cluster.state.replacements.rows)
     assert not cluster.state.sweeps.state_counts["failed"]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_max_errors_ends_at_the_shortest_prefix_despite_workers_that_drop_errors(ledger, seed):
+    generator, cluster = random.Random(seed), Cluster(ledger, "abc"[: 1 + seed % 3])
+    cluster.has_errors, cluster.faulty_ids = True, {"a", "b"}
+    shot_counts = {cluster.submit_sweep(shots=3000, max_errors=count): 0 for count in (1, 2, 2, 7)}
+    while cluster.state.sweeps.active:
+        name = generator.choice([name for name, leases in cluster.leases.items() if leases])
+        if name in cluster.state.refuted_workers.rows:
+            del cluster.leases[name]
+            cluster.scheduler.remove_host(name)
+            cluster.connect_machine(f"{name}+")
+        elif generator.random() < 0.05:
+            cluster.elect_leader()
+        else:
+            cluster.finish_lease(name, generator.randrange(len(cluster.leases[name])))
+        for key, shot_count in shot_counts.items():
+            shot_counts[key] = cluster.state.get_status(key).committed_shots
+            assert shot_counts[key] >= shot_count
+    assert list(shot_counts.values()) == [100, 200, 200, 700]
+    assert [cluster.state.get_totals(key).tally.errors for key in shot_counts] == [1, 2, 2, 7]
 
 
 def test_a_worker_does_not_audit_its_own_plan(ledger):

@@ -51,7 +51,7 @@ def _merge_batch_audits(status: ConfigurationStatus, previous: Audit | None, aud
     if previous is None:
         return audit
     is_short = any(status.get_shot_count(x.index) < status.batch_size for x in (previous, audit))
-    if is_short or previous.challenges:
+    if is_short or previous.challenges or previous.max_prefix_length:
         return replace(previous, next_audit=_merge_batch_audits(status, previous.next_audit, audit))
     if audit.revision < previous.revision:
         return previous
@@ -62,11 +62,24 @@ def open_batch_audit(state: LedgerState, status: ConfigurationStatus, audit: Aud
     """Let the latest full batch of a worker stand for all of its unaudited ones.
 
     A challenged batch keeps its own audit. So does a short last one, which may have too few shots
-    to show a fault.
+    to show a fault. With `max_errors`, so does an unverified worker's first batch, and no later
+    batch counts meanwhile: too few errors would show more shots than a correct run ever has.
     """
     row_key = format_row_key(status.key)
     previous = state.get_audits(row_key).get(audit.recorded.worker_id or "")
-    _store_audit(state, row_key, _merge_batch_audits(status, previous, audit))
+    merged = _merge_batch_audits(status, previous, audit)
+    if previous and previous.max_prefix_length:
+        merged = replace(merged, max_prefix_length=min(previous.max_prefix_length, audit.index + 1))
+    elif previous is None and status.max_errors and audit.recorded.is_unverified:
+        merged = replace(merged, max_prefix_length=audit.index + 1)
+    _store_audit(state, row_key, merged)
+
+
+def can_extend_prefix(state: LedgerState, status: ConfigurationStatus) -> bool:
+    """Return whether the open audits let the batch after the prefix of `status` count."""
+    audits = state.get_audits(format_row_key(status.key)) if status.max_errors else {}
+    lengths = filter(None, (audit.max_prefix_length for audit in audits.values()))
+    return all(status.prefix_length < length for length in lengths)
 
 
 def open_run_audit(state: LedgerState, runs_key: str, index: int, attestation: Attestation) -> None:

@@ -31,7 +31,7 @@ def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool, is_sh
                 _refute_worker(state, refuted_id, f"batch {entry.batch_index} of {row_key}")
             _recompute_refuted(state, holders)
             if worker_id not in refuted_ids and state.get_phase(key) == "sample":
-                sampling.store_progress(state, require_status(state, key))
+                sampling.resume_after_audit(state, key)
             return
     has_worker_results = state.worker_results.get(_get_results_key(state, key)) is not None
     try:

@@ -238,6 +238,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
         is_audit: whether the result was leased as an audit.
         has_worker_plan: whether a worker compiled its plan. It is False in format 5.
         can_confirm: whether an equal result passes its audit. It is True in format 5.
+        is_unverified: its worker was not verified in its sweep. It is False before format 7.
     """
 
     worker_id: str | None
@@ -248,6 +249,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     observable_errors: tuple[int, ...] = ()
     has_worker_plan: bool = False
     can_confirm: bool = True
+    is_unverified: bool = False
 
 
 class Audit(msgspec.Struct, frozen=True, array_like=True):
@@ -258,6 +260,7 @@ class Audit(msgspec.Struct, frozen=True, array_like=True):
         run_indices: all runs of the worker that await this audit.
         revision: the ledger index at which the batch was first committed.
         next_audit: another audit of the same worker, which is due when this one has passed.
+        max_prefix_length: no longer prefix counts before it has passed, so it is due at once.
     """
 
     index: int
@@ -266,6 +269,7 @@ class Audit(msgspec.Struct, frozen=True, array_like=True):
     run_indices: tuple[int, ...] = ()
     revision: int = 0
     next_audit: "Audit | None" = None
+    max_prefix_length: int | None = None
 
 
 class PeerAudit(msgspec.Struct, frozen=True, array_like=True):

@@ -229,7 +229,8 @@ def _add_batch(
     counters: PackedCounters | None,
 ) -> ConfigurationStatus:
     """Count or hold a new batch, and return the status that the caller must store."""
-    if batch_index == status.prefix_length and not status.later_batches:
+    is_next = batch_index == status.prefix_length and not status.later_batches
+    if is_next and audits.can_extend_prefix(state, status):
         status = _count_batch(state, status, batch_index, result, counters)
         return replace(status, prefix_length=batch_index + 1)
     later, offset = status.later_batches, bisect_left(status.later_batches, batch_index)
@@ -275,6 +276,8 @@ def _count_batch(
 def _extend_prefix(state: LedgerState, status: ConfigurationStatus) -> ConfigurationStatus:
     """Move consecutive batches into the prefix, counting held ones until `max_errors`."""
     while status.later_batches[:1] == (status.prefix_length,) and not _is_complete(state, status):
+        if not audits.can_extend_prefix(state, status):
+            break
         if status.max_errors is not None:
             row_key = format_row_key(status.key, status.prefix_length)
             status = _count_batch(state, status, status.prefix_length, state.held_results[row_key])
@@ -288,6 +291,11 @@ def _extend_prefix(state: LedgerState, status: ConfigurationStatus) -> Configura
 def _is_complete(state: LedgerState, status: ConfigurationStatus) -> bool:
     is_limited = status.max_errors is not None
     return status.is_complete(state.get_packed_totals(status.key).tally.errors if is_limited else 0)
+
+
+def resume_after_audit(state: LedgerState, key: ConfigurationKey) -> None:
+    """Count the batches of `key` that only waited for an audit, and store its progress."""
+    store_progress(state, _extend_prefix(state, require_status(state, key)))
 
 
 def store_progress(state: LedgerState, status: ConfigurationStatus) -> None:

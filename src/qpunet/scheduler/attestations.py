@@ -19,6 +19,7 @@ def attest_result(
     worker_id: str | None,
     is_audit: bool,
     is_plugin: bool = False,
+    is_unverified: bool = False,
 ) -> CommitBatch | CommitEstimateRun:
     """Return `entry` with its attestation.
 
@@ -48,5 +49,6 @@ def attest_result(
         observable_errors,
         has_worker_plan=plan.planner_id is not None,
         can_confirm=is_audit or worker_id is None,  # Any worker may repeat a straggler.
+        is_unverified=is_unverified,
     )
     return replace(entry, attestation=attestation)

@@ -161,6 +161,9 @@ class LedgerFeed:
             work.batch_limit = status.prefix_length
             audits = self._state.get_audits(format_row_key(work.key))
             self._scheduler.set_audits(work, list(audits.values()))
+        elif status.max_errors:
+            audits = self._state.get_audits(format_row_key(work.key))
+            self._scheduler.set_audits(work, [x for x in audits.values() if x.max_prefix_length])
         work.set_committed(status.prefix_length, status.later_batches)
 
     def _update_estimate(self, work: Work) -> None:

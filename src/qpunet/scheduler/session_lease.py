@@ -351,7 +351,11 @@ class SessionLease:
         if self.session.is_worker or self.assignment.is_audit:
             worker_id = self.session.info.machine if self.session.is_worker else None
             is_plugin = get_decoder_name(member.source.configuration_json).startswith(PLUGIN_PREFIX)
-            entry = attest_result(entry, plan, worker_id, self.assignment.is_audit, is_plugin)
+            verified_ids = self._gateway.host.state.verified_workers.get(key.sweep_id, ())
+            is_unverified = worker_id is not None and worker_id not in verified_ids
+            entry = attest_result(
+                entry, plan, worker_id, self.assignment.is_audit, is_plugin, is_unverified
+            )
         self._pending_count += 1
         self._gateway.committer.add_result(entry, self.session.is_worker, self._handle_commit)
 
