@@ -27,7 +27,7 @@ def start_worker(client, worker_file, tmp_path):
 
 def create_faulty_sweep(directory, **keys):
     directory.mkdir()
-    return create_sweep(label=directory.name, seed=next(SEEDS), shots=8192, **keys)
+    return create_sweep(label=directory.name, seed=next(SEEDS), **{"shots": 8192} | keys)
 
 
 def wait_for_results(client, sweep_id):
@@ -148,6 +148,24 @@ def test_a_wrong_decoder_model_is_replaced(client, worker_file):
         results = wait_for_results(client, client.submit(sweep))
     wait_until(lambda: not client.get_cluster_status()["workers"])
     assert get_outcomes(results) == compute_outcomes(sweep)
+
+
+def test_an_estimate_does_not_use_the_wrong_plan_of_a_cancelled_configuration(
+    client, start_worker, tmp_path
+):
+    circuit = {"generator": "repetition_code:memory", "distance": 5, "noise": 0.0001}
+    network = {"qpu_count": 1, "data_qubits": 16}
+    sweep = create_faulty_sweep(
+        tmp_path / "wrong-time-unit", circuit=circuit, network=network, shots=10**8, batch_size=512
+    )
+    with start_worker():
+        sweep_id = client.submit(sweep)
+        wait_until(lambda: client.get_progress(sweep_id)["committed_shots"], timeout=600)
+        client.cancel(sweep_id)
+        client.estimate(sweep_id, precision=2)
+        estimate = wait_for_results(client, sweep_id)["configurations"][0]["estimate"]
+    assert estimate["state"] == "completed" and estimate["has_other_plan"]
+    assert "a host cannot use a worker's plan" in estimate["reason"]
 
 
 def test_a_replay_refutes_a_batch_that_no_audit_repeated(client, start_worker, tmp_path):

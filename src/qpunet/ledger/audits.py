@@ -110,6 +110,12 @@ def get_planner_id(state: LedgerState, key: ConfigurationKey) -> str | None:
     return batch_format.planner_id if batch_format else None
 
 
+def has_unaudited_plan(state: LedgerState, key: ConfigurationKey) -> bool:
+    """Return whether a worker compiled the plan of `key`, which has not completed since."""
+    status, plan = state.get_status(key), state.get_plan(key)
+    return bool(status and status.state != "completed" and plan and plan.is_from_worker)
+
+
 def list_unaudited_workers(state: LedgerState, status: ConfigurationStatus) -> list[str]:
     """Return the workers whose batches or plan have not passed an audit in a configuration."""
     worker_ids = set(state.get_audits(format_row_key(status.key)))

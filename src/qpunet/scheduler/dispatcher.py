@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from qpunet.errors import UnavailableError
 from qpunet.leases.reports import Prepared
+from qpunet.ledger.audits import has_unaudited_plan
 from qpunet.ledger.entries import EndConfiguration, EndEstimate, Entry, RecomputeConfiguration
 from qpunet.ledger.reuse import find_batch
 from qpunet.network.concurrency import TaskSet
@@ -162,11 +163,11 @@ class Dispatcher:
 
     async def _end_key(self, key: ConfigurationKey, phase: Phase, verdict: Verdict) -> None:
         (state, reason), request_id = verdict, secrets.token_hex(16)
-        plan = self._host.state.get_plan(key) if phase == "sample" else None
+        may_blame_plan = phase == "sample" or state == "failed"
         entry: Entry
         if state == "obsolete":
             entry = RecomputeConfiguration(key, reason, request_id=request_id)
-        elif plan and plan.is_from_worker:  # The plan may be the cause, so a host plans again.
+        elif may_blame_plan and has_unaudited_plan(self._host.state, key):
             reason = "a host cannot use a worker's plan"
             entry = RecomputeConfiguration(key, reason, needs_host_plan=True, request_id=request_id)
         elif phase == "sample":

@@ -6,6 +6,7 @@ from collections import deque
 from collections.abc import Iterator
 
 from qpunet.errors import UnavailableError
+from qpunet.ledger.audits import has_unaudited_plan
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Phase
 from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.scheduler.protocol import SHOTS_PER_RUN
@@ -144,6 +145,8 @@ class LedgerFeed:
                 work, plan.batch_size, seconds, timeline, plan.reuse_key, plan.decoder_version
             )
         else:
+            work.has_worker_plan = has_unaudited_plan(self._state, work.key)
+            work.planner_id = plan.planner_id if work.has_worker_plan else None
             seconds += _MIN_RUN_SECONDS / SHOTS_PER_RUN
             runs_key = self._state.active_estimates[work.key].runs_key
             self._scheduler.set_plan(

@@ -21,6 +21,7 @@ from qpunet.leases.orders import (
     RunLease,
     Source,
 )
+from qpunet.ledger.audits import has_unaudited_plan
 from qpunet.ledger.entries import (
     CommitBatch,
     CommitEstimateRun,
@@ -279,15 +280,19 @@ class SessionLease:
             self._send_order(PrepareLease(*header, members[0], phase, assignment.is_urgent))
 
     def _get_audited_summary(self, key: ConfigurationKey) -> AuditedSummary | None:
-        """The oldest open audit of a batch of `key` also covers a worker's plan."""
-        if not self.assignment.is_audit or self.assignment.phase != "sample":
-            return None
-        state = self._gateway.host.state
-        audit = next(iter(state.get_audits(format_row_key(key)).values()), None)
-        plan = state.get_plan(key) if audit and audit.index in self.assignment.indices else None
-        if plan is None or not plan.is_from_worker:
-            return None
-        return msgspec.json.decode(plan.summary_json, type=AuditedSummary)
+        """The oldest open audit of a batch of `key` also covers a worker's plan.
+
+        A cancelled configuration skips that audit, so the auditors and hosts of its estimate do.
+        """
+        state, is_due = self._gateway.host.state, self.assignment.is_audit
+        if self.assignment.phase == "estimate":
+            is_due |= not self.session.is_worker
+        elif is_due:
+            audit = next(iter(state.get_audits(format_row_key(key)).values()), None)
+            is_due = audit is not None and audit.index in self.assignment.indices
+        if is_due and has_unaudited_plan(state, key) and (plan := state.get_plan(key)):
+            return msgspec.json.decode(plan.summary_json, type=AuditedSummary)
+        return None
 
     def _check_estimate(self, programs: Programs) -> bool:
         """Return whether this version can continue the estimate. If not, the estimate fails."""

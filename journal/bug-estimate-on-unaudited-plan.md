@@ -1,0 +1,13 @@
+# An estimate of a cancelled configuration trusted a worker's plan
+
+**Found by** a tester (a model), by reading. A worker planned a configuration with a wrong decoder model, the sweep was cancelled, and an estimate
+was requested.
+
+**Cause.** Only the audit of a batch verified a worker's plan, and a cancelled configuration has none. The planner used its cached model.
+A host that could not build that model counted as unable to audit, so the worker audited its own runs.
+
+**Fix.** Auditors and hosts verify such a plan before an estimate's run. If a host fails with it, the estimate gets a new plan, and `has_other_plan`.
+
+**Test.** `test_an_estimate_does_not_use_the_wrong_plan_of_a_cancelled_configuration`.
+
+**Cost.** One more build of the plan on each such machine. If a host fails such an estimate for another cause, its shots run again before it fails.
