@@ -305,3 +305,33 @@ def test_the_last_batch_of_a_twice_slower_processor_is_repeated(slowdown, run_co
     simulation.add_machine(1, is_worker=True)
     simulation.run_until_idle(timeout=600)
     assert job.finished_at < 250 and simulation.timeline_count == run_count
+
+
+def create_small_host(simulation):
+    """Return a host that lacks the memory for every job of one batch."""
+    host = simulation.add_machine(2)
+    host.failure = lambda job: (
+        ("unsupported", "it needs 200 B", 200) if job.batch_count == 1 else None
+    )
+    return host
+
+
+@pytest.mark.parametrize("waiting_count", [10, 50])
+def test_sweeps_that_wait_for_a_larger_machine_block_no_other_sweep(waiting_count):
+    create_small_host(simulation := Simulation(0))
+    simulation.submit("ada", 1, 1, 0.1, 0.1)
+    jobs = simulation.submit("ada", 20, 4, 0.1, 0.1)
+    for _ in range(waiting_count):
+        simulation.submit("ada", 1, 1, 0.1, 0.1)
+    simulation.run(60)
+    assert all(job.finished_at for job in jobs)
+
+
+def test_a_configuration_that_only_a_drained_host_may_run_has_a_reason():
+    create_small_host(simulation := Simulation(0))
+    drained = simulation.add_machine(2)
+    simulation.scheduler.handle_event(drained.info.name, 0, Availability(False, False), 0)
+    simulation.submit("ada", 1, 1, 0.1, 0.1)
+    simulation.run(10)
+    [reason] = get_wait_reasons(simulation)
+    assert "it needs 200 B; a drained or starting host" in reason

@@ -139,7 +139,7 @@ class Dispatcher:
                 end_key = partial(self._end_key, key, phase, Verdict("failed", reason))
                 self._tasks.start_once(f"end {key}", end_key)
         term.scheduler.decay_recent_usage(now)
-        lacks_hosts = not state.members.keys() <= term.streams.keys()
+        lacks_hosts = not all(map(term.scheduler.has_executor, state.members))
         term.scheduler.review_restrictions(lacks_hosts or state.accepts_workers(time.time()))
 
     def _grant_leases(self, term: _Term, caller: str | None = None) -> None:

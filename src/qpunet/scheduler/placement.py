@@ -287,7 +287,12 @@ class Placement:
             if task := self._join_family(machine, sweep, copy_ratio):
                 return task
         while background := user.find_background_sweep():
-            if (task := self.start_family(machine, background)) or background.waiting:
+            if task := self.start_family(machine, background):
+                return task
+            if background.waiting:  # This machine cannot run it, which must not block the others.
+                break
+        for sweep in user.sample_waiting_sweeps() if background else ():
+            if sweep not in sweeps and (task := self.start_family(machine, sweep)):
                 return task
         for sweep in user.list_oldest() if copy_ratio < _MIN_COPY_RATIO else ():
             if task := self._join_family(machine, sweep, copy_ratio):

@@ -168,6 +168,10 @@ class Scheduler:
         else:
             self._close_session(sessions.pop(session_id))
 
+    def has_executor(self, host: str) -> bool:
+        """Return whether `host` has stated its own cores, memory and decoders."""
+        return any(not x.machine.is_worker for x in self._sessions.get(host, {}).values())
+
     def review_restrictions(self, may_gain_machines: bool) -> None:
         """Find the works that no machine can run. Without `may_gain_machines`, they end."""
         machines, hosts = self._machines.by_name.values(), self._machines.hosts
@@ -190,6 +194,10 @@ class Scheduler:
                 )
             if runnable[needs]:
                 restriction.version_missing_since = None
+                active_machines = (machine for machine in machines if machine.runner_count)
+                if restriction.host_reason and not restriction.has_machine(active_machines):
+                    remedy = "; a drained or starting host has not tried it"
+                    self._wait_reasons[work.key] = restriction.describe_wait() + remedy
                 continue
             self._wait_reasons[work.key] = restriction.describe_wait()
             if any(map(restriction.has_replacement_version, machines)):

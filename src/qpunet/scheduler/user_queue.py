@@ -28,6 +28,7 @@ _MAX_FAMILY_SIZE = 12
 
 _JOINABLE_AGE_S = 0.5
 _MAX_LISTED_SWEEP_COUNT = 64
+_WAITING_SAMPLE_SIZE = 16
 
 
 @dataclass(eq=False, slots=True)
@@ -152,6 +153,7 @@ class UserQueue:
         self._foreground: dict[SweepQueue, None] = {}
         self._is_foreground_stale = False
         self._shares = FairShare()
+        self._waiting_offset = 0
 
     @property
     def sweep_count(self) -> int:
@@ -223,6 +225,13 @@ class UserQueue:
         self.update_indices()
         sweeps = (sweep for sweep in self._waiting_by_size if sweep not in self._foreground)
         return next(sweeps, None)
+
+    def sample_waiting_sweeps(self) -> list[SweepQueue]:
+        """Return a bounded number of the sweeps that have a waiting configuration, in turn."""
+        self.update_indices()
+        start = self._waiting_offset if self._waiting_offset < len(self._waiting_by_size) else 0
+        self._waiting_offset = start + _WAITING_SAMPLE_SIZE
+        return list(self._waiting_by_size[start : self._waiting_offset])
 
     def get_rank(self, sweep: SweepQueue) -> tuple[bool, float]:
         """Return a sort key: of this user's sweeps, the one with the lowest is served first."""
