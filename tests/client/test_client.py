@@ -2,6 +2,7 @@ import dataclasses
 import socket
 import subprocess
 import sys
+from unittest.mock import Mock
 
 import numpy as np
 import psutil
@@ -182,3 +183,12 @@ with qpunet.LocalCluster({str(tmp_path / "cluster")!r}, hosts=1, qpu_nodes=2, co
             os.close(other_user)
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+def test_watch_progress_yields_a_change_of_only_the_reason():
+    replies = [
+        {"state": "running", "revision": "1", "configurations": [{"reason": reason}]}
+        for reason in (None, None, "waiting for a worker")
+    ]
+    client = Mock(_poll_progress=lambda _: iter(replies))
+    assert list(Client.watch_progress(client, "sweep")) == replies[1:]

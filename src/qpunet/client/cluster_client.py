@@ -171,7 +171,8 @@ class Client:
         """Yield the value of `get_progress` now and whenever it changes, until the sweep ends."""
         previous = None
         for progress in self._poll_progress(sweep_id):
-            current = progress["revision"], progress.get("uncommitted_shots")
+            # A wait changes `reason` and `queue_position` without a new revision.
+            current = [progress.get(x) for x in ("revision", "uncommitted_shots", "configurations")]
             if current != previous or progress["state"] in FINAL_STATES:
                 yield progress
             previous = current
