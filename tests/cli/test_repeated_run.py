@@ -2,12 +2,15 @@
 
 import json
 import shutil
+from unittest.mock import Mock
 
 import pytest
 
 from qpunet import Results
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.cli.run_command import _repeat_requested_estimates
 from qpunet.deployment import launcher
+from qpunet.errors import InvalidInputError
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
 from tests.support.commands import read_json_output
 
@@ -142,3 +145,14 @@ def test_each_estimate_is_repeated_with_its_own_precision(tmp_path):
     (output / ".runs" / "scope").write_text("another")
     estimates = [row["estimate"] for row in read_json_output(*command)["configurations"]]
     assert [estimate and estimate["precision"] for estimate in estimates] == [2, 4, None]
+
+
+def test_a_cluster_that_rejects_indices_repeats_estimates_with_the_tightest_precision(
+    tmp_path, monkeypatch
+):
+    estimates = [{"state": "completed", "precision": precision} for precision in (3, 2)]
+    rows = [{"parameters": {}, "engine_version": 3, "estimate": x} for x in estimates]
+    monkeypatch.setattr(Results, "from_file", lambda _: Mock(sweep_id=None, configurations=rows))
+    client = Mock(request=Mock(side_effect=InvalidInputError("unknown key 'indices'")))
+    _repeat_requested_estimates(client, create_sweep(sweep={"seed": [0, 1]}), "new", tmp_path)
+    client.estimate.assert_called_once_with("new", precision=2)

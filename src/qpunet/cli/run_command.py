@@ -162,7 +162,16 @@ def _repeat_requested_estimates(
     if len(former.configurations) != len(sweep) or not all(are_equal):
         print_message(f"The estimates in {output} are not repeated, because the sweep has changed")
     elif len(distinct_precisions) > 1 or "cancelled" in states:
-        _request_estimates(client, sweep_id, precisions)
+        try:
+            _request_estimates(client, sweep_id, precisions)
+        except InvalidInputError as error:  # A cluster of 0.3.0 or earlier rejects the key.
+            if "indices" not in str(error):
+                raise
+            precision = min(distinct_precisions)
+            print_message(
+                f"This cluster cannot select estimates, so all get precision {precision:g}"
+            )
+            client.estimate(sweep_id, precision=precision)
     else:  # With new samples, other configurations may need an estimate too.
         client.estimate(sweep_id, precision=distinct_precisions.pop())
 
