@@ -43,9 +43,13 @@ _CIRCUITS = {"tiny": (3, 3, 4), "reference": (31, 54, 52)}
 """By name: the distance, the rounds and the QPUs."""
 
 _PROCESS_COUNT = 10
+_DECODER = "tesseract"
+"""The workers state a version that no host has, since a host's audit would refute their results."""
 
 
-def create_sweep(options: argparse.Namespace, family_count: int, shots: int) -> Sweep:
+def create_sweep(
+    options: argparse.Namespace, family_count: int, shots: int, decoder: str = "auto"
+) -> Sweep:
     """Return families of two bases at five fidelities, each with a seed of its own."""
     distance, rounds, qpu_count = _CIRCUITS[options.circuit]
     return Sweep(
@@ -54,6 +58,7 @@ def create_sweep(options: argparse.Namespace, family_count: int, shots: int) -> 
         qpu={"t2": "60 s"},
         plan={"partition": "graph", "remote_gate": "gate"},
         shots=shots,
+        decoder=decoder,
         batch_size=16384,
         sweep={
             "circuit.generator": [f"surface_code:rotated_memory_{basis}" for basis in "xz"],
@@ -87,7 +92,12 @@ async def compute_known_digest(directory: Path) -> str:
 
 def run_workers(worker_file: Path, encoded: bytes, known_digest: str, count: int) -> None:
     async def run_worker(index: int) -> None:
-        request = OpenSession(simulation.describe_executor(f"{os.getpid()}:{index}"), known_digest)
+        info = msgspec.structs.replace(
+            simulation.describe_executor(f"{os.getpid()}:{index}"),
+            decoders=frozenset([_DECODER]),
+            decoder_versions={_DECODER: "simulated"},
+        )
+        request = OpenSession(info, known_digest)
         connector, executor = HostConnector(credential), SimulatedExecutor(simulation)
         while True:
             with contextlib.suppress(UnavailableError):
@@ -154,7 +164,9 @@ def run_benchmark(directory: Path, client: Client, options: argparse.Namespace) 
         settings = add_user(client, f"user-{index}")
         endpoints = tuple(np.roll(settings.endpoints, index).tolist())
         reader = Client(dataclasses.replace(settings, endpoints=endpoints))
-        sweep = create_sweep(options, options.configurations // 10, 16384 * options.batches)
+        sweep = create_sweep(
+            options, options.configurations // 10, 16384 * options.batches, _DECODER
+        )
         readers.append((reader, reader.submit(sweep)))
     arguments = directory / "worker.toml", encoded, known_digest, options.workers // _PROCESS_COUNT
     context, processes = multiprocessing.get_context("spawn"), []

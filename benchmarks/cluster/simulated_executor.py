@@ -36,7 +36,7 @@ class Simulation(msgspec.Struct, dict=True):
 
     def __post_init__(self) -> None:
         result = replace(self.result, costs={"qpu_cpu_ns": int(1e9 * self.batch_seconds)})
-        self.results = [perturb_result(result) for _ in range(_RESULT_COUNT)]
+        self.results = [perturb_result(result, seed) for seed in range(_RESULT_COUNT)]
 
     def describe_executor(self, name: str) -> reports.ExecutorInfo:
         return reports.ExecutorInfo(name, name, self.core_count, self.core_count, 1 << 32)
@@ -59,11 +59,12 @@ def build_samples(configuration: Configuration, directory: Path) -> tuple[Plan, 
     return plan, model, BatchResult(shot_count, qpu_records, link_statistics, tally)
 
 
-def perturb_result(result: BatchResult) -> BatchResult:
+def perturb_result(result: BatchResult, seed: int | None = None) -> BatchResult:
     """Return `result` with new digests and counts, so that it compresses like a new batch."""
-    records = [replace(r, digest=random.randbytes(16).hex()) for r in result.qpu_records]
+    generator = random.Random(seed)
+    records = [replace(r, digest=generator.randbytes(16).hex()) for r in result.qpu_records]
     counts = {
-        name: [count + random.getrandbits(count.bit_length() // 2) for count in values]
+        name: [count + generator.getrandbits(count.bit_length() // 2) for count in values]
         for name, values in msgspec.structs.asdict(result.link_statistics).items()
         if isinstance(values, list)
     }
