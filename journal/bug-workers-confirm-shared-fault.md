@@ -39,3 +39,21 @@ So hosts limit the rate of very small sweeps, and of a sweep that only one worke
   repetition and 51% for 31, and certainty halves the throughput. A comparison with the other batches' counts does not help:
   below a rate of 1e-4, a batch of 16,384 shots expects under 2 errors, so 0 is no outlier. Nor can a worker prove its count more
   cheaply than by a repetition, since the checker needs every shot's syndrome.
+
+## Why no sample can close these
+
+Take any rule that completes a configuration with a worker's batch b that no other machine has computed. In a second execution, that worker
+adds 1 to the errors of b and is otherwise correct. The report is well formed, a correct worker could have sent it for another seed, and every other
+message is equal. So the rule accepts it, or it also rejects correct counts. A hash of the per-shot results does not help, since the worker hashes
+what it computed, and a check of s of n shots finds one wrong shot with probability s/n. A cryptographic proof of the computation would cost far
+more than a repetition. A second worker's repetition fails in the same way if both have the fault.
+
+| Guarantee | What it needs | Cost (extrapolated, not built) |
+|---|---|---|
+| No single faulty worker commits a wrong count | Every batch on two hostnames, and one stored attestation for each batch | A reference configuration on one worker runs 122 batches instead of 62, so sampling has 51% of its throughput. |
+| Nor do two workers with one fault | Every batch on a host | Workers add no throughput. |
+| The same for a plug-in | Exact comparison too | A plug-in with random predictions refutes every worker. |
+
+Two partial steps were considered and not built. A host could take each sweep's last audit, but that checks one worker, and only a fault that
+lasts. The auditor's count of a plug-in could be compared with the worker's whole sum, but that still needs about 3 errors in the audited batch
+of at most 512 shots by default, so it finds nothing below a rate of about 0.5%.
