@@ -243,6 +243,7 @@ def test_statement_has_its_specified_meaning(statements, expected):
         ("qubit[2] q; ctrl @ gpi(0.0) q[0], q[1];", "CX 0 1\n"),
         ("qubit q;\n#pragma braket noise bit_flip(1/4) q", "X_ERROR(0.25) 0\n"),
         ('OPENQASM 2.0; include "qelib1.inc"; qreg q[1]; rx(1/2*pi) q;', "SQRT_X 0\n"),
+        ("qubit q; gphase(1/2); h q;", "H 0\n"),
         ("h $0; barrier; h $1;", "H 0\nI[barrier] 0 1\nH 1\n"),
         (
             'OPENQASM 2.0; include "hqslib1.inc"; qreg q[2]; creg a[2]; creg b[3];'
@@ -278,6 +279,7 @@ def test_dialect_has_its_vendors_meaning(program, expected):
         ("rx(1/2*pi) q[0];", "write 0.5"),
         ("rx(1/2) q[0];", "write 0.5"),
         ("ctrl @ gphase(pi * (-3/2)) q[0];", "write -1.5"),
+        ("gate g a { gphase(1/2*pi); } ctrl @ g q[0], q[1];", "write 0.5"),
         ("const float half = 1/2; rx(half * pi) q[0];", "write 0.5"),
         ("gate g(t) a { rx(1/2*t) a; } g(pi) q[0];", "write 0.5"),
         ("for int i in [0:1] { rz(i / 2 * pi) q[0]; }", "write 0.5"),

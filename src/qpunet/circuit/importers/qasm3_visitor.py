@@ -142,8 +142,9 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
             node.name.name, build_gate, len(node.arguments), len(node.qubits), node, context
         )
 
-    def _resolve_angle(self, node: Any, context: Any) -> float:
-        angle, angle_type = ConstantResolver(context, strict=False).resolve_real(node)
+    def _resolve_angle(self, node: Any, context: Any, has_effect: bool = True) -> float:
+        resolver = ConstantResolver(context, strict=False)
+        angle, angle_type = resolver.resolve_real(node) if has_effect else resolver.resolve(node)
         if not isinstance(angle_type, _INTEGER_TYPES | types.Angle | types.Float):
             raise_from_node(node, f"expected an angle, found {angle_type.pretty()}")
         if not isinstance(angle, int | float):
@@ -189,7 +190,9 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
         return context
 
     def visit_QuantumPhase(self, node: Any, context: Any) -> Any:
-        angle = self._resolve_angle(node.argument, context)
+        """A control makes a phase observable, and any call of a defined gate may have one."""
+        has_effect = bool(node.modifiers) or context.scope is Scope.GATE
+        angle = self._resolve_angle(node.argument, context, has_effect)
         self._append_gate(GlobalPhaseGate(angle), node, context)
         return context
 
