@@ -73,13 +73,13 @@ def test_qiskit_gates_with_equal_names_stay_distinct():
             "g q[0]; barrier q; measure q[2] -> a[0]; measure q[1] -> b[0]; if (a == 1) y q[0];"
             "if (a == 0) x q[1]; reset q[2];",
             "H 0 1 2\nSQRT_X 1\nS 0\nI[barrier] 0 1 2\nM 2 1\n"
-            "CY rec[-2] 0\nX 1\nCX rec[-2] 1\nR 2\n",
+            "CY rec[-2] 0\nX[gate_part] 1\nCX rec[-2] 1\nR 2\n",
         ),
         (QASM2_HEADER + "gate sx x { h x; }\nsx q[0];", "H 0\n"),
         (
             QASM3_HEADER + "for int i in [0:1] { h q[0]; b[1] = measure q[0];"
             "if (b[1]) { x q[1]; } else { z q[2]; } } if (b[0]) x q[0];",
-            "H 0\nM 0\nCX rec[-1] 1\nZ 2\nCZ rec[-1] 2\n" * 2,
+            "H 0\nM 0\nCX rec[-1] 1\nZ[gate_part] 2\nCZ rec[-1] 2\n" * 2,
         ),
     ],
     ids=["qasm2", "redefined_gate", "qasm3"],

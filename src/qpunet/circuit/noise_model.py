@@ -19,6 +19,7 @@ from qpunet.circuit.instructions import (
 )
 from qpunet.circuit.parser import validate_circuit_text
 from qpunet.circuit.scanner import GATE_NAMES, ScannedText, scan_text
+from qpunet.circuit.waits import GATE_PART_TAG
 from qpunet.errors import InvalidInputError
 
 _Rewrite = Callable[[bytes, Items], Items]
@@ -66,6 +67,8 @@ def _is_operation(instruction: Instruction) -> bool:
     if instruction.name == "II":
         return False
     gate = instruction.gate
+    if gate.is_unitary and gate.is_single_qubit_gate and instruction.tag.lower() == GATE_PART_TAG:
+        return False
     is_gate = gate.is_unitary and not (instruction.is_wait or instruction.is_noiseless)
     return bool(is_gate or gate.is_reset or instruction.is_measurement)
 

@@ -139,12 +139,12 @@ class _Translator:
         self._append_operations(markers[is_kept], instructions[is_kept], 0)
 
     def add_single_qubit_gates(self, name: str, targets: Array) -> None:
-        is_wait = name == "I" and np.isin(self.owners[targets], list(self.scanned.waits))
+        is_instant = np.isin(self.owners[targets], [*self.scanned.waits, *self.scanned.gate_parts])
         self._emit_operations(
             targets,
             kind=model.GATE1,
             code=SINGLE_QUBIT_CODES[name],
-            duration=np.where(is_wait, model.INSTANT, model.ONE_QUBIT_GATE_TIME),
+            duration=np.where(is_instant, model.INSTANT, model.ONE_QUBIT_GATE_TIME),
             a=self.values[targets],
         )
 

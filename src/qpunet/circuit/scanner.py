@@ -26,7 +26,7 @@ from qpunet.circuit.text import (
     parse_arguments,
     split_chunks,
 )
-from qpunet.circuit.waits import parse_wait_tag
+from qpunet.circuit.waits import GATE_PART_TAG, parse_wait_tag
 from qpunet.errors import InvalidInputError
 from qpunet.spec.text_files import decode_lines
 
@@ -89,6 +89,7 @@ class ScannedText:
         arguments: the distinct argument lists. Entry 0 is empty.
         delimiters: balanced, in text order.
         waits: the `parse_wait_tag` of each `I` instruction that has one, by instruction.
+        gate_parts: the instructions with `GATE_PART_TAG`.
     """
 
     text: bytes
@@ -97,6 +98,7 @@ class ScannedText:
     arguments: list[tuple[float, ...]]
     delimiters: list[BlockDelimiter]
     waits: dict[int, tuple[int, float]]
+    gate_parts: list[int]
 
     def build_error(self, instruction: int, problem: str) -> InvalidInputError:
         """Return an error that quotes the line of the instruction with index `instruction`."""
@@ -183,6 +185,7 @@ class _Scanner:
         self.argument_indices = {"": 0}
         self.delimiters: list[BlockDelimiter] = []
         self.waits: dict[int, tuple[int, float]] = {}
+        self.gate_parts: list[int] = []
         self.open_block_lines: list[int] = []
         self.next_line = 1
         self.instruction_count = 0
@@ -210,6 +213,11 @@ class _Scanner:
         for index in np.flatnonzero(_IS_IDENTITY[gates[rows]]).tolist():
             if tag := tags[row := int(rows[index])]:
                 self._scan_wait(names[row], tag, self.instruction_count + index, row)
+        self.gate_parts += [
+            index
+            for index, row in enumerate(rows.tolist(), self.instruction_count)
+            if tags[row] == GATE_PART_TAG
+        ]
         target_lists = [targets[row] for row in rows.tolist()]
         scanned = _scan_targets(target_lists, self.instruction_count)
         self.targets.append(scanned)
@@ -271,7 +279,15 @@ class _Scanner:
             for source in self.argument_indices
         ]
         instructions, targets = np.concatenate(self.instructions), np.concatenate(self.targets)
-        return ScannedText(self.text, instructions, targets, arguments, self.delimiters, self.waits)
+        return ScannedText(
+            self.text,
+            instructions,
+            targets,
+            arguments,
+            self.delimiters,
+            self.waits,
+            self.gate_parts,
+        )
 
 
 def scan_text(text: str | bytes) -> ScannedText:

@@ -1,4 +1,4 @@
-"""The Stim tags that make qubits wait: `I[delay=5ms] 0 1` and `I[barrier] 0 1`."""
+"""The Stim tags that affect timing, such as `I[delay=5ms] 0 1` and `I[barrier] 0 1`."""
 
 import functools
 import math
@@ -8,6 +8,8 @@ from qpunet.circuit.model import BARRIER, DELAY
 from qpunet.spec.units import parse_time
 
 BARRIER_TAG = "[barrier]"
+GATE_PART_TAG = "[gate_part]"
+"""Marks a single-qubit gate that is part of another operation, and so has no time and no noise."""
 
 _WAIT_TAG = re.compile(r"\[\s*(?:barrier|delay\b\s*(=?)(.*?))\s*\]", re.IGNORECASE)
 

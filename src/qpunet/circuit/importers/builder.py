@@ -17,7 +17,7 @@ from qpunet.circuit.importers.rotations import RotationMerger
 from qpunet.circuit.importers.rounds import RecordSorter
 from qpunet.circuit.model import PAULI_NAMES
 from qpunet.circuit.result_order import format_result_order
-from qpunet.circuit.waits import BARRIER_TAG, format_delay_tag
+from qpunet.circuit.waits import BARRIER_TAG, GATE_PART_TAG, format_delay_tag
 
 _ONLY_PAULIS = "only Pauli gates may depend on a measurement"
 
@@ -97,7 +97,7 @@ class TextBuilder:
             for term in sorted(self.condition, key=sorted) if name != "I" else ():
                 self._used_qubits.add(qubit)
                 if not term:
-                    self._write(name, [qubit])
+                    self._write(name + GATE_PART_TAG, [qubit])
                 elif len(term) == 1:
                     self._write(f"C{name}", [f"rec[{min(term) - self._record_count}]", qubit])
                 else:
@@ -122,7 +122,8 @@ class TextBuilder:
         """Append `gates`, which may include channels and resets, with `qubits` as operands."""
         for gate, indices in gates:
             operands = tuple(qubits[index] for index in indices)
-            if isinstance(gate, str) and not (gate in GATE_DATA and GATE_DATA[gate].is_unitary):
+            name = gate.removesuffix(GATE_PART_TAG) if isinstance(gate, str) else ""
+            if isinstance(gate, str) and not (name in GATE_DATA and GATE_DATA[name].is_unitary):
                 self._flush_qubits(operands)
                 self._write_gate(gate, operands)
             elif self.condition == TRUE:
@@ -131,7 +132,7 @@ class TextBuilder:
             elif isinstance(gate, Rotation):
                 raise UnsupportedOperationError("is not a Clifford gate")
             else:
-                self._conditional_gates.append((gate, operands))
+                self._conditional_gates.append((name, operands))
 
     def add_measurement(self, name: str, target: object, qubits: Sequence[int]) -> Bit:
         """Append one measurement of `qubits`, which `target` spells, and return its result."""

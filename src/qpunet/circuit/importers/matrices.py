@@ -1,5 +1,6 @@
 """Recognition of Clifford gates by their matrices."""
 
+import itertools
 from collections.abc import Sequence
 from typing import Any, Literal, NamedTuple
 
@@ -16,6 +17,7 @@ from qpunet.circuit.gates import (
 )
 from qpunet.circuit.importers.errors import UnsupportedOperationError
 from qpunet.circuit.model import GATE1
+from qpunet.circuit.waits import GATE_PART_TAG
 
 MAX_MATRIX_QUBIT_COUNT = 5
 """A wider gate is read from its definition only."""
@@ -49,6 +51,30 @@ def _find_tableau(matrix: Array, endian: str) -> Any:
     return tableau
 
 
+def _convert_two_qubit_tableau(tableau: Any) -> Gates:
+    """Return one two-qubit gate with single-qubit parts, or the factors of a tensor product."""
+    operations = decompose_two_qubit_tableau(tableau)
+    names = [CONTROLLED_PAULI_NAMES[code] for kind, code, _, _ in operations if kind != GATE1]
+    gates: Gates = []
+    if len(names) > 1:
+        if len(names) == 2:  # CZSWAP keeps the weight of Z alone, so each such Pauli becomes Z.
+            for qubit, (pauli, name) in itertools.product(range(2), [("X", "H"), ("Y", "H_YZ")]):
+                if (
+                    tableau(stim.PauliString(f"{pauli}_" if qubit == 0 else f"_{pauli}")).weight
+                    == 1
+                ):
+                    gates.append((name + GATE_PART_TAG, (qubit,)))
+                    tableau.prepend(GATE_DATA[name].tableau, [qubit])
+        names = ["CZSWAP" if len(names) == 2 else "SWAP"]
+        operations = decompose_two_qubit_tableau(GATE_DATA[names[0]].tableau.then(tableau))
+    gates += [(name, (0, 1)) for name in names]
+    return gates + [
+        (SINGLE_QUBIT_NAMES[code] + GATE_PART_TAG * len(names), (a,))
+        for kind, code, a, _ in operations
+        if kind == GATE1
+    ]
+
+
 def convert_unitary(matrix: Array, endian: Literal["little", "big"]) -> Gates:
     """Return gates that equal `matrix` up to a phase; a single one if Stim has a name for it.
 
@@ -63,12 +89,7 @@ def convert_unitary(matrix: Array, endian: Literal["little", "big"]) -> Gates:
         if has_tableau and gate.tableau == tableau:
             return [(name, tuple(range(len(tableau))))]
     if len(tableau) == 2:
-        return [
-            (SINGLE_QUBIT_NAMES[code], (a,))
-            if kind == GATE1
-            else (CONTROLLED_PAULI_NAMES[code], (a, b))
-            for kind, code, a, b in decompose_two_qubit_tableau(tableau)
-        ]
+        return _convert_two_qubit_tableau(tableau)
     return [
         (instruction.name, tuple(target.value for target in group))
         for instruction in tableau.to_circuit()

@@ -17,7 +17,8 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit.gates import CONTROLLED_PAULI_NAMES, GATE_DATA, SINGLE_QUBIT_NAMES
 from qpunet.circuit.importers.errors import LocatedError, Location
-from qpunet.circuit.importers.matrices import MATRIX_TOLERANCE, Rotation
+from qpunet.circuit.importers.matrices import MATRIX_TOLERANCE, Rotation, convert_unitary
+from qpunet.circuit.waits import GATE_PART_TAG
 
 _SYNTHESIS_TOLERANCE = 1e-6
 """Two-qubit synthesis takes square roots of rounding errors, which gives errors near 1e-8."""
@@ -28,7 +29,8 @@ _SWAPPED = np.ix_([0, 2, 1, 3], [0, 2, 1, 3])
 @functools.cache
 def _get_matrix(name: str) -> Array:
     """Stim's matrices have single precision, which normalizing the rows makes double."""
-    matrix: Array = GATE_DATA[name].tableau.to_unitary_matrix(endian="big").astype(np.complex128)
+    tableau = GATE_DATA[name.removesuffix(GATE_PART_TAG)].tableau
+    matrix: Array = tableau.to_unitary_matrix(endian="big").astype(np.complex128)
     matrix /= np.linalg.norm(matrix[0])
     return matrix
 
@@ -110,6 +112,9 @@ class RotationMerger:
         if isinstance(gate, str) and self.residuals.keys().isdisjoint(qubits):
             self._write_gate(gate, qubits)
             return
+        is_single_gate = all(
+            len(self.residuals[q].qubits) == 1 for q in qubits if q in self.residuals
+        )
         residual = self._join_residuals(qubits, location)
         matrix = _get_matrix(gate) if isinstance(gate, str) else gate.matrix
         residual.has_t_gate |= isinstance(gate, Rotation) and gate.is_t_gate
@@ -119,9 +124,10 @@ class RotationMerger:
             matrix = matrix[_SWAPPED]
         residual.matrix = matrix @ residual.matrix
         if len(qubits) == 2:
-            self._split_residual(residual)
+            self._split_residual(residual, is_single_gate)
         else:
-            residual.gate_counts[qubits[0]] += 1
+            is_part = isinstance(gate, str) and gate.endswith(GATE_PART_TAG)
+            residual.gate_counts[qubits[0]] += not is_part
             if isinstance(gate, Rotation):
                 self._write_if_clifford(residual)
 
@@ -154,15 +160,22 @@ class RotationMerger:
         self.residuals.update(dict.fromkeys(qubits, first))
         return first
 
-    def _split_residual(self, residual: _Residual) -> None:
+    def _split_residual(self, residual: _Residual, is_single_gate: bool) -> None:
+        """`is_single_gate` says whether `residual` has absorbed only one two-qubit gate."""
         sequences, inverses = _list_entanglers()
         if (factorization := _factor_matrix(residual.matrix, inverses)) is None:
             return
         index, factors = factorization
         for qubit in residual.qubits:
             self._write_identities(qubit, residual.gate_counts[qubit] - 1)
-        for name in sequences[index]:
-            self._write_gate(name, residual.qubits)
+        gates = [(name, residual.qubits) for name in sequences[index]]
+        if is_single_gate and len(gates) > 1:
+            gates = [
+                (str(gate), tuple(residual.qubits[i] for i in operands))
+                for gate, operands in convert_unitary(inverses[index].conj().T, "big")
+            ]
+        for name, qubits in gates:
+            self._write_gate(name, qubits)
         for qubit, factor in zip(residual.qubits, factors, strict=True):
             part = _Residual((qubit,), factor, residual.location, residual.has_t_gate, True)
             part.gate_counts[qubit] = min(residual.gate_counts[qubit], 1)
@@ -180,6 +193,7 @@ class RotationMerger:
             return False
         self._write_identities(qubit, residual.gate_counts[qubit] - (name != "I"))
         if name != "I":
-            self._write_gate(name, residual.qubits)
+            tag = "" if residual.gate_counts[qubit] else GATE_PART_TAG
+            self._write_gate(name + tag, residual.qubits)
         del self.residuals[qubit]
         return True

@@ -1,0 +1,84 @@
+"""An imported operation has the time and the noise of one, however Stim spells it."""
+
+import numpy as np
+import pytest
+import stim
+from qiskit import QuantumCircuit
+from qiskit.quantum_info import Operator, random_clifford
+
+from qpunet import Sweep
+
+
+def build_sweep(circuit, qpu_count=1, **options):
+    return Sweep(circuit={"path": circuit, **options}, network={"qpu_count": qpu_count})
+
+
+def convert_circuit(circuit, **options):
+    sweep = build_sweep(circuit, **options)
+    text = sweep.submission.get_circuit_text(sweep.configurations[0])
+    return stim.Circuit(text.decode() if isinstance(text, bytes) else text)
+
+
+def list_channels(circuit, model):
+    converted = convert_circuit(circuit, noise=0.01, noise_model=model)
+    return [str(line) for line in converted if stim.gate_data(line.name).is_noisy_gate]
+
+
+def predict_duration(circuit, qpu_count=1):
+    summary = build_sweep(circuit, qpu_count)._compile_configuration(0).summary
+    return summary["predicted"]["mean_duration_s"]
+
+
+def build_circuit(append_gates):
+    circuit = QuantumCircuit(2, 2)
+    append_gates(circuit)
+    circuit.measure([0, 1], [0, 1])
+    return circuit
+
+
+@pytest.mark.parametrize(
+    "append_gate",
+    [
+        lambda circuit: circuit.ecr(0, 1),
+        lambda circuit: circuit.rzx(np.pi / 2, 0, 1),
+        lambda circuit: circuit.cx(0, 1, ctrl_state=0),
+    ],
+)
+def test_gate_without_a_name_in_stim_costs_as_much_as_cx(append_gate):
+    circuit, reference = build_circuit(append_gate), build_circuit(lambda c: c.cx(0, 1))
+    for model in ("standard", "si1000"):
+        assert list_channels(circuit, model) == list_channels(reference, model)
+    for qpu_count in (1, 2):
+        expected_s = predict_duration(reference, qpu_count)
+        assert predict_duration(circuit, qpu_count) == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_two_qubit_clifford_is_at_most_one_two_qubit_gate(seed):
+    circuit = QuantumCircuit(2)
+    circuit.unitary(random_clifford(2, seed).to_matrix(), [0, 1])
+    expected = stim.Tableau.from_unitary_matrix(Operator(circuit).data, endian="little")
+    assert (convert_circuit(circuit) + stim.Circuit("I 1")).to_tableau() == expected
+    if expected.x_output(0)[1] or expected.z_output(0)[1]:
+        assert list_channels(circuit, "standard") == ["DEPOLARIZE2(0.01) 0 1"]
+
+
+def test_gate_between_cancelling_rotations_stays_one_gate():
+    circuit = QuantumCircuit(2)
+    circuit.rz(0.3, 0)
+    circuit.iswap(0, 1)
+    circuit.rz(-0.3, 1)
+    assert convert_circuit(circuit).to_tableau() == stim.Tableau.from_named_gate("ISWAP")
+    assert list_channels(circuit, "standard") == ["DEPOLARIZE2(0.01) 0 1", "DEPOLARIZE1(0.01) 0 1"]
+
+
+def test_feedback_on_zero_costs_as_much_as_feedback_on_one():
+    circuits = [QuantumCircuit(2, 2), QuantumCircuit(2, 2)]
+    for value, circuit in enumerate(circuits):
+        circuit.measure(0, 0)
+        with circuit.if_test((circuit.clbits[0], value)):
+            circuit.x(1)
+        circuit.measure(1, 1)
+        assert convert_circuit(circuit).reference_sample().tolist() == [False, not value]
+    assert list_channels(circuits[0], "si1000") == list_channels(circuits[1], "si1000")
+    assert predict_duration(circuits[0]) == predict_duration(circuits[1])
