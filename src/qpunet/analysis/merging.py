@@ -276,6 +276,11 @@ def merge_results(documents: Sequence[Mapping[str, Any]], name: str | None = Non
     """Return one results document with each distinct result of `documents`, renumbered."""
     if not documents:
         raise InvalidInputError("there are no results to merge")
+    for document in documents:
+        if not (isinstance(document, Mapping) and "configurations" in document):
+            raise InvalidInputError(
+                f"merge got a {type(document).__name__}: expected one Results for each argument"
+            )
     runs = (
         {
             "source": {"sweep_id": document["sweep_id"], "index": result["index"]},

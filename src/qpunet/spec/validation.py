@@ -63,6 +63,8 @@ def check_index(name: str, value: object, count: int) -> int:
 
 def match_choice(value: object, choices: Sequence[str]) -> str:
     """Return the entry of `choices` that `value` spells, ignoring case and `-` against `_`."""
+    if value is None:  # It could mean the choice "none" or the default.
+        raise ValueError(f"expected one of {', '.join(choices)}; omit the key for its default")
     spelling = str(value).strip().lower().replace("-", "_")
     for choice in choices:
         if choice.replace("-", "_") == spelling:
