@@ -11,7 +11,7 @@ the election.
 
 **Cost.** A few probes at each change of leader. The gain of this change by itself is not recorded.
 
-**Still open.** On an idle machine, three runs of 110 s alternated with 0.3.0. The worst times were 5.5, 5.7 and 5.2 s, against 10.0, 4.4 and
+**Not the only cause;** see [bug-estimates-regain-priority.md](bug-estimates-regain-priority.md). On an idle machine, three runs of 110 s alternated with 0.3.0. The worst times were 5.5, 5.7 and 5.2 s, against 10.0, 4.4 and
 6.8 s. In the logs of four slow cases on a busy machine, the new term began within 1.9 s, a request had committed by 2.6 s, and the paused
 nodes were known by 2.9 s. The rest passed before the probe's next batch. In three of the four, no survivor retried a batch, so their cores were
 probably compiling other sweeps. That was not confirmed. The runs had 63 to 71 sweeps, against 81 to 103 with 0.3.0 and its own harness.

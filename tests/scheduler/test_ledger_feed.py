@@ -132,3 +132,18 @@ def test_batches_that_are_dropped_with_a_plan_are_leased_again(ledger):
     for _ in range(200):
         cluster.run_step()
     assert ledger.state.get_status(key).state == "completed"
+
+
+@pytest.mark.parametrize("has_run", [False, True])
+def test_new_leader_gives_priority_only_to_an_estimate_without_a_result(ledger, has_run):
+    key = ledger.start_configuration(shots=100)
+    ledger.apply(create_batch(key, 0, errors=0))
+    ledger.apply(RequestEstimates(key.sweep_id, [0], 1.3, ledger.state.position.index))
+    ledger.apply(build_publication(ledger.state, key))
+    if has_run:
+        runs_key = ledger.state.get_estimate(key).runs_key
+        ledger.apply(CommitEstimateRun(key, runs_key, 0, RunResult(1e-9, 0, 0, 1)))
+    cluster = Cluster(ledger, seed=0)
+    cluster.feed.update_key(key)
+    sweep = cluster.scheduler.queue.works[key].sweep
+    assert (sweep in sweep.user.priority_sweeps) != has_run

@@ -119,7 +119,10 @@ class LedgerFeed:
         if key.sweep_id not in self._queue.sweeps:
             sweep = self._state.sweeps[key.sweep_id]
             request_index = max(sweep.submission_index, sweep.estimate_request_index)
-            has_priority = phase == "estimate" or sweep.committed_shots == sweep.reused_shots
+            has_priority = sweep.committed_shots == sweep.reused_shots
+            if phase == "estimate":
+                runs_key = self._state.active_estimates[key].runs_key
+                has_priority = not self._state.get_estimate_runs(runs_key)
             self._queue.add_sweep(key.sweep_id, sweep.owner, request_index, has_priority)
         status = self._state.active_statuses.get(key)
         shot_count = status.requested_shots if status else MIN_RUN_COUNT * SHOTS_PER_RUN
