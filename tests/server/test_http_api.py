@@ -144,6 +144,18 @@ def test_what_does_not_exist_is_named(shared_cluster):
         assert (reply.status_code, expected_message in reply.json()["detail"]) == (404, True)
 
 
+def test_estimate_requests_with_one_key_and_other_indices_both_take_effect(shared_cluster):
+    sweep = create_sweep(shots=1, sweep={"seed": [1, 2]})
+    sweep_id, session = shared_cluster.client.run(sweep)["sweep_id"], shared_cluster.open_session()
+    for index in (0, 1):
+        path, headers = f"/v1/sweeps/{sweep_id}/estimate", {"Idempotency-Key": "key"}
+        reply = session.post(path, json={"indices": [index]}, headers=headers)
+        assert reply.json()["estimate_indices"] == [index]
+    rows = shared_cluster.client.get_progress(sweep_id)["configurations"]
+    shared_cluster.client.cancel(sweep_id)
+    assert [row["estimate"] is not None for row in rows] == [True, True]
+
+
 def test_the_largest_sweep_is_accepted_and_a_large_bad_one_gets_its_cause(shared_cluster):
     session = shared_cluster.open_session()
     body = encode_submission(shots=ENDLESS_SHOTS, batch_size=1 << 16)

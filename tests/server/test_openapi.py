@@ -1,5 +1,7 @@
 """Generated requests get only the replies that the OpenAPI document describes."""
 
+import re
+
 import schemathesis
 from hypothesis import HealthCheck, given, settings
 from schemathesis.checks import not_a_server_error
@@ -51,3 +53,10 @@ def test_replies_conform(tmp_path):
             check_operation(operation, schemathesis.GenerationMode.POSITIVE, cluster, sweep_id)
             if operation.body or operation.query:
                 check_operation(operation, schemathesis.GenerationMode.NEGATIVE, cluster, sweep_id)
+
+
+def test_every_reference_has_its_schema(shared_cluster):
+    reply = shared_cluster.open_session().get("/openapi.json")
+    names = set(re.findall(r'"#/components/schemas/([^"]+)"', reply.text))
+    assert "Submission" in names
+    assert names <= reply.json()["components"]["schemas"].keys()

@@ -24,7 +24,6 @@ from qpunet.server import (
 from qpunet.server.bodies import SCHEMA_REFERENCE, JsonResponse
 from qpunet.server.metrics import Metrics
 from qpunet.server.views import SweepViews
-from qpunet.spec.configuration import EstimateOptions
 from qpunet.spec.submission import Submission
 from qpunet.spec.validation import format_value
 
@@ -66,7 +65,7 @@ class _Application(FastAPI):
                 (model, "validation")
                 for model in (
                     Submission,
-                    EstimateOptions,
+                    sweep_routes.EstimateRequest,
                     models.RerunOptions,
                     models.NewAccount,
                     worker_routes.WorkerFileRequest,

@@ -29,7 +29,6 @@ from qpunet.server.bodies import JsonResponse, describe_body, read_body
 from qpunet.server.changes import (
     ChangesDependency,
     IdempotencyHeader,
-    RequestChanges,
     require_valid_caller,
 )
 from qpunet.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
@@ -168,14 +167,6 @@ async def _read_requested_precisions(state: LedgerState, sweep: StoredSweep) -> 
     return precisions
 
 
-async def _append_estimate_requests(
-    changes: RequestChanges, sweep_id: str, indices: list[int], precision: float, revision: int
-) -> None:
-    for part_index, part in itertools.groupby(indices, lambda index: index // _ESTIMATES_PER_ENTRY):
-        entry = RequestEstimates(sweep_id, list(part), precision, revision)
-        await changes.append(entry, precision, part_index)
-
-
 @router.post(
     "/{sweep_id}/rerun",
     status_code=status.HTTP_201_CREATED,
@@ -312,7 +303,9 @@ async def request_estimates(
     if other_plan and not indices:
         reason = describe_other_engine(sweep.sweep_id, other_plan.engine_version, ENGINE_VERSION)
         raise HTTPException(status.HTTP_409_CONFLICT, reason)
-    await _append_estimate_requests(changes, sweep.sweep_id, indices, precision, sweep.revision)
+    for part_index, part in itertools.groupby(indices, lambda index: index // _ESTIMATES_PER_ENTRY):
+        entry = RequestEstimates(sweep.sweep_id, list(part), precision, sweep.revision)
+        await changes.append(entry, precision, part_index, *options.indices or ())
     summary = views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id])
     return JsonResponse(summary | {"estimate_indices": indices})
 
