@@ -1,20 +1,29 @@
-"""The leader's handling of updates that arrive late or twice, on a real host."""
+"""The leader's handling of the hosts' updates, on a real host."""
 
+import contextlib
 from unittest.mock import Mock
 
 import pytest
 
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.errors import UnavailableError
-from qpunet.leases.reports import Availability, ExecutorInfo, Prepared
+from qpunet.leases.reports import Availability, ExecutorInfo, MemberFailed, Prepared
+from qpunet.ledger.entries import RegisterCertificate, RequestEstimates
 from qpunet.replication.etcd.binary import find_etcd
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.dispatcher import Dispatcher
+from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.scheduler.protocol import UPDATE, Empty, HostUpdate, SessionClosed, SessionOpened
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS
 from tests.support.ledger_cluster import run_async, wait_until
-from tests.support.ledger_entries import BATCH_SIZE, create_plan, create_sweep, get_key
+from tests.support.ledger_entries import (
+    BATCH_SIZE,
+    create_batch,
+    create_plan,
+    create_sweep,
+    get_key,
+)
 
 
 @run_async
@@ -69,4 +78,66 @@ async def test_a_host_without_a_session_may_still_bring_a_machine(
         dispatcher._review_term(term)
     finally:
         await host.stop()
-    review_restrictions.assert_called_with(expected)
+    review_restrictions.assert_called_with(expected, -1)
+
+
+@contextlib.asynccontextmanager
+async def start_leader(directory):
+    host = LedgerHost(*create_local_hosts(directory, 1), find_etcd())
+    dispatcher = Dispatcher(host)
+    await host.start()
+    try:
+        await wait_until(lambda: host.is_leader and host.state.certificates.rows)
+        await wait_until(lambda: host.membership_index)
+        await host.call_leader(UPDATE, HostUpdate(host.name, 0, 0, []))
+        yield host, dispatcher
+    finally:
+        await host.stop()
+
+
+def list_verdicts_after_failure(dispatcher, key, host_name, decoder=None):
+    """Let the only executor, of `host_name`, lack `decoder` or else the memory for `key`."""
+    term = dispatcher._get_term()
+    scheduler, info = term.scheduler, ExecutorInfo("executor", "machine", 8, 8, 1 << 30)
+    term.feed.update_key(key)
+    for event in (SessionOpened(info, is_worker=False), Availability(True, True)):
+        scheduler.handle_event(host_name, 0, event, 0)
+    scheduler.grant_leases(0)
+    [(_, lease)] = scheduler.grants[host_name].assignments
+    failure = MemberFailed(lease.lease_id, key, "unsupported", "cause", 0 if decoder else 1 << 31)
+    scheduler.handle_event(host_name, 0, failure, 0)
+    scheduler.queue.works[key].restriction.decoder = decoder
+    dispatcher._review_term(term)
+    return [verdict.state for verdict in scheduler.verdicts.values()]
+
+
+@pytest.mark.parametrize("has_lost_host", [False, True])
+@pytest.mark.parametrize("is_earlier_sweep", [False, True])
+@run_async
+async def test_unsupported_work_waits_for_the_successor_of_a_lost_host(
+    tmp_path, has_lost_host, is_earlier_sweep
+):
+    async with start_leader(tmp_path) as (host, dispatcher):
+        await host.append(sweep := create_sweep("a"))
+        if has_lost_host:
+            await host.append(RegisterCertificate("former", "1"))
+        if is_earlier_sweep:
+            host._driver.mark.record_membership(host.state.position.index)
+        verdicts = list_verdicts_after_failure(dispatcher, get_key(sweep), host.name)
+        assert verdicts == ([] if has_lost_host and is_earlier_sweep else ["failed"])
+
+
+@run_async
+async def test_estimate_without_its_decoder_can_be_requested_again(tmp_path):
+    async with start_leader(tmp_path) as (host, dispatcher):
+        await host.append(sweep := create_sweep("a", shots=BATCH_SIZE))
+        key = get_key(sweep)
+        for entry in (create_plan(key), create_batch(key, 0, errors=0)):
+            await host.append(entry)
+        await host.append(RequestEstimates(key.sweep_id, [0], 1.3, host.state.position.index))
+        await host.append(build_publication(host.state, key))
+        assert list_verdicts_after_failure(dispatcher, key, host.name, "missing")
+        await dispatcher._end_work(*dispatcher._get_term().scheduler.verdicts.popitem())
+        assert not host.state.get_estimate(key).is_active
+        await host.append(RequestEstimates(key.sweep_id, [0], 1.3, host.state.position.index))
+        assert host.state.get_estimate(key).is_active

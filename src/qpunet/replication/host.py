@@ -140,6 +140,11 @@ class LedgerHost:
         return self._host_state.term
 
     @property
+    def membership_index(self) -> int:
+        """The ledger index at which this host last saw the members change."""
+        return self._driver.mark.membership_index
+
+    @property
     def etcd_pid(self) -> int | None:
         """The process ID of this host's etcd member, if it runs one."""
         return self._driver.etcd.pid

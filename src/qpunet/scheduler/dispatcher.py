@@ -140,7 +140,11 @@ class Dispatcher:
                 self._tasks.start_once(f"end {key}", end_key)
         term.scheduler.decay_recent_usage(now)
         lacks_hosts = not all(map(term.scheduler.has_executor, state.members))
-        term.scheduler.review_restrictions(lacks_hosts or state.accepts_workers(time.time()))
+        has_lost_hosts = len(state.certificates.rows) > len(state.members)
+        term.scheduler.review_restrictions(
+            lacks_hosts or state.accepts_workers(time.time()),
+            self._host.membership_index if has_lost_hosts else -1,
+        )
 
     def _grant_leases(self, term: _Term, caller: str | None = None) -> None:
         """Decide, and wake the hosts with a grant. `caller` gets its own in a reply."""

@@ -172,8 +172,11 @@ class Scheduler:
         """Return whether `host` has stated its own cores, memory and decoders."""
         return any(not x.machine.is_worker for x in self._sessions.get(host, {}).values())
 
-    def review_restrictions(self, may_gain_machines: bool) -> None:
-        """Find the works that no machine can run. Without `may_gain_machines`, they end."""
+    def review_restrictions(self, may_gain_machines: bool, membership_index: int = -1) -> None:
+        """Find the works that no machine can run. Without `may_gain_machines`, they end.
+
+        Those that were requested by `membership_index` wait for a former host's successor instead.
+        """
         machines, hosts = self._machines.by_name.values(), self._machines.hosts
         self._wait_reasons = self._granter.audits.describe_waits()
         runnable: dict[object, bool] = {}
@@ -206,7 +209,11 @@ class Scheduler:
             elif work.phase == "estimate" and restriction.has_other_model():
                 self._review_decoder_version(work, restriction, "the plan's decoder model")
             elif hosts and not may_gain_machines and restriction.host_reason:
-                is_refused = restriction.decoder and not restriction.memory_bytes
+                if work.sweep.sequence_number <= membership_index:
+                    continue
+                lacks_decoder = restriction.decoder and not restriction.memory_bytes
+                # Only a failed estimate can be requested again, after the installation.
+                is_refused = lacks_decoder and work.phase == "sample"
                 self.verdicts[work] = Verdict(
                     "refused" if is_refused else "failed", restriction.host_reason
                 )
