@@ -156,3 +156,14 @@ def test_a_cluster_that_rejects_indices_repeats_estimates_with_the_tightest_prec
     client = Mock(request=Mock(side_effect=InvalidInputError("unknown key 'indices'")))
     _repeat_requested_estimates(client, create_sweep(sweep={"seed": [0, 1]}), "new", tmp_path)
     client.estimate.assert_called_once_with("new", precision=2)
+
+
+def test_a_new_cluster_repeats_the_directorys_estimates(tmp_path):
+    sweep_file, output = tmp_path / "sweep.toml", tmp_path / "output"
+    sweep_file.write_text(SWEEP.replace("2000", "100"))
+    command = ["run", sweep_file, *SIZE_OPTIONS, "-o", output]
+    read_json_output(*command)
+    (expected,) = read_json_output("estimate", output, "--precision", 2)["configurations"]
+    assert expected["estimate"]["state"] == "completed"
+    shutil.rmtree(output / "cluster")
+    assert read_json_output(*command)["configurations"][0]["estimate"] == expected["estimate"]

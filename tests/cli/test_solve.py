@@ -205,3 +205,19 @@ def test_bases_are_paired_when_the_varied_key_changes_their_text():
     sweep = Sweep(rounds=1, network={"qpu_count": 1}, sweep={"circuit": circuits})
     solver = Solver(sweep, "circuit.noise", (0.001, 0.1), 0.02, 1.3)
     assert [problem.row.index for problem in solver._problems] == ["0+1"]
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_reason_names_the_basis_that_it_concerns(shared_cluster):
+    """A flip before the measurement is the only noise, and does not affect the X basis."""
+    circuits = [
+        {
+            "path": stim.Circuit(f"R{b} 0\nX_ERROR(0.1) 0\nM{b} 0\nOBSERVABLE_INCLUDE(0) rec[-1]"),
+            "name": f"basis_{b}",
+        }
+        for b in "XZ"
+    ]
+    sweep = Sweep(network={"qpu_count": 1}, shots=2000, rounds=1, sweep={"circuit": circuits})
+    with Client(shared_cluster.directory.client_file) as client:
+        solutions = client.solve(sweep, vary=("link.fidelity", 0.9, 0.99), target=1e-3)
+    assert "per round (X basis: no shot fails" in solutions["solutions"][0]["reason"]

@@ -110,6 +110,12 @@ def _find_requested_precision(result: Document) -> float | None:
     return float(min(max(estimate["precision"], rate / low, high / rate), MAX_PRECISION))
 
 
+def _find_missing_precision(result: Document, precision: float | None) -> float | None:
+    """Return `precision` unless `result` has an estimate that is at least as precise."""
+    estimate = result.get("estimate")
+    return None if estimate and precision and estimate["precision"] <= precision else precision
+
+
 def _request_estimates(
     client: qpunet.Client, sweep_id: str, precisions: list[float | None]
 ) -> None:
@@ -149,10 +155,13 @@ def _repeat_requested_estimates(
         former = qpunet.Results.from_file(output)
     except InvalidInputError:
         return
-    if former.sweep_id == sweep_id:
-        return
     former = _refresh_cancelled_estimates(client, former)
     precisions = list(map(_find_requested_precision, former.configurations))
+    if former.sweep_id == sweep_id and any(precisions):
+        # A new or restored cluster gives the sweep the same ID, but may lack the estimates.
+        current = client.get_results(sweep_id, is_detailed=False).configurations
+        _request_estimates(client, sweep_id, [*map(_find_missing_precision, current, precisions)])
+        return
     distinct_precisions = set(filter(None, precisions))
     if not distinct_precisions:
         return
