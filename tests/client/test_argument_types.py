@@ -2,7 +2,8 @@
 
 import pytest
 
-from qpunet import InvalidInputError, Sweep
+from qpunet import Client, InvalidInputError, Sweep
+from qpunet.deployment.client_file import ClientSettings
 from tests.support.results import SURFACE_CODE, build_results
 
 SETTINGS = {"circuit": SURFACE_CODE, "network.qpu_count": 2}
@@ -18,3 +19,21 @@ def test_merge_refuses_a_list():
     results = build_results(Sweep(SETTINGS), [(1,)])
     with pytest.raises(InvalidInputError, match="merge got a list"):
         results.merge([results])
+
+
+@pytest.mark.parametrize(
+    ("name", "call"),
+    [
+        ("sweep", lambda client: client.run("a.toml")),
+        ("sweep", lambda client: client.submit_or_resume(SETTINGS)),
+        ("sweep", lambda client: client.solve(None, vary=("qpu.t2", 1, 2), target=0.1)),
+        ("precision", lambda client: client.estimate("a", precision=float("nan"))),
+        ("precision", lambda client: client.estimate("a", precision=None)),
+        ("vary", lambda client: client.solve(Sweep(SETTINGS), vary=("qpu.t2", 1), target=0.1)),
+        ("target", lambda client: client.solve(Sweep(SETTINGS), vary=("qpu.t2", 1, 2), target="a")),
+    ],
+)
+def test_client_refuses_an_argument_before_any_request(name, call):
+    settings = ClientSettings(("https://127.0.0.1:0",), "token")
+    with Client(settings) as client, pytest.raises(InvalidInputError, match=f"^{name} = "):
+        call(client)

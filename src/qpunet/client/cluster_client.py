@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import hashlib
 import itertools
+import math
 import numbers
 import secrets
 import time
@@ -55,6 +57,22 @@ def _format_integer(name: str, value: object) -> str:
     if not isinstance(value, numbers.Integral):
         raise InvalidInputError(f"{name} = {value!r}: expected an integer")
     return f"{value:d}"
+
+
+def _convert_number(name: str, value: Any) -> float:
+    with contextlib.suppress(TypeError, ValueError, OverflowError):
+        if math.isfinite(number := float(value)):
+            return number
+    raise InvalidInputError(f"{name} = {value!r:.80}: expected a finite number")
+
+
+def _check_sweep(sweep: object) -> None:
+    from qpunet.client.sweep import Sweep
+
+    if not isinstance(sweep, Sweep):
+        raise InvalidInputError(
+            f"sweep = {sweep!r:.80}: expected a Sweep; use Sweep.from_file for a sweep file"
+        )
 
 
 class Client:
@@ -113,6 +131,7 @@ class Client:
 
         Calls with one `idempotency_key` give one sweep. Without a key, each call gives a new one.
         """
+        _check_sweep(sweep)
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
         return str(self._post_sweep(sweep, key).json()["sweep_id"])
 
@@ -131,6 +150,7 @@ class Client:
         or if it has results of another version of the engine or of an optional decoder. So is a
         finished one that used a decoder plug-in, or whose decoder was not installed.
         """
+        _check_sweep(sweep)
         prefix = repr((scope, ENGINE_VERSION)).encode()
         content = hashlib.sha256(prefix + sweep.submission.encode_json())
         keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
@@ -220,7 +240,11 @@ class Client:
         until its estimates have ended, so `wait_for_results` returns them.
         """
         path = f"{_get_sweep_path(sweep_id)}/estimate"
-        return dict(self.request("POST", path, json={"precision": float(precision)}).json())
+        return dict(
+            self.request(
+                "POST", path, json={"precision": _convert_number("precision", precision)}
+            ).json()
+        )
 
     def solve(
         self,
@@ -242,7 +266,11 @@ class Client:
         """
         from qpunet.client.solving import Solver
 
-        solver = Solver(sweep, vary[0], vary[1:], float(target), float(precision))
+        _check_sweep(sweep)
+        if not (isinstance(vary, tuple | list) and len(vary) == 3 and isinstance(vary[0], str)):
+            raise InvalidInputError(f"vary = {vary!r:.80}: expected (key, low, high)")
+        target = _convert_number("target", target)
+        solver = Solver(sweep, vary[0], vary[1:], target, _convert_number("precision", precision))
         return solver.solve(self, show_progress=show_progress)
 
     def list_batches(self, sweep_id: str, index: int) -> list[Document]:
