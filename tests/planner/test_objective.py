@@ -6,8 +6,12 @@ import stim
 
 from qpunet.circuit import codes
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.circuit.parser import parse_circuit
+from qpunet.compiler.cache import StageCache
 from qpunet.compiler.routing_actions import OPEN_COPY
 from qpunet.pipeline.compilation import compile_configuration
+from qpunet.planner.planning_circuit import build_planning_circuit
+from qpunet.planner.refinement.problem import Problem
 from tests.support.plans import compute_optimal_failure_rate, sample_error_rate
 from tests.support.simulation import compile_text
 
@@ -43,6 +47,21 @@ def test_bases_share_a_plan_that_keeps_pair_errors_from_lining_up():
 def test_measured_protects_the_observables_at_the_other_class_s_expense():
     sections = {"network": {"qpu_count": 4}, "link": {"fidelity": 0.9}}
     text = generate_circuit_text("surface_code:rotated_memory_z", 5, 5, 0.001)
+    measured = compile_text(text, sections, {"plan": {"objective": "measured"}})
+    assert 3 * sample_error_rate(measured) < sample_error_rate(compile_text(text, sections))
+
+
+@pytest.mark.parametrize(("distance", "rounds"), [(5, 9), (5, 30), (7, 12)])
+def test_measured_sees_the_distance_of_a_circuit_of_many_rounds(distance, rounds):
+    text = generate_circuit_text("surface_code:rotated_memory_x", distance, rounds, 0.001)
+    planning = build_planning_circuit(parse_circuit(text), "measured", StageCache(None, ""))
+    expected = len(stim.Circuit(text).shortest_graphlike_error())
+    assert Problem(planning).faults.edges.predictor.distances == {0: expected}
+
+
+def test_measured_beats_accuracy_on_a_circuit_of_many_rounds():
+    sections = {"network": {"qpu_count": 4}, "link": {"fidelity": 0.9}, "qpu": {"t2": 60}}
+    text = generate_circuit_text("surface_code:rotated_memory_z", 7, 12, 0.001)
     measured = compile_text(text, sections, {"plan": {"objective": "measured"}})
     assert 3 * sample_error_rate(measured) < sample_error_rate(compile_text(text, sections))
 

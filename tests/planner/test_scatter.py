@@ -103,11 +103,11 @@ def test_allowed_imbalance_does_not_make_state_teleportation_worse():
     assert predict_on_nearly_full_qpus(text, 26, plan) < 1.3 * balanced_rate
 
 
-@pytest.mark.xfail(reason="the search and the reuse of data slots follow the order of the gates")
+@pytest.mark.xfail(reason="the search and the router follow the order of the gates")
 def test_order_of_gates_within_a_layer_does_not_change_the_rate():
     circuit = stim.Circuit(generate_circuit_text("surface_code:rotated_memory_x", 11, 11, 0.001))
     rates = []
-    for seed in range(2):
+    for seed in range(4):
         shuffled, keys = stim.Circuit(), np.random.default_rng(seed).permutation(circuit.num_qubits)
         for item in circuit.flattened():
             if item.name == "CX":

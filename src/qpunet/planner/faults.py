@@ -192,7 +192,11 @@ def _classify_nodes(pin_faults: Array, pin_keys: Array, detector_count: int) -> 
     sums = np.zeros(detector_count + 1, np.uint64)
     hashes = mix_bits(pin_keys ^ pin_faults["observables"])
     np.add.at(sums, pin_faults["ends"].ravel(), np.repeat(hashes, 2))
-    return np.append(BOUNDARY, 1 + np.unique(sums[1:], return_inverse=True)[1])
+    classes = 1 + np.unique(sums[1:], return_inverse=True)[1]
+    # One class for all detectors that no gate's fault flips would be a shortcut through the code.
+    unflipped = np.flatnonzero(sums[1:] == 0)
+    classes[unflipped] = classes.max(initial=0) + 1 + np.arange(len(unflipped))
+    return np.append(BOUNDARY, classes)
 
 
 def _build_graph(
