@@ -3,6 +3,7 @@ import pytest
 import stim
 
 from benchmarks.decoding.hypergraph_decoders import load_product_decoder
+from qpunet.circuit.generators import generate_circuit_text
 from qpunet.decoding.models import add_lookup_tables
 from qpunet.decoding.tally import Tallier
 from qpunet.errors import RefusalError
@@ -40,12 +41,23 @@ def test_accepts_a_circuit_that_only_stim_decomposes():
     assert tally_shots(text, "pymatching-correlated", shots).errors < shots.observables.sum() / 5
 
 
-@pytest.mark.xfail(reason="PyMatching's correlated matching mispredicts some at distance 3")
-def test_correlated_matching_corrects_every_single_fault():
-    text = generate_memory(noise=0.0002)
+@pytest.mark.parametrize(
+    "text",
+    [
+        generate_memory(noise=0.0002),
+        generate_memory("surface_code:rotated_memory_z", rounds=10, noise=0.002),
+        generate_memory(distance=4, noise=0.0002),
+        generate_circuit_text("surface_code:lattice_surgery_x", 3, 3, 0.002),
+        generate_circuit_text("surface_code:lattice_surgery_x", 5, 3, 0.002),
+    ],
+    ids=["X memory", "Z memory", "distance 4", "surgery", "short merge"],
+)
+def test_correlated_matching_corrects_every_single_fault(text):
     faults = stim.Circuit(text).detector_error_model().flattened()
     detectors, observables, _ = faults.compile_sampler().sample(
         faults.num_errors, recorded_errors_to_replay=np.eye(faults.num_errors, dtype=bool)
     )
-    decode = load_product_decoder(create_model(text, "pymatching-correlated"), 1)
+    decode = load_product_decoder(
+        create_model(text, "pymatching-correlated"), faults.num_observables
+    )
     assert np.count_nonzero(decode(detectors) != observables) == 0

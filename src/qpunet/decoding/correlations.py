@@ -4,6 +4,8 @@ Stim decomposes a `Y_ERROR` or a correlated error only into edges that other fau
 model of an export would depend on how the export spells a channel. This one does not.
 """
 
+import itertools
+
 import numpy as np
 
 from qpunet.arrays import Array
@@ -12,7 +14,11 @@ from qpunet.decoding.bundles import encode_text
 from qpunet.error_model.decomposition import find_covers
 from qpunet.error_model.detector_model import ErrorModel, list_case_parts, propagate_deterministic
 from qpunet.error_model.fault_sites import list_fault_sites
+from qpunet.error_model.graphs import find_logical_graphs, list_edge_ends
 from qpunet.kernels.set_pool import get_table
+
+_MAX_JOINED_DISTANCE = 3
+"""Longer codes keep Stim's decomposition, and with it the error counts of sinter's decoder."""
 
 
 def build_correlated_model(
@@ -39,7 +45,8 @@ def build_correlated_model(
     # PyMatching gives parallel edges the observables of the first, however unlikely it is.
     order = np.argsort(-probabilities, stable=True)[: np.count_nonzero(probabilities)]
     node_detectors = np.unique(detectors.elements)
-    texts = _format_parts(parts, is_herald, node_detectors, is_strict)
+    texts = np.append(_format_parts(parts, is_herald, node_detectors, is_strict), "")
+    fault_parts = _join_boundary_parts(parts, fault_parts, is_herald)
     lines = [
         f"error({probability!r}) {' ^ '.join(filter(None, row))}"
         for probability, row in zip(
@@ -83,6 +90,38 @@ def _list_faults(circuit: Circuit) -> tuple[ErrorModel, Array, Array]:
         np.bincount(fault_parts.ravel(), np.repeat(probabilities, part_sets.shape[1])),
     )
     return parts, fault_parts.reshape(-1, part_sets.shape[1]), probabilities
+
+
+def _has_short_logical_error(parts: ErrorModel) -> bool:
+    """Return whether at most `_MAX_JOINED_DISTANCE` edges between boundaries flip an observable."""
+    edges = parts.select(np.flatnonzero(parts.list_detectors().sizes <= 2))
+    graphs = find_logical_graphs(list_edge_ends(edges.list_detectors()), edges.pack_observables())
+    distances = filter(None, (graph.measure_distance(()) for graph in graphs.values()))
+    return any(distance <= _MAX_JOINED_DISTANCE for distance in distances)
+
+
+def _join_boundary_parts(parts: ErrorModel, fault_parts: Array, is_herald: Array) -> Array:
+    """Return `fault_parts` with two boundary edges replaced by the edge that is their sum, and -1.
+
+    Stim's decomposition prefers the boundary edges. They then imply each other, and become so
+    cheap in the second matching that a short code fails on single faults.
+    """
+    if not _has_short_logical_error(parts):
+        return fault_parts
+    detectors, joined = parts.list_detectors(), fault_parts.copy()
+    sizes = detectors.sizes * (detectors.count_marked(is_herald[detectors.elements]) == 0)
+    edges = {
+        frozenset(parts.faults.get_set(part)): part for part in np.flatnonzero(sizes == 2).tolist()
+    }
+    is_boundary = sizes[fault_parts] == 1
+    for fault in np.flatnonzero(is_boundary.sum(axis=1) > 1):
+        row = joined[fault]
+        for left, right in itertools.combinations(np.flatnonzero(is_boundary[fault]), 2):
+            if min(row[left], row[right]) >= 0:
+                first, second = (frozenset(parts.faults.get_set(row[i])) for i in (left, right))
+                if first ^ second in edges:
+                    row[left], row[right] = edges[first ^ second], -1
+    return joined
 
 
 def _group_pairs(left: Array, right: Array) -> tuple[Array, Array]:
