@@ -29,6 +29,45 @@ A lower prediction would have weakened the check of estimates against its square
 
 **Cost.** The prediction is now too low about as often as too high.
 
-**Still open.** Before and after, 3 of the fit's 254 pairs of cuts that differ by 1.5 times are misordered, the worst by 2.9 times. No
+## Uneven noise and long codes
+
+**Found** by a tester (a model): over 100 times too high at local noise 1e-9 beside noisy pairs, and 34,000 times on a repetition code of distance 101.
+
+**Cause.** A walk with one rare edge fails in proportion to that edge's probability, but counts as about its square root. The factor for the distance
+belongs to surface codes.
+
+**Fix.** The prediction is at most each of two bounds without fitted constants, in `estimation/rate_bounds.py`. The union bound adds each walk's own
+failure rate, through a Fourier integral of walk sums. Alone, it left the tester's cut 509 times too high, because many walks share one rare edge.
+The cut bound counts such an edge once: it adds the edges that close an odd cycle in a spanning forest of the likeliest edges.
+
+| Case | Prediction over rate, before | After |
+|---|---|---|
+| Repetition codes of distances 51, 101 and 301 | 122, 34,000, 92,000 | 1.9, 1.9, 1.6 |
+| Repetition code of distance 5 at 1e-8 | 379 | 2.0 |
+| Five cut surface codes at local noise 1e-9 | 132 to 577 | 1.4 to 2.4 |
+| About 160 random cuts of distances 3 to 7, at noise 1e-9 to 0.001 | 0.013 to 577 | 0.013 to 50 |
+
+No bound moved one of these predictions below its rate. The planner's objective is unchanged. A verdict without shots now says that predictions can misorder cuts.
+
+**Test.** `test_prediction_of_a_long_code_is_within_a_factor_of_twenty`, `test_prediction_of_an_uneven_chain_is_near_its_exact_rate` and
+`test_noisy_pairs_that_cause_no_logical_error_do_not_raise_the_prediction`.
+
+**Cost.** The summaries of the main job's six default plans took 1.3 to 1.8 s of CPU time each, before 0.9 to 1.6 s, in single runs. Their predictions are the same.
+
+## Still open
+
+Both bounds are far too high on large surface codes. Prediction over estimate, from one estimation run each, of X memories with `graph` and `gate`:
+
+| Rounds, noise, fidelity | Distance 21 | 31 | 37 | 45 |
+|---|---|---|---|---|
+| 10, 0.001, 0.96 | 3.7 | 8.2 | 24 | 25 |
+| 20, 0.002, 0.97 | 6.9 | 17 | 41 | 82 |
+| 10, 0.004, 0.97 | 10 | 43 | 330 | 560 |
+| 5, 0.002, 0.95 | 20 | 140 | 240 | 1,000 |
+
+One distance spans a factor of 40, so no other factor for the distance repairs this. Stopping it at 31 would make the first row 90 times too low.
+Expected to fail: `test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_twenty`.
+
+The union bound orders the pair of the next test correctly, but is 310 and 1,600 times its rates. With either conversion, 3 of the fit's 254 pairs of cuts that differ by 1.5 times are misordered, the worst by 2.9 times. No
 conversion of S can change that, and the other weights and features of [the first fit](prediction.md) ordered fewer pairs. Expected to
 fail: `test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two`.

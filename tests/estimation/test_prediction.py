@@ -132,10 +132,38 @@ def test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two(tmp_path_f
     assert min(rows)[1] < 2 * max(rows)[1]
 
 
-@pytest.mark.xfail(
-    reason="the conversion was fitted up to distance 31", raises=AssertionError, strict=True
-)
 def test_prediction_of_a_long_code_is_within_a_factor_of_twenty():
     text, expected = build_repetition_codes((101, 0.1))
     circuit = parse_circuit(text)
-    assert predict_error_rate(circuit, circuit) < 20 * expected
+    assert expected < predict_error_rate(circuit, circuit) < 20 * expected
+
+
+@pytest.mark.parametrize(
+    "probabilities", [(1e-14, 0.3, 0.3), (1e-9, 0.1, 1e-9, 0.1, 1e-9), (1e-8,) * 5]
+)
+def test_prediction_of_an_uneven_chain_is_near_its_exact_rate(probabilities):
+    lines = [f"X_ERROR({value}) {qubit}\nM {qubit}" for qubit, value in enumerate(probabilities)]
+    lines += [f"DETECTOR rec[-{index}] rec[-{index + 1}]" for index in range(1, len(lines))]
+    circuit = parse_circuit("\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-2]"]))
+    patterns = np.prod(list(itertools.product(*((x, 1 - x) for x in probabilities))), axis=1)
+    expected = np.minimum(patterns, patterns[::-1]).sum() / 2
+    assert 0.99 * expected < predict_error_rate(circuit, circuit) < 2.5 * expected
+
+
+def test_noisy_pairs_that_cause_no_logical_error_do_not_raise_the_prediction(tmp_path):
+    text = generate_circuit_text("surface_code:rotated_memory_z", 3, 3, 1e-9)
+    sections = {"network": {"qpu_count": 3}, "qpu": {"t2": "inf", "protocol_error": 1e-9}}
+    compiled = compile_text(text, sections, {"plan": {"partition": "graph", "remote_gate": "gate"}})
+    expected = estimate_rate(compiled, tmp_path)
+    assert expected / 10 < compiled.summary["predicted_error_rate"] < 10 * expected
+
+
+@pytest.mark.xfail(reason="the conversion was fitted to longer circuits")
+def test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_twenty(tmp_path):
+    text = generate_circuit_text("surface_code:rotated_memory_x", 31, 5, 0.002)
+    network = {"qpu_count": 27, "data_qubits": 200}
+    plan = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
+    sections = {"network": network, "link": {"fidelity": 0.95}, "qpu": {"t2": 60}, "plan": plan}
+    compiled = compile_text(text, sections)
+    expected = create_estimator(compiled, tmp_path).execute_run(0, 0).rate
+    assert compiled.summary["predicted_error_rate"] < 20 * expected

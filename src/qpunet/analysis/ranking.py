@@ -13,7 +13,7 @@ from qpunet.spec.estimates import needs_estimate, predict_estimate_cpu_seconds
 from qpunet.spec.states import ACTIVE_STATES
 
 _PREDICTION_RESOLUTION = 1.3
-"""The order of two predictions is reliable only if their ratio exceeds this."""
+"""Two predictions within this ratio tie. Others can still be in the wrong order."""
 
 
 def are_distinguishable(first: Point, second: Point) -> bool:
@@ -117,7 +117,10 @@ def _describe_predictions(best: Row, tied: Sequence[Row]) -> str:
         return (
             f"The predicted error rates of {_list_indices([best, *tied])} are too close to order."
         )
-    return f"#{best.index} has the lowest predicted error rate. No rate is measured."
+    return (
+        f"#{best.index} has the lowest predicted error rate. No rate is measured. "
+        "Predictions can misorder cuts, so run the sweep before you choose."
+    )
 
 
 def _are_tied(best: Row, other: Row) -> bool:
@@ -142,7 +145,10 @@ def _describe_excluded_rows(best: Row, excluded_rows: Iterable[Row]) -> str:
         and not _are_tied(row, best)
     ]
     better.sort(key=lambda row: (_score_row(row), row.index))
-    return f"Outside this table, the rate is lower for {_list_indices(better)}." if better else ""
+    if not better:
+        return ""
+    quantity = "rate" if best.measured_point else "predicted rate"
+    return f"Outside this table, the {quantity} is lower for {_list_indices(better)}."
 
 
 def rank_group(

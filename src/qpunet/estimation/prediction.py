@@ -20,6 +20,7 @@ from qpunet.estimation.prediction_walks import (
     compute_weight,
     raise_to_exponent,
 )
+from qpunet.estimation.rate_bounds import compute_cut_bound, compute_union_bound
 
 MAX_HYPEREDGE_SHARE = 0.1
 """With a larger share of faults that flip over two detectors, walks miss the likely errors."""
@@ -47,6 +48,19 @@ def _convert_walk_sum_at_any_rate(walk_sum: float, distance: int) -> float:
     power = math.sqrt(walk_sum) * math.sqrt(math.sqrt(walk_sum) * math.sqrt(math.sqrt(walk_sum)))
     low_count = math.prod([_LOW_DISTANCE_FACTOR] * distance, start=_LOW_RATE_FACTOR * power)
     return min(low_count, convert_walk_sum(walk_sum, distance))
+
+
+def _compute_class_objective(item: LogicalClass, probabilities: Array) -> float:
+    walk_sum = item.sum_walks(compute_weight(probabilities))
+    return walk_sum and convert_walk_sum(walk_sum, item.distance)
+
+
+def _predict_class_errors(item: LogicalClass, probabilities: Array) -> float:
+    """The fitted conversion exceeds the bounds on long codes and with uneven noise."""
+    walk_sum = item.sum_walks(compute_weight(probabilities))
+    fitted_count = walk_sum and _convert_walk_sum_at_any_rate(walk_sum, item.distance)
+    bounds = compute_union_bound(item, probabilities), compute_cut_bound(item, probabilities)
+    return min(fitted_count, *bounds)
 
 
 class DetectorGraph:
@@ -122,17 +136,17 @@ def _sum_class_errors(
     model: ErrorModel,
     distances: Mapping[int, int],
     max_source_work: int,
-    convert_sum: Callable[[float, int], float],
+    count_class_errors: Callable[[LogicalClass, Array], float],
 ) -> float:
     model = split_hyperedges(model)
     ends = list_edge_ends(model.list_detectors())
     graph = DetectorGraph(ends, model.pack_observables(), distances, max_source_work)
     # A decoder corrects a fault with p > 1/2 by default, unless it flips no detector.
-    weights = compute_weight(np.minimum(model.probabilities, 1 - model.probabilities))
+    probabilities = np.minimum(model.probabilities, 1 - model.probabilities)
     error_count = 0.0
     for item in graph.classes.values():
-        if walk_sum := item.sum_walks(weights):
-            error_count += convert_sum(walk_sum, item.distance)
+        renumbered = item._replace(edges=np.arange(len(item.edges)))
+        error_count += count_class_errors(renumbered, probabilities[item.edges])
     return error_count + math.fsum(model.probabilities[graph.is_undetectable])
 
 
@@ -144,7 +158,7 @@ def count_logical_errors(
     Raises:
         HyperedgeError: a fault of `model` does not split into edges.
     """
-    return _sum_class_errors(model, distances, max_source_work, convert_walk_sum)
+    return _sum_class_errors(model, distances, max_source_work, _compute_class_objective)
 
 
 def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
@@ -160,7 +174,7 @@ def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
         if not is_graphlike(model.list_detectors().sizes):
             return None
         error_count = _sum_class_errors(
-            model, measure_distances(uncut), _MAX_SOURCE_WORK, _convert_walk_sum_at_any_rate
+            model, measure_distances(uncut), _MAX_SOURCE_WORK, _predict_class_errors
         )
     except RefusalError:
         return None

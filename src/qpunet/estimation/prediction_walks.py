@@ -50,6 +50,10 @@ def _extend_walks(
             of that length that end in each state.
     """
     sums[0, 2 * source], total = 1.0, 0.0
+    floor = 0.0  # Without a negative weight, a negative difference is a rounding error.
+    for weight in weights:
+        if weight < 0:
+            floor = -_MAX_SUM
     for length in range(1, max_length + 1):
         previous, extended = sums[(length - 1) % len(sums)], sums[length % len(sums)]
         for state in range(len(extended)):
@@ -58,8 +62,8 @@ def _extend_walks(
             for parity in range(2):
                 first = states[edge, 0] ^ np.uint32(parity)
                 second = states[edge, 1] ^ np.uint32(parity)
-                forward = weights[edge] * max(previous[first] - messages[edge, 2 + parity], 0.0)
-                backward = weights[edge] * max(previous[second] - messages[edge, parity], 0.0)
+                forward = weights[edge] * max(previous[first] - messages[edge, 2 + parity], floor)
+                backward = weights[edge] * max(previous[second] - messages[edge, parity], floor)
                 messages[edge, parity], messages[edge, 2 + parity] = forward, backward
                 extended[second] += forward
                 extended[first] += backward
