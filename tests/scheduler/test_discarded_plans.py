@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -132,3 +132,41 @@ async def test_a_lease_starts_without_a_member_whose_plan_was_discarded(ledger):
         session.leases[0].start(ledger.state.position)
         [order] = await session.receive_orders()
     assert [programs.source.key for programs in order.members] == [key]
+
+
+async def plan_on_host(ledger, search_results=(), **options):
+    """Return the order and the committed plan of a host's plan lease with `options`."""
+    ledger.apply(sweep := create_sweep("copy", shots=100))
+    async with open_gateway(ledger) as (gateway, session, _):
+        gateway.committer, key = AsyncMock(), get_key(sweep)
+        gateway.search_results.update(search_results)
+        assignment = Assignment(0, "plan", "sample", (key,), **options)
+        lease = session.leases[0] = SessionLease(gateway, session, assignment)
+        lease.start(ledger.state.position)
+        [order] = await session.receive_orders()
+        await lease._commit_plan(
+            order.source, replace(create_plan(key).plan, summary_json=SUMMARY_JSON)
+        )
+        return order, gateway.committer.commit_plan.call_args.args[0].plan
+
+
+@pytest.mark.parametrize("is_refuted", [False, True])
+@run_async
+async def test_a_hosts_copy_of_an_unaudited_plan_keeps_its_planner(ledger, is_refuted):
+    ledger.apply(sweep := create_sweep("source", shots=100))
+    plan = replace(create_plan(None).plan, is_from_worker=True, planner_id="worker")
+    ledger.apply(CommitPlan(get_key(sweep), plan))
+    if is_refuted:
+        ledger.state.refuted_workers["worker"] = "a wrong batch"
+    order, copy = await plan_on_host(ledger, plan_source=get_key(sweep))
+    expected = (None, None) if is_refuted else (plan.serialized_plan, "worker")
+    assert (order.serialized_plan, copy.planner_id) == expected
+
+
+@pytest.mark.xfail(
+    reason="a search result does not name its machine", strict=True, raises=AssertionError
+)
+@run_async
+async def test_a_hosts_plan_from_a_shared_search_result_is_audited(ledger):
+    order, plan = await plan_on_host(ledger, {"search": b"from a worker"}, search_key="search")
+    assert order.search_result is None or plan.is_from_worker

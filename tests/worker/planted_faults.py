@@ -95,6 +95,10 @@ def plant_faults():
         async def _find_plan(self, member, lease):
             if self.fault == "blocked-search":
                 await hang(member, 0)
+            if self.fault == "wrong-cut":
+                text = lease.source.configuration_json.replace(':"gate"', ':"state"')
+                lease = replace(lease, source=replace(lease.source, configuration_json=text))
+                lease = replace(lease, serialized_plan=None)
             await super()._find_plan(member, lease)
 
         async def _sample_batch(self, key, batches, program, index):

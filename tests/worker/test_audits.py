@@ -84,7 +84,9 @@ def test_an_extras_decoder_is_audited_exactly(client, start_worker, tmp_path, fa
     assert results["configurations"][0]["estimate"]["state"] == "completed"
 
 
-@pytest.mark.parametrize("fault", ["halved-plan", "wrong-stream-key", "wrong-time-unit"])
+@pytest.mark.parametrize(
+    "fault", ["halved-plan", "wrong-stream-key", "wrong-time-unit", "wrong-cut"]
+)
 def test_a_plan_that_only_its_worker_can_use_is_replaced(client, start_worker, tmp_path, fault):
     sweep = create_faulty_sweep(tmp_path / fault)
     with start_worker():

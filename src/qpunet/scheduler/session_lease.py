@@ -106,6 +106,8 @@ class SessionLease:
         self._pending_count = 0
         """The tasks and commits that must end before the lease does."""
         self._plan_source: Plan | None = None
+        self._source_planner_id: str | None = None
+        """The worker that compiled `_plan_source`, unless that plan has passed its audit."""
         self._stored_digest: str | None = None
         self._model = b""
         self._search_key = assignment.search_key
@@ -218,11 +220,19 @@ class SessionLease:
         status = state.active_statuses.get(key)
         source_key = find_plan_source(state, key, self._get_decoder_version(key))
         if status and status.state == "queued" and source_key and not self.assignment.is_fresh:
-            plan = self._plan_source = state.get_plan(source_key)
+            plan = self._load_plan_source(source_key)
             if plan and can_complete(state, status, plan):
                 await append_entry(ReuseConfiguration(key, source_key))
             elif plan and plan.decoder_digest in state.blob_references.rows:
                 await self._gateway.host.append(CommitPlan(key, renew_reuse_key(state, plan)))
+
+    def _load_plan_source(self, key: ConfigurationKey) -> Plan | None:
+        """Use and return the plan of `key`, unless a refuted worker compiled it."""
+        state = self._gateway.host.state
+        if (plan := state.get_plan(key)) and plan.planner_id not in state.refuted_workers.rows:
+            self._plan_source = plan
+            self._source_planner_id = plan.planner_id if has_unaudited_plan(state, key) else None
+        return self._plan_source
 
     def _get_decoder_version(self, key: ConfigurationKey) -> str | None:
         name = get_decoder_name(self._gateway.host.state.get_spec(key).configuration_json)
@@ -240,7 +250,7 @@ class SessionLease:
         if not self._gateway.track_key(self.session, key, "sample") or state.get_plan(key):
             return
         if self._plan_source is None and assignment.plan_source:
-            self._plan_source = state.get_plan(assignment.plan_source)
+            self._load_plan_source(assignment.plan_source)
         member = self._members[key] = _Member(build_source(state, key), None, ())
         self._send_order(
             PlanLease(
@@ -384,13 +394,16 @@ class SessionLease:
             await asyncio.to_thread(check_worker_plan, plan)
         if self._plan_source:
             plan = _copy_alternatives(plan, self._plan_source)
+        planner_id = (
+            self.session.info.machine if self.session.is_worker else self._source_planner_id
+        )
         plan = replace(
             plan,
             input_digest=None,
             reuse_key=None,
-            is_from_worker=self.session.is_worker,
+            is_from_worker=planner_id is not None,
             decoder_version=self._get_decoder_version(source.key),
-            planner_id=self.session.info.machine if self.session.is_worker else None,
+            planner_id=planner_id,
         )
         plan = add_reuse_keys(plan, source.configuration_json)
         entry = CommitPlan(source.key, renew_reuse_key(self._gateway.host.state, plan))

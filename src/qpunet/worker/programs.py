@@ -142,7 +142,24 @@ class ProgramBuilder:
             with await self._rebuild_programs(
                 programs, name, files, fetch_file, account, model_digest, summary
             ):
+                await self._repeat_planning(programs, fetch_file, account)
                 self._verified_plans.append((programs.plan, summary))
+
+    async def _repeat_planning(
+        self, programs: Programs, fetch_file: FileFetcher, account: CpuAccount
+    ) -> None:
+        """A serialized plan can be valid, but have another cut or budget than its configuration."""
+        task = await self._create_task(programs.source, fetch_file)
+        with self._cache.create_directory() as directory:
+            task = replace(
+                task, output_directory=str(directory.path), extra_files=(), is_committed=True
+            )
+            planned = await self._subprocesses.run(task, Compilation, account)
+        if planned.program_digest != programs.plan.program_digest:
+            raise UnsupportedTaskError(
+                f"this machine plans programs with digest {planned.program_digest}, "
+                f"but the committed plan has {programs.plan.program_digest}"
+            )
 
     async def open_replay_programs(
         self, programs: Programs, fetch_file: FileFetcher, *, with_reference_sample: bool
