@@ -6,7 +6,8 @@ was requested.
 **Cause.** Only the audit of a batch verified a worker's plan, and a cancelled configuration has none. The planner used its cached model.
 A host that could not build that model counted as unable to audit, so the worker audited its own runs.
 
-**Fix.** Auditors and hosts verify such a plan before an estimate's run. If a host fails with it, the estimate gets a new plan, and `has_other_plan`.
+**Fix.** Auditors and hosts verify such a plan before an estimate's run. If a host fails with it, a host plans again, and the committed shots run again.
+A first version gave only the estimate a new plan, which then conflicted with the wrong counts.
 
 **Test.** `test_an_estimate_does_not_use_the_wrong_plan_of_a_cancelled_configuration`.
 

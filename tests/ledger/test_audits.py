@@ -212,6 +212,17 @@ def test_refuted_counts_of_a_cancelled_configuration_have_a_reason(ledger, is_ca
     assert "has refuted" not in str(read_row(ledger.state, key).status.reason)
 
 
+@pytest.mark.parametrize("has_shots", [False, True])
+def test_a_rejected_plan_of_a_cancelled_configurations_estimate_is_replaced(ledger, has_shots):
+    key = ledger.start_configuration()
+    if has_shots:
+        commit_batch(ledger, key, 0, "worker")
+    ledger.apply(CancelSweep(key.sweep_id))
+    ledger.apply(RequestEstimates(key.sweep_id, [0], 1.3, ledger.state.position.index))
+    ledger.apply(RecomputeConfiguration(key, "a wrong model", needs_host_plan=True))
+    assert ledger.state.replacements[format_row_key(key)].keeps_counts != has_shots
+
+
 def test_no_figure_covers_a_run_before_its_audit(ledger):
     key = ledger.start_configuration(shots=100, estimate_precision=1.3)
     ledger.apply(create_batch(key, 0, errors=0))

@@ -165,9 +165,9 @@ def test_an_estimate_does_not_use_the_wrong_plan_of_a_cancelled_configuration(
         wait_until(lambda: client.get_progress(sweep_id)["committed_shots"], timeout=600)
         client.cancel(sweep_id)
         client.estimate(sweep_id, precision=2)
-        estimate = wait_for_results(client, sweep_id)["configurations"][0]["estimate"]
-    assert estimate["state"] == "completed" and estimate["has_other_plan"]
-    assert "a host cannot use a worker's plan" in estimate["reason"]
+        [result] = wait_for_results(client, sweep_id)["configurations"]
+    assert (result["state"], result["estimate"]["state"]) == ("cancelled", "completed")
+    assert result["plan"]["sum_unit_s"] != 0.5 and not result["estimate"].get("has_other_plan")
 
 
 def test_a_replay_refutes_a_batch_that_no_audit_repeated(client, start_worker, tmp_path):

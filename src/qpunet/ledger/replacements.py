@@ -35,7 +35,8 @@ def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Ou
     key, phase = entry.key, state.get_phase(entry.key)
     if phase is None or (plan := state.get_plan(key)) is None:
         return DUPLICATE
-    if phase == "sample":
+    has_wrong_counts = entry.needs_host_plan and require_status(state, key).committed_shots
+    if phase == "sample" or has_wrong_counts:
         is_wrong = entry.needs_host_plan
         recompute_configuration(
             state, key, entry.reason, is_refuted=is_wrong, needs_host_plan=is_wrong
