@@ -375,6 +375,14 @@ def test_an_audit_leaves_a_host_only_if_an_optional_decoder_blocks_there(
     assert cluster.list_completed_errors(sweep_id) == ([0, 0] if decoder else [])
 
 
+@pytest.mark.xfail(reason="an endless loop uses CPU time as a slow decoder does", strict=True)
+def test_an_audit_leaves_a_host_on_which_a_plugin_spins(ledger):
+    cluster, _ = start_host_audit(ledger, "plugin:spinning")
+    cluster.connect_machine("b:1")
+    block_host(cluster, 600, cpu_fraction=1)
+    assert cluster.leases["b:1"]
+
+
 def test_a_blocked_audit_never_moves_to_the_audited_hostname(ledger):
     cluster, sweep_id = start_host_audit(ledger, "plugin:blocking")
     cluster.connect_machine("a:2")
