@@ -1,4 +1,4 @@
-"""Two machines whose compilers lower a plan to different files."""
+"""Two machines, of which the second lowers a plan to different files or lacks the memory."""
 
 import os
 import random
@@ -22,12 +22,23 @@ if "qpunet.server.subprocess_main" in sys.orig_argv:
     pack_arrays = compilation.pack_arrays
     compilation.pack_arrays = lambda arrays: pack_arrays(arrays) + bytes(64)
 """
+SMALL_MEMORY = """
+import sys
+
+if "qpunet.server.subprocess_main" in sys.orig_argv:
+    from qpunet.worker import subprocess_operations
+
+    def raise_memory_error(*arguments):
+        raise MemoryError
+
+    subprocess_operations._replay_batch = subprocess_operations.PlanExport = raise_memory_error
+"""
 PORT = 7420
 
 
 @pytest.fixture
-def machines(tmp_path):
-    (tmp_path / "sitecustomize.py").write_text(OTHER_COMPILER)
+def machines(tmp_path, request):
+    (tmp_path / "sitecustomize.py").write_text(request.param)
     python_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
     subnet = "127.{}.{}".format(*random.SystemRandom().sample(range(1, 255), 2))
     first = Machine(tmp_path / "first", OPTIONS, {}, f"{subnet}.1")
@@ -44,6 +55,25 @@ def machines(tmp_path):
             stop_local_cluster(machine.directory)
 
 
+@pytest.mark.parametrize("machines", [SMALL_MEMORY], ids=["small_memory"], indirect=True)
+def test_a_host_without_the_memory_leaves_plan_files_and_samples_to_another(machines):
+    first, second = machines
+    endpoints = tuple(f"https://{machine.address}:{PORT}" for machine in (second, first))
+    settings = replace(read_client_file(first.directory / "client.toml"), endpoints=endpoints)
+    with Client(settings) as client:
+        sweep_id = client.run(create_sweep(shots=1)).sweep_id
+    for suffix in ("plan-file", "batches/0/samples?kind=detectors"):
+        path = f"/v1/sweeps/{sweep_id}/configurations/0/{suffix}"
+        with Client(settings) as client:
+            assert client.request("GET", path).status_code == 200
+        with (
+            Client(replace(settings, endpoints=endpoints[:1]), retry_timeout=1) as second_client,
+            pytest.raises(QpunetError, match="second cannot replay: MemoryError"),
+        ):
+            second_client.request("GET", path)
+
+
+@pytest.mark.parametrize("machines", [OTHER_COMPILER], ids=["other_compiler"], indirect=True)
 def test_a_host_whose_programs_differ_leaves_batches_and_replays_to_another(machines):
     first, second = machines
     endpoints = tuple(f"https://{machine.address}:{PORT}" for machine in (second, first))

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import secrets
+from collections.abc import Iterator
 from typing import TYPE_CHECKING
 
 from qpunet.errors import QpunetError, UnavailableError
@@ -21,6 +23,17 @@ if TYPE_CHECKING:
     from qpunet.deployment.agent import Agent
 
 _VERIFICATION_ATTEMPT_COUNT, _VERIFICATION_RETRY_S = 60, 5.0
+
+
+@contextlib.contextmanager
+def _convert_unsupported_errors(agent: Agent) -> Iterator[None]:
+    """Make the client fail over if this host cannot run a task and another machine might."""
+    try:
+        yield
+    except UnsupportedTaskError as error:
+        if agent.settings.is_standalone or len(agent.host.state.members) == 1:
+            raise
+        raise UnavailableError(f"host {agent.host.name} cannot replay: {error}") from error
 
 
 async def replay_batch(
@@ -56,17 +69,13 @@ async def _compute_samples(
             return compress_blob(plan.serialized_plan)
         return await agent.host.get_blob(file_digest, is_compressed=True)
 
-    try:
+    with _convert_unsupported_errors(agent):
         directory = await agent.runtime.programs.open_replay_programs(
             programs,
             fetch_file,
             with_reference_sample=kind == "measurements",
         )
-    except UnsupportedTaskError as error:
-        if agent.settings.is_standalone or len(state.members) == 1:
-            raise
-        raise UnavailableError(f"host {agent.host.name} cannot replay: {error}") from error
-    with directory:
+    with directory, _convert_unsupported_errors(agent):
         shot_count = status.get_shot_count(batch_index)
         task = SampleTask(str(directory.path), plan.stream_key, batch_index, shot_count, kind)
         replay = agent.subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
@@ -92,4 +101,5 @@ async def export_plan(agent: Agent, key: ConfigurationKey, plan: Plan) -> PlanEx
     spec = agent.host.state.get_spec(key)
     circuit = await agent.host.get_blob(spec.circuit_digest) if spec.circuit_digest else None
     task = PlanExportTask(spec.configuration_json, circuit, plan.serialized_plan)
-    return await agent.subprocesses.run(task, PlanExport, CpuAccount(is_urgent=False))
+    with _convert_unsupported_errors(agent):
+        return await agent.subprocesses.run(task, PlanExport, CpuAccount(is_urgent=False))
