@@ -105,6 +105,23 @@ def test_seeds_of_random_partitions_are_different_cuts():
     assert len(Results.merge(*runs).configurations) == 2
 
 
+def test_more_shots_of_a_random_partition_keep_its_point_in_the_fit():
+    def run_distances(distances, outcomes, batch_size):
+        sweep = Sweep(
+            circuit=SURFACE_CODE,
+            network={"qpu_count": 2},
+            plan={"partition": "random"},
+            batch_size=batch_size,
+            sweep={"circuit.distance": distances},
+        )
+        return build_results(sweep, outcomes, sweep_id=str(batch_size))
+
+    merged = run_distances([3, 5], [(400,), (100,)], 1024).merge(run_distances([5], [(90,)], 512))
+    assert list_counts(merged) == [(400, 10_000), (190, 20_000)]
+    [fit] = merged.fit()["fits"]
+    assert len(fit["points"]) == 2
+
+
 def test_refusal_stays_unless_another_run_has_shots():
     refused = run_once("too few slots")
     assert refused.merge(refused).configurations[0]["reason"] == "too few slots"

@@ -81,7 +81,10 @@ def extract_settings(parameters: Mapping[str, Any]) -> dict[str, Any]:
         settings[key] = "list" if is_list else settings[key]
     if settings["plan.partition_digest"]:
         settings["plan.partition"] = "auto"
-    settings["seed"] = str(parameters["seed"]) if settings["plan.partition"] == "random" else None
+    seed = parameters["seed"]
+    if isinstance(seed, list) and len(set(seed)) == 1:  # A pool of several batch sizes.
+        seed = seed[0]
+    settings["seed"] = str(seed) if settings["plan.partition"] == "random" else None
     return settings
 
 
