@@ -156,6 +156,18 @@ def test_estimate_requests_with_one_key_and_other_indices_both_take_effect(share
     assert [row["estimate"] is not None for row in rows] == [True, True]
 
 
+def test_an_estimate_request_may_list_every_index_of_the_largest_sweep(shared_cluster):
+    session = shared_cluster.open_session()
+    sweep_id = shared_cluster.client.run(create_sweep(shots=1))["sweep_id"]
+    path = f"/v1/sweeps/{sweep_id}/estimate"
+    body = json.dumps({"indices": list(range(MAX_CONFIGURATION_COUNT))})
+    assert session.post(path, content=body).json()["detail"] == "indices has 1: expected 0 to 0"
+    assert session.post(path, content=" " * (1 << 16) + "{}").status_code == 413
+    reply = session.post(path, json={"indices": [0] * MAX_CONFIGURATION_COUNT})
+    shared_cluster.client.cancel(sweep_id)
+    assert reply.json()["estimate_indices"] == [0]
+
+
 def test_the_largest_sweep_is_accepted_and_a_large_bad_one_gets_its_cause(shared_cluster):
     session = shared_cluster.open_session()
     body = encode_submission(shots=ENDLESS_SHOTS, batch_size=1 << 16)

@@ -10,7 +10,7 @@ from typing import Annotated
 import msgspec
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
 from msgspec.structs import replace
-from pydantic import StrictInt
+from pydantic import Field, StrictInt
 
 from qpunet.deployment import replay
 from qpunet.deployment.agent import Agent
@@ -51,6 +51,9 @@ _MAX_CONCURRENT_BODY_BYTES = 64 << 10
 
 _ESTIMATES_PER_ENTRY = 500
 """Applying more at once would delay heartbeats."""
+
+_MAX_ESTIMATE_REQUEST_BYTES = 64 << 10
+"""Enough for every index of the largest sweep."""
 
 _MAX_OPTIONS_BYTES = 4 << 10
 _MAX_WAIT_S = 60
@@ -261,7 +264,7 @@ async def cancel_sweep(
 class EstimateRequest(EstimateOptions):
     """With `indices`, only those configurations are considered."""
 
-    indices: list[StrictInt] | None = None
+    indices: Annotated[list[StrictInt], Field(fail_fast=True)] | None = None
 
 
 @router.post(
@@ -281,8 +284,8 @@ async def request_estimates(
 
     The estimate of an `[estimate]` table is continued whatever that interval.
     """
-    body = await read_body(request, _MAX_OPTIONS_BYTES)
-    options = parse_json(EstimateRequest, body or b"{}")
+    body = await read_body(request, _MAX_ESTIMATE_REQUEST_BYTES)
+    options = await asyncio.to_thread(parse_json, EstimateRequest, body or b"{}")
     _require_owner(user, sweep, "estimate")
     precision, count = options.precision, sweep.configuration_count
     if invalid := [index for index in options.indices or () if not 0 <= index < count]:
