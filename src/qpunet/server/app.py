@@ -1,6 +1,5 @@
 """Assembles the HTTP API of one agent."""
 
-import asyncio
 import json
 from importlib.metadata import version
 from typing import Any
@@ -23,11 +22,10 @@ from qpunet.server import (
 )
 from qpunet.server.bodies import SCHEMA_REFERENCE, JsonResponse
 from qpunet.server.metrics import Metrics
+from qpunet.server.replay_slots import ReplaySlots
 from qpunet.server.views import SweepViews
 from qpunet.spec.submission import Submission
 from qpunet.spec.validation import format_value
-
-_MAX_CONCURRENT_REPLAYS = 4
 
 _STATUS_CODES: dict[type[Exception], int] = {
     StorageFullError: status.HTTP_507_INSUFFICIENT_STORAGE,
@@ -92,7 +90,7 @@ def create_app(agent: Agent) -> FastAPI:
     app.state.views = SweepViews(agent.host)
     app.state.metrics = Metrics(agent)
     app.state.submission_locks = {}
-    app.state.replay_slots = asyncio.Semaphore(_MAX_CONCURRENT_REPLAYS)
+    app.state.replay_slots = ReplaySlots()
     app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)
     for error_type in _STATUS_CODES:
         app.add_exception_handler(error_type, _reply_with_error)

@@ -321,7 +321,7 @@ async def get_result(views: ViewsDependency, configuration: _Configuration) -> R
 
 @router.get("/{sweep_id}/configurations/{index}/plan-file", response_model=dict[str, object])
 async def export_plan(
-    request: Request, agent: AgentDependency, configuration: _Configuration
+    request: Request, agent: AgentDependency, user: CurrentUser, configuration: _Configuration
 ) -> Response:
     """Return the committed plan as a file that `plan.file` can name."""
     key = configuration.key
@@ -329,7 +329,7 @@ async def export_plan(
         raise HTTPException(
             status.HTTP_404_NOT_FOUND, f"configuration {key.configuration_index} has no plan"
         )
-    async with request.app.state.replay_slots:
+    async with request.app.state.replay_slots.hold_slot(user.name):
         export = await replay.export_plan(agent, key, plan)
     return Response(export.content, media_type="application/json")
 
@@ -361,6 +361,7 @@ async def list_batches(agent: AgentDependency, configuration: _Configuration) ->
 async def get_samples(
     request: Request,
     agent: AgentDependency,
+    user: CurrentUser,
     configuration: _Configuration,
     batch: Annotated[int, Path(ge=0)],
     kind: SampleKind,
@@ -372,7 +373,7 @@ async def get_samples(
             status.HTTP_404_NOT_FOUND,
             f"batch {batch} of configuration {key.configuration_index} is not committed",
         )
-    async with request.app.state.replay_slots:
+    async with request.app.state.replay_slots.hold_slot(user.name):
         samples = await replay.replay_batch(agent, key, batch, kind)
     headers = {
         "Qpunet-Bit-Count": str(samples.bit_count),
