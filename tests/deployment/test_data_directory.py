@@ -67,7 +67,9 @@ def test_cluster_starts_with_a_host_whose_leave_was_interrupted(tmp_path):
     with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=3)):
         assert run_killed_command(0, tmp_path, "cluster", "leave", "--data-dir", tmp_path)
     with RunningCluster(tmp_path, IDLE_SIZE) as cluster:
-        hosts = cluster.open_session(0).get("/v1/cluster").json()["hosts"]
+        settings = replace(cluster.settings, endpoints=cluster.settings.endpoints[:1])
+        with Client(settings) as client:  # It retries during an election.
+            hosts = client.get_cluster_status()["hosts"]
         assert [host["host"] for host in hosts] == ["host-0", "host-1"]
         assert "host-2 has left" in run_cluster_command("leave", tmp_path)
 
