@@ -217,7 +217,13 @@ def test_reason_names_the_basis_that_it_concerns(shared_cluster):
         }
         for b in "XZ"
     ]
-    sweep = Sweep(network={"qpu_count": 1}, shots=2000, rounds=1, sweep={"circuit": circuits})
+    sweep = Sweep(
+        network={"qpu_count": 1},
+        qpu={"t2": "inf"},
+        shots=2000,
+        rounds=1,
+        sweep={"circuit": circuits},
+    )
     with Client(shared_cluster.directory.client_file) as client:
         solutions = client.solve(sweep, vary=("link.fidelity", 0.9, 0.99), target=1e-3)
     assert "per round (X basis: no shot fails" in solutions["solutions"][0]["reason"]

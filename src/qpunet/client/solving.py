@@ -98,16 +98,13 @@ class _Problem:
             self.failure = "the circuit has no observable"
         rate = row.points.get("round_rate")
         self.measurements[value] = Measurement(value, rate, probe.precision)
-        parts = (part for result in results for part in (result, result["estimate"]) if part)
         self.points[value] = {
             "value": value,
             "logical_error_rate_per_round": rate.value if rate else None,
             "confidence_interval_per_round": [rate.low, rate.high] if rate else None,
             "is_estimated": bool(rate and rate.is_estimated),
             "ebits_per_shot": row.results[0]["ebits_per_shot"],
-            "reason": next(
-                (part["reason"] for part in parts if part["state"] != "completed"), None
-            ),
+            "reason": _find_reason(results),
             "sweep_id": sweep_id,
             "indices": [result["index"] for result in results],
         }
@@ -311,6 +308,16 @@ def _limit_shots(configuration: Configuration, target: float) -> Configuration:
     return configuration.model_copy(
         update={"shots": shots, "max_errors": max_errors, "estimate": None}
     )
+
+
+def _find_reason(results: Sequence[Document]) -> str | None:
+    """Return why a part of a point is not completed. Two `results` are the X and the Z basis."""
+    prefixes = ("X basis: ", "Z basis: ") if len(results) > 1 else ("",)
+    for prefix, result in zip(prefixes, results, strict=True):
+        for part in filter(None, (result, result["estimate"])):
+            if part["state"] != "completed" and part["reason"]:
+                return f"{prefix}{part['reason']}"
+    return None
 
 
 def _check_results(results: Sequence[Document], sweep_id: str) -> None:
