@@ -1,6 +1,7 @@
 """Failures that need rare retries, expiry, the ageing of stored pairs or several late pairs."""
 
 import functools
+import itertools
 import math
 
 import numpy as np
@@ -8,9 +9,14 @@ import pytest
 from scipy.stats import binom, geom
 
 from benchmarks.estimation.exact_rates import build_late_code
+from qpunet.arrays import map_arrays
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.errors import RefusalError
+from qpunet.estimation import late_timelines
+from qpunet.estimation.shots import FaultShots
 from qpunet.estimation.strata import choose_strata, list_late_strata
+from qpunet.estimation.stretched_waits import LATE_SCORE
+from qpunet.kernels.set_table import SetTable
 from tests.estimation.test_hidden_modes import check_estimate
 from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import compile_plan_file, compile_text
@@ -157,7 +163,6 @@ def test_wait_of_a_code_without_planted_paths_gets_a_stratum(
     assert 1 / 3 < late_probability / geom.sf(attempt_count, probability) < 3
 
 
-@pytest.mark.xfail(raises=RefusalError, reason="the pilot's population for two late pairs dies out")
 def test_surface_code_with_minor_late_pairs_is_not_refused(tmp_path):
     sections = {
         "network": {"qpu_count": 3, "topology": "line", "comm_qubits": 32},
@@ -168,3 +173,99 @@ def test_surface_code_with_minor_late_pairs_is_not_refused(tmp_path):
     text = generate_circuit_text("surface_code:rotated_memory_x", 7, 7, 1e-5)
     estimate, _ = finish_estimate(create_estimator(compile_text(text, sections), tmp_path), 1)
     assert estimate["state"] == "completed"
+
+
+@pytest.mark.parametrize("failure_probability", [1e-9, 3e-6, 1e-4])
+def test_wait_for_a_late_pair_or_a_retry_counts_both_causes(failure_probability, tmp_path):
+    """The code waits for a slow link, and for a reliable one whose second attempt is too late."""
+    lines = [f"I[barrier] {format_qubits(13)}", "CX 9 10 11 12", f"I[delay=250ms] {DATA}"]
+    lines += [f"RX {DATA}", f"I[barrier] 9 11 {DATA}", f"I[delay=1us] {DATA}"]
+    link = {"qpus": [1, 2], "success_probability": 1 - failure_probability, "attempt_time": 0.13}
+    layer = {"network": {"qpu_count": 3, "comm_qubits": 4}, "link": {"override": [link]}}
+    compiled = compile_code(lines, 9, 1e-3, [1] * 10 + [0, 1, 2], layer)
+    failures = binom.sf(4, 9, compute_flips(0.25, 1e-6, 1e-3))
+    expected_rate = geom.pmf(ATTEMPTS, 0.05) @ failures + failure_probability * failures[259]
+    check_estimate(create_estimator(compiled, tmp_path), expected_rate)
+
+
+def test_retry_that_only_the_bulk_of_a_color_code_waits_for_is_found(tmp_path):
+    """Its boundary has planted paths. The reference decodes each flip of the 7 bulk qubits."""
+    sites = [(row, column) for row in range(7) for column in range(row + 1)]
+    qubits = [site for site in sites if sum(site) % 3 != 2]
+    offsets = (0, 1), (0, -1), (1, 0), (-1, 0), (1, 1), (-1, -1)
+    checks = [
+        [index for index, (a, b) in enumerate(qubits) if (a - row, b - column) in offsets]
+        for row, column in sorted(set(sites) - set(qubits))
+    ]
+    is_bulk = np.bincount(np.hstack(checks)) == 3
+    bulk, others = (" ".join(map(str, np.flatnonzero(mask))) for mask in (is_bulk, ~is_bulk))
+    lines = [f"I[barrier] 19 20 {bulk}", "CX 19 20", f"I[delay=1ms] {bulk}", f"RX {bulk}"]
+    lines += [f"I[barrier] 19 {bulk}", f"RX {others}"]
+    lines += [f"{gate} {format_qubits(19)}" for gate in ("Z_ERROR(1e-5)", "MX")]
+    parities = [("DETECTOR", check) for check in checks] + [("OBSERVABLE_INCLUDE(0)", range(19))]
+    lines += [name + "".join(f" rec[{q - 19}]" for q in support) for name, support in parities]
+    compiled = compile_plan_file(
+        "\n".join(lines),
+        {"placement": [0] * 20 + [1]},
+        build_late_code(19, 1e-3, 0, 0)[1] | {"plan": {}},
+        {"link": {"success_probability": 1 - 1e-7}},
+    )
+    estimator = create_estimator(compiled, tmp_path)
+    sampler, flip = estimator.sampler, -math.expm1(-1) / 2
+    sampler.restart(0)
+    nodes = sampler.model.list_bits(0, sampler.model.node_count)
+    faults = {tuple(nodes.get_set(fault)): fault for fault in np.flatnonzero(nodes.sizes == 3)}
+    patterns = np.array([*itertools.product((False, True), repeat=7)])
+    sizes = patterns.sum(axis=1)
+    table = SetTable.from_sizes(sizes, np.array([*faults.values()])[np.nonzero(patterns)[1]])
+    is_failing = sampler.find_failures(FaultShots(table, np.zeros(128, np.int64)))
+    check_estimate(estimator, 1e-7 * is_failing @ (flip**sizes * (1 - flip) ** (7 - sizes)))
+
+
+def test_runs_with_two_level_purification_have_no_heavy_tail(tmp_path):
+    """A direct sample of the timelines is the reference."""
+    text, sections, _ = build_late_code(9, 1e-3, 0.004, 1e-6)
+    link = {"success_probability": 1, "purification_rounds": 2, "fidelity": 0.997}
+    compiled = compile_text(text, sections, {"link": link, "network": {"comm_qubits": 8}})
+    estimator = create_estimator(compiled, tmp_path)
+    rates = np.array([estimator.execute_run(1, index).rate for index in range(12)])
+    sampler, failures = estimator.sampler.timeline_sampler, []
+    for _ in range(100):
+        timelines = sampler.draw_timelines(estimator.sampler.generator, 1 << 15)
+        intensities = timelines.intensities[:, sampler.tests[0].waits.faults[0]]
+        failures.append(binom.sf(4, 9, -np.expm1(-2 * intensities) / 2).mean())
+    assert rates.mean() == pytest.approx(np.mean(failures), rel=0.3)
+    assert rates.std() < 0.3 * rates.mean()
+
+
+def test_one_low_pilot_dismisses_no_stratum(tmp_path, monkeypatch):
+    """The first population of each rule for several late pairs is 1e9 times too low."""
+    iterate_levels, seen_tests = late_timelines._iterate_levels, []
+
+    def lower_first_pilot(sampler, test_index, count):
+        test = sampler.timeline_sampler.tests[test_index]
+        is_low = test not in seen_tests and test.rule.scores.max() < LATE_SCORE
+        seen_tests.append(test)
+        for timelines, probability in iterate_levels(sampler, test_index, count):
+            yield timelines, probability * (1e-9 if is_low else 1)
+
+    compiled, expected_rate = compile_grouped_code((2, 3, 4), 0.2, 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(late_timelines, "_iterate_levels", lower_first_pilot)
+        estimator = create_estimator(compiled, tmp_path)
+    check_estimate(estimator, expected_rate)
+
+
+def test_retry_that_raises_many_faults_slightly_gets_a_stratum(tmp_path):
+    """Distance 71 is too long to plant. Its qubits wait 0.2 ms, or 1.2 ms after a retry."""
+    text, sections, _ = build_late_code(71, 5e-4, 1e-3, 2e-4)
+    create_estimator(
+        compile_text(
+            text,
+            sections,
+            {"network": {"data_qubits": 80}, "link": {"success_probability": 1 - 1e-6}},
+        ),
+        tmp_path,
+    )
+    strata = list_late_strata(map_arrays(tmp_path / "estimation.bin"))
+    assert 1 / 3 < max((float(s["probability"]) for s in strata), default=0) / 1e-6 < 3

@@ -23,9 +23,11 @@ from qpunet.estimation.settings import RunSettings
 from qpunet.estimation.shots import FaultShots, Noise
 from qpunet.estimation.strata import list_late_strata
 from qpunet.estimation.stretched_waits import LatenessRule, LevelKind
-from qpunet.spec.estimates import ESTIMATOR_VERSION, RunResult
+from qpunet.spec.estimates import RunResult
 
 ESTIMATION_FILE = "estimation.bin"
+_STREAM_VERSION = 4
+"""Part of each run's seed. A new estimator keeps it, so the runs that it does not affect stay."""
 _KEPT_SHOT_COUNT = 256
 _CHAIN_DEVIATION = 0.15
 """Listed chains can give nearly equal runs and still lack a tenth of their mode. This least
@@ -48,10 +50,12 @@ class Estimator:
             )
             for late in self._late_strata
         ]
+        for test, late in zip(self.sampler.timeline_sampler.tests, self._late_strata, strict=True):
+            test.needs_large_population = bool(late["needs_large_population"])
 
     def execute_run(self, stream_key: int, run_index: int) -> RunResult:
         """Return an unbiased estimate that depends only on the two files and the arguments."""
-        sampler, name = self.sampler, f"estimate {ESTIMATOR_VERSION} {run_index}"
+        sampler, name = self.sampler, f"estimate {_STREAM_VERSION} {run_index}"
         sampler.restart(xxhash.xxh3_64_intdigest(name.encode(), stream_key))
         parts: list[tuple[float, RunResult]] = []
         for index, arrays in enumerate(self._late_strata):

@@ -5,19 +5,24 @@ and so its own pilot, planted paths, listed chains and hidden modes.
 """
 
 import contextlib
+import functools
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
+from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.errors import RefusalError
 from qpunet.estimation.chain_settings import choose_chains
 from qpunet.estimation.hidden_modes import choose_hidden_modes
 from qpunet.estimation.late_timelines import (
+    NEGLIGIBLE_SHARE,
     PILOT_ATTEMPT_COUNT,
     choose_joint_rule,
     choose_levels,
     choose_thresholds,
+    compute_minor_probability,
     sample_late_timelines,
 )
 from qpunet.estimation.path_graph import build_path_graph
@@ -27,6 +32,7 @@ from qpunet.estimation.stretched_waits import (
     LATE_SCORE,
     LEVEL_COUNT,
     LatenessRule,
+    LatenessTest,
     LevelKind,
     StretchedWaits,
 )
@@ -34,13 +40,16 @@ from qpunet.estimation.timelines import Timelines
 from qpunet.spec.estimates import RATE_FLOOR
 
 _PILOT_KEY = 1
-_NEGLIGIBLE_SHARE = 1e-3
-"""A stratum or mode with less of the rate, or of `RATE_FLOOR`, gets no splitting."""
 _MINOR_SHARE = 0.02
 """A stratum whose probability is below this share of the rate gets a small population."""
 _MAX_LATE_MODE_COUNT = 16
 _MAX_LATE_PROBABILITY = 0.1
 """Relative to the stratum that contains them, which samples likelier timelines by itself."""
+_MIN_SURVIVOR_COUNT = 5
+"""Of `PILOT_ATTEMPT_COUNT` populations. With fewer, an estimate's first runs may all lack one."""
+_MIN_OVERLAP, _MAX_PILOT_ERROR, _MAX_STEEP_PILOT_ERROR = 0.25, 5.0, 100.0
+"""The share of a stratum's timelines from which another overlaps it, and the factor within which
+two pilots agree on a probability."""
 
 
 def choose_strata(sampler: Sampler) -> dict[str, Array]:
@@ -51,10 +60,8 @@ def choose_strata(sampler: Sampler) -> dict[str, Array]:
     """
     settings, chains = choose_chains(sampler, choose_settings(sampler) or NO_FAILURE_SETTINGS)
     sampler.restart(_PILOT_KEY)
-    min_rate = _NEGLIGIBLE_SHARE * max(settings.path_rate, RATE_FLOOR)
+    min_rate = NEGLIGIBLE_SHARE * max(settings.path_rate, RATE_FLOOR)
     strata = _StratumSearch(sampler, min_rate).list_strata(settings.exponent)
-    # A stratum precedes those that contain it.
-    strata.sort(key=lambda stratum: float(stratum["probability"]))
     values = choose_hidden_modes(sampler, settings, min_rate) | settings._asdict()
     if settings is NO_FAILURE_SETTINGS and not any(late["has_failures"] for late in strata):
         raise RefusalError("no shot fails at any noise scale, so the rate is probably 0")
@@ -73,6 +80,44 @@ def list_late_strata(arrays: ArrayBundle) -> list[ArrayBundle]:
     ]
 
 
+class _LateStratum(NamedTuple):
+    """`first_draws` has `LANE_COUNT` of the timelines that the levels of `test` lead to."""
+
+    probability: float
+    test: LatenessTest
+    first_draws: Array
+    arrays: dict[str, Array]
+
+    def takes_precedence(self, other: "_LateStratum") -> bool:
+        """Return whether its levels reach the common timelines better than another kind does."""
+        if self.test.kind == other.test.kind:
+            return False
+        share = float(other.test.find_late_lanes(0, self.first_draws).mean())
+        other_share = float(self.test.find_late_lanes(0, other.first_draws).mean())
+        if min(share, other_share) < _MIN_OVERLAP:
+            return share >= _MIN_OVERLAP
+        ratio = self.probability * share / (other.probability * other_share)
+        # A pilot that survives a steep level by chance is far too high.
+        is_steep = (self if ratio > 1 else other).test.has_steep_level
+        if max(ratio, 1 / ratio) > (_MAX_STEEP_PILOT_ERROR if is_steep else _MAX_PILOT_ERROR):
+            return ratio > 1
+        # Fewer levels have larger steps, which few timelines survive.
+        return len(self.test.levels) > len(other.test.levels)
+
+
+def _order_strata(strata: list[_LateStratum]) -> Iterator[_LateStratum]:
+    """A stratum precedes those that contain it, and those that rarely reach its timelines."""
+    pending = sorted(strata, key=lambda stratum: stratum.probability)
+    while pending:
+        indices = (
+            index
+            for index, stratum in enumerate(pending)
+            if all(other.test.kind != stratum.test.kind for other in pending[:index])
+            and not any(other.takes_precedence(stratum) for other in pending)
+        )
+        yield pending.pop(next(indices, 0))
+
+
 class _StratumSearch:
     """Follows each unusual wait to ever rarer timelines.
 
@@ -83,7 +128,7 @@ class _StratumSearch:
     def __init__(self, sampler: Sampler, min_rate: float) -> None:
         self._sampler, self._min_rate = sampler, min_rate
         self._tests = sampler.timeline_sampler.tests
-        self._strata: list[dict[str, Array]] = []
+        self._strata: list[_LateStratum] = []
 
     def list_strata(self, exponent: float) -> list[dict[str, Array]]:
         """Return the arrays of each late stratum."""
@@ -92,14 +137,14 @@ class _StratumSearch:
             for kind in waits.kinds:
                 self._follow_waits(waits, exponent, kind)
         self._tests.clear()
-        return self._strata
+        return [stratum.arrays for stratum in _order_strata(self._strata)]
 
     def _follow_waits(self, waits: StretchedWaits, exponent: float, kind: LevelKind) -> None:
         """Each step has the waits that are unusual even in the timelines of the earlier ones."""
         draws, thresholds, probability = None, np.zeros(1, np.float32), 1.0
         kinds = [kind]
         if kind == LevelKind.STRETCHED:  # One of its levels can need a rare retry or expiry.
-            kinds = [other for other in waits.kinds if other != LevelKind.SHIFTED]
+            kinds += [LevelKind.MULTIPLIED, *{LevelKind.EXPIRING}.intersection(waits.kinds)]
         for _ in _iterate_steps():
             chosen = choose_thresholds(
                 self._sampler, waits, draws, exponent, kind, min_probability=self._min_rate
@@ -130,30 +175,58 @@ class _StratumSearch:
         """Return the result of `_sample_rule` for the first of `kinds` that is not refused."""
         for kind in kinds[:-1]:
             with contextlib.suppress(RefusalError):
-                return self._sample_rule(rule, kind)
+                result = self._sample_rule(rule, kind)
+                return result and self._replace_steep_levels(result)
         return self._sample_rule(rule, kinds[-1])
+
+    def _replace_steep_levels(self, result: tuple[Timelines, float]) -> tuple[Timelines, float]:
+        """Return `result`, or that of multiplied levels if they lead there in smaller steps."""
+        test = self._tests[0]
+        if test.kind == LevelKind.STRETCHED and test.has_steep_level:
+            with contextlib.suppress(RefusalError):
+                other = self._sample_rule(test.rule, LevelKind.MULTIPLIED)
+                if other and not self._tests[0].has_steep_level:
+                    return other
+        self._tests[0] = test
+        return result
 
     def _sample_rule(self, rule: LatenessRule, kind: LevelKind) -> tuple[Timelines, float] | None:
         """Make `rule` test 0. Returns its timelines and probability, or None if negligible."""
         sampler = self._sampler
         test = sampler.timeline_sampler.build_test(rule, range(1, LEVEL_COUNT + 1), kind)
         self._tests[:] = [test]
-        test.levels = choose_levels(sampler, 0, self._min_rate)
+        get_limit = functools.cache(
+            lambda: compute_minor_probability(sampler, test, self._min_rate / NEGLIGIBLE_SHARE)
+        )
+        is_joint = rule.scores.max() < LATE_SCORE
+        limit = get_limit() if is_joint else self._min_rate
+        test.levels = choose_levels(sampler, 0, limit, get_limit)
         if not test.levels:
             return None
+        results = []
         for _ in range(PILOT_ATTEMPT_COUNT):
             if result := sample_late_timelines(sampler, 0):
-                return result
+                results.append(result)
+                if not test.needs_large_population or len(results) == _MIN_SURVIVOR_COUNT:
+                    return result
+            test.needs_large_population = True
+        test.levels = range(1, LEVEL_COUNT + 1)
+        if not choose_levels(sampler, 0, get_limit(), get_limit):
+            return None
         raise RefusalError("shots with a rarely late pair could not be sampled repeatedly")
 
     def _add_stratum(self, timelines: Timelines, probability: float) -> None:
         arrays = _run_late_pilot(self._sampler, timelines, self._min_rate / probability)
         test, rate = self._tests[0], probability * float(arrays["path_rate"])
-        self._min_rate = max(self._min_rate, _NEGLIGIBLE_SHARE * rate)
+        self._min_rate = max(self._min_rate, NEGLIGIBLE_SHARE * rate)
         values = {"levels": test.levels, "level_kind": int(test.kind), "probability": probability}
-        values["is_minor"] = int(probability < _MINOR_SHARE * self._min_rate / _NEGLIGIBLE_SHARE)
+        values["needs_large_population"] = int(test.needs_large_population)
+        values["is_minor"] = int(probability < _MINOR_SHARE * self._min_rate / NEGLIGIBLE_SHARE)
         arrays |= {name: np.array(value) for name, value in values.items()}
-        self._strata.append(arrays | test.rule._asdict())
+        arrays |= test.rule._asdict()
+        draws = timelines.draws[np.arange(LANE_COUNT) * len(timelines.draws) // LANE_COUNT]
+        first_draws = self._sampler.timeline_sampler.arrange_lanes(draws)
+        self._strata.append(_LateStratum(probability, test, first_draws, arrays))
 
 
 def _iterate_steps() -> Iterator[int]:

@@ -11,6 +11,9 @@ or local work. Timelines that pass such a test count as late too.
 Stretching also adds no retry to a timeline that has none. *Scaled* levels multiply the draws of
 reliable links and of purification rounds by `LEVEL_COUNT / k`. *Expiring* levels divide the local
 times by that, and the cutoffs of the links whose pairs rarely expire.
+
+A slow link with a fixed time hides the late pairs of a faster one at every stretched level.
+*Multiplied* levels, which multiply all draws, replace stretched ones that few timelines pass.
 """
 
 import enum
@@ -49,7 +52,7 @@ _MAX_EXPIRING_DRAW_COUNT = 1 << 14
 
 
 class LevelKind(enum.IntEnum):
-    STRETCHED, SHIFTED, SCALED, EXPIRING = range(4)
+    STRETCHED, SHIFTED, SCALED, EXPIRING, MULTIPLIED = range(5)
 
 
 class LatenessRule(NamedTuple):
@@ -71,7 +74,7 @@ class StretchedWaits:
         terms, pair_faults: as in `LinkNoise`.
 
     Attributes:
-        kinds: those whose levels can change a timeline.
+        kinds: those whose levels can change a timeline, except for multiplied ones.
     """
 
     def __init__(
@@ -108,6 +111,9 @@ class StretchedWaits:
             first_draws, level = np.maximum(first_draws - _DRAW_SHIFTS[level - 1], 0), LEVEL_COUNT
         elif kind == LevelKind.SCALED:
             first_draws, level = self.scale_draws(first_draws, level), LEVEL_COUNT
+        elif kind == LevelKind.MULTIPLIED:
+            first_draws = np.minimum(first_draws * (LEVEL_COUNT / level), MAX_DRAW)
+            level = LEVEL_COUNT
         sampler = self._get_sampler(level, kind == LevelKind.EXPIRING and level < LEVEL_COUNT)
         sampler.totals.scalars[ABANDONED] = 0
         sampler.run(key, first_draws)
@@ -123,7 +129,10 @@ class StretchedWaits:
 
     def scale_draws(self, first_draws: Array, level: int) -> Array:
         """Return the `first_draws` of a scaled level."""
-        factor = LEVEL_COUNT / level
+        return self.multiply_retry_draws(first_draws, LEVEL_COUNT / level)
+
+    def multiply_retry_draws(self, first_draws: Array, factor: float) -> Array:
+        """Multiply the draws of reliable links and of purification rounds by `factor`."""
         is_outcome = np.arange(first_draws.shape[1])[::-1] < self._outcome_row_count
         is_scaled = self._is_reliable[:, None, None] | is_outcome[:, None]
         return np.where(is_scaled, np.minimum(first_draws * factor, MAX_DRAW), first_draws)
@@ -149,13 +158,19 @@ class LatenessTest:
 
     Args:
         kind: that of the levels. Unless they are stretched, a timeline that passes one passes all
-            earlier ones, because a large change can also remove the wait.
+            earlier ones, because a large change can also remove the wait. Scaled levels lead only
+            to waits that retries cause, so a timeline that passes without retries passes none.
+
+    Attributes:
+        needs_large_population: whether one of the usual size has died out in the pilot.
+        has_steep_level: whether the pilot had a level that very few of its timelines passed.
     """
 
     def __init__(
         self, waits: StretchedWaits, rule: LatenessRule, levels: Sequence[int], kind: LevelKind
     ) -> None:
         self.waits, self.rule, self.levels, self.kind = waits, rule, levels, kind
+        self.needs_large_population = self.has_steep_level = False
         self._thresholds = rule.thresholds[waits.faults, None]
         self._scores = rule.scores[waits.faults]
 
@@ -168,14 +183,20 @@ class LatenessTest:
         scores = self._scores @ self.find_raised_faults(level, key, first_draws)
         return np.asarray(scores >= LATE_SCORE)
 
+    def _find_reachable_lanes(self, key: int, first_draws: Array) -> Array | bool:
+        if self.kind != LevelKind.SCALED:
+            return True
+        draws = self.waits.multiply_retry_draws(first_draws, 0.0)
+        return ~self._find_passing_lanes(LEVEL_COUNT, key, draws)
+
     def find_late_lanes(self, key: int, first_draws: Array) -> Array:
         """Return the lanes that pass all levels, faster than `count_levels` does."""
         is_late = np.ones(LANE_COUNT, np.bool_)
         for level in reversed(self.levels) if self.kind == LevelKind.STRETCHED else [LEVEL_COUNT]:
             is_late &= self._find_passing_lanes(level, key, first_draws)
             if not is_late.any():
-                break
-        return is_late
+                return is_late
+        return is_late & self._find_reachable_lanes(key, first_draws)
 
     def count_levels(self, key: int, first_draws: Array) -> Array:
         """Return for each lane how many levels it passes, from the first."""
@@ -195,7 +216,7 @@ class LatenessTest:
             counts = np.maximum(counts, count * self._find_passing_lanes(level, key, first_draws))
             if counts.all():
                 break
-        return counts
+        return counts * self._find_reachable_lanes(key, first_draws)
 
 
 def _choose_min_cutoffs(timeline: Timeline, totals: TimelineTotals) -> Array:
