@@ -239,7 +239,7 @@ def test_runs_with_two_level_purification_have_no_heavy_tail(tmp_path):
 
 
 def test_one_low_pilot_dismisses_no_stratum(tmp_path, monkeypatch):
-    """The first population of each rule for several late pairs is 1e9 times too low."""
+    """The first population of each rule for several late pairs is 1e12 times too low."""
     iterate_levels, seen_tests = late_timelines._iterate_levels, []
 
     def lower_first_pilot(sampler, test_index, count):
@@ -247,7 +247,7 @@ def test_one_low_pilot_dismisses_no_stratum(tmp_path, monkeypatch):
         is_low = test not in seen_tests and test.rule.scores.max() < LATE_SCORE
         seen_tests.append(test)
         for timelines, probability in iterate_levels(sampler, test_index, count):
-            yield timelines, probability * (1e-9 if is_low else 1)
+            yield timelines, probability * (1e-12 if is_low else 1)
 
     compiled, expected_rate = compile_grouped_code((2, 3, 4), 0.2, 0)
     with monkeypatch.context() as patch:
@@ -269,3 +269,16 @@ def test_retry_that_raises_many_faults_slightly_gets_a_stratum(tmp_path):
     )
     strata = list_late_strata(map_arrays(tmp_path / "estimation.bin"))
     assert 1 / 3 < max((float(s["probability"]) for s in strata), default=0) / 1e-6 < 3
+
+
+@pytest.mark.xfail(raises=RefusalError, reason="the search follows too many minor retries")
+def test_color_code_with_minor_retries_is_not_refused(tmp_path):
+    link = {"fidelity": 0.999, "success_probability": 0.999, "purification_rounds": 1}
+    sections = {
+        "network": {"qpu_count": 3, "topology": "all_to_all", "comm_qubits": 32},
+        "link": link | {"attempt_time": 1e-3},
+        "qpu": {"t2": 10, "protocol_error": 1e-5},
+        "plan": {"partition": "graph", "remote_gate": "gate"},
+    }
+    text = generate_circuit_text("color_code:memory_x", 5, 5, 1e-5)
+    assert create_estimator(compile_text(text, sections), tmp_path).execute_run(1, 0).rate > 0
