@@ -20,6 +20,7 @@ from typing import Any, TypeVar, cast
 import numba
 import xxhash
 
+from qpunet.kernels.signals import defer_signals_during_boxing
 from qpunet.paths import get_cache_directory
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
@@ -53,6 +54,12 @@ def _widen_integers(kind: Any) -> Any:
         return numba.types.Tuple([*map(_widen_integers, kind)])
     is_integer = isinstance(kind, numba.types.Integer)
     return numba.types.int64 if is_integer else numba.types.unliteral(kind)
+
+
+def _has_named_tuple(kind: Any) -> bool:
+    if isinstance(kind, numba.types.BaseAnonymousTuple):
+        return any(map(_has_named_tuple, kind))
+    return isinstance(kind, numba.types.BaseNamedTuple)
 
 
 def get_kernel_directory() -> Path:
@@ -106,6 +113,7 @@ class _Kernel:
         self._options = defaults | options
         # Read at import: the files may be upgraded before the first call.
         self._source_digest = _hash_dependencies(function.__module__)
+        self._may_return_named_tuple = True
 
     @functools.cached_property
     def dispatcher(self) -> Any:
@@ -130,7 +138,13 @@ class _Kernel:
         return numba.types.Dispatcher(callee)
 
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
-        return self.dispatcher(*args, **kwargs)
+        if not self._may_return_named_tuple:
+            return self.dispatcher(*args, **kwargs)
+        with defer_signals_during_boxing():
+            result = self.dispatcher(*args, **kwargs)
+        kinds = (signature.return_type for signature in self.dispatcher.nopython_signatures)
+        self._may_return_named_tuple = any(map(_has_named_tuple, kinds))
+        return result
 
 
 def kernel(function: _Function) -> _Function:
