@@ -79,6 +79,7 @@ class Replica:
         is_damaged: the file or the state is unusable, and `open` must be called again.
         save_fork: called before another history replaces an applied record or a user's request.
             It may call `copy_database`. If it fails, nothing is replaced.
+        handle_reload: called when `state` is a new object, before any other task can see that.
     """
 
     state: LedgerState
@@ -88,6 +89,7 @@ class Replica:
         self.directory = directory
         self.is_damaged = False
         self.save_fork: Callable[[], Awaitable[None]] = _save_nothing
+        self.handle_reload: Callable[[], None] = lambda: None
         self._path = directory / DATABASE_NAME
         self._quarantine = Quarantine(self._path)
         self._candidate_check_time = 0.0
@@ -154,6 +156,7 @@ class Replica:
         self._applied = deque(records[:1], maxlen=_CACHED_RECORD_COUNT)
         self.pending = records[1:]
         self._is_open, self.is_damaged = True, False
+        self.handle_reload()
 
     def _close_database(self) -> None:
         if self._is_open:

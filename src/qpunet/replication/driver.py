@@ -70,6 +70,7 @@ class Driver:
             "the cluster continued without this host's last records, which it may have "
             "acknowledged before a `cluster recover`",
         )
+        self.replica.handle_reload = partial(self._notify_subscribers, None)
         self.disk = DiskMonitor(identity.ledger_directory, settings.min_free_bytes)
         self.blobs = BlobStore(
             identity.ledger_directory / BLOB_DIRECTORY_NAME, self.disk.track_write
@@ -309,6 +310,9 @@ class Driver:
         if not is_reset:
             keys, self.replica.state.changed_keys = self.replica.state.changed_keys, set()
         self.changed.notify()
+        self._notify_subscribers(keys)
+
+    def _notify_subscribers(self, keys: set[ConfigurationKey] | None) -> None:
         for subscriber in self.subscribers:
             try:
                 subscriber(keys)

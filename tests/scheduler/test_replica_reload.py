@@ -1,0 +1,32 @@
+"""No session may see the state of a replica that was loaded after it opened."""
+
+import asyncio
+import shutil
+from unittest.mock import Mock
+
+from qpunet.deployment.hosts import create_local_hosts
+from qpunet.leases.reports import ExecutorInfo
+from qpunet.replication.etcd.binary import find_etcd
+from qpunet.replication.host import LedgerHost
+from qpunet.scheduler.gateway import Gateway
+from tests.support.ledger_cluster import TIMEOUT_S, run_async
+
+
+@run_async
+async def test_sessions_close_as_the_state_of_a_deleted_replica_is_replaced(tmp_path):
+    [identity] = create_local_hosts(tmp_path, 1)
+    host = LedgerHost(identity, find_etcd())
+    gateway = Gateway(host, Mock())
+    await host.start()
+    try:
+        async with asyncio.timeout(TIMEOUT_S):
+            await host.wait_until_ready()
+            session = gateway.open_session(ExecutorInfo("host", "host", 1, 1, 1), is_worker=False)
+            state = host.state
+            shutil.rmtree(identity.ledger_directory, ignore_errors=True)
+            while host.state is state:
+                await asyncio.sleep(0)
+        assert session.is_closed
+    finally:
+        await host.stop()
+        await gateway.tasks.cancel()
