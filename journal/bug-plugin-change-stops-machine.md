@@ -24,3 +24,10 @@ identical wheel stopped a host. After an upgrade, one host that had not restarte
 **Cost.** A node reads the plug-in's files for each task, and an executor every 3 s. A new session drops the machine's unfinished batches of all
 users. Every plug-in has a new version once. A real edit restarts unfinished configurations after about 36 s. A plug-in that rewrites its own
 source whenever it is imported commits nothing.
+
+**Follow-up.** Another tester (a model) found two faults of this fix. After `pip install -e` from another checkout, a host ran the former code under
+the new version, since Python reads `.pth` files only at its start. Such a plug-in now counts as uninstalled until a restart:
+`test_a_new_editable_installation_does_not_name_the_former_code`. And a new `results.csv` widened the digest to the whole package, which now only
+a binary module does.
+
+**Still open.** An edit of a second top-level module keeps the version: `test_a_version_covers_a_second_top_level_module`.

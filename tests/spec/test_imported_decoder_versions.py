@@ -5,7 +5,7 @@ import importlib
 import pytest
 
 from qpunet.nodes.imported_decoders import ImportedDecoders
-from qpunet.spec.optional_decoders import get_decoder_versions
+from qpunet.spec.optional_decoders import MISSING_VERSION, get_decoder_versions
 
 
 @pytest.fixture(autouse=True)
@@ -71,7 +71,7 @@ def test_another_target_of_an_entry_point_is_another_version(tmp_path):
     [
         ({"__init__.py": "import os, sinter  # See other.py."}, False),
         ({"__init__.py": "from . import core", "core.py": "import edited_plugin"}, False),
-        ({"plot.py": "import matplotlib, edited_plugin.other", "plot.png": ""}, False),
+        ({"plot.py": "import matplotlib, edited_plugin.other", "results.csv": ""}, False),
         ({"__init__.py": "from .core import *", "core.py": "def f(): from . import other"}, True),
         ({"__init__.py": "__all__ = ['other']"}, True),
         ({"__init__.py": "from importlib import import_module"}, True),
@@ -93,3 +93,21 @@ def test_a_version_covers_the_files_that_a_plugin_may_execute(tmp_path, files, i
         (package / "other.py").write_text(f"VALUE = {value}\n")
         versions.add(get_decoder_versions()["plugin:mine"])
     assert len(versions) == (3 if is_reachable else 1)
+
+
+def test_a_new_editable_installation_does_not_name_the_former_code(tmp_path):
+    install_plugin(tmp_path, "first", 2, "mine", "first_plugin")
+    (tmp_path / "first.pth").write_text(str(tmp_path / "checkout"))
+    (tmp_path / "first.dist-info" / "RECORD").write_text("first.pth,,\n")
+    assert get_decoder_versions()["plugin:mine"] == MISSING_VERSION
+
+
+@pytest.mark.xfail(reason="the digest covers only one top-level package", strict=True)
+def test_a_version_covers_a_second_top_level_module(tmp_path):
+    install_plugin(tmp_path, "first", 1, "mine", "first_plugin")
+    (tmp_path / "first_plugin.py").write_text("import first_core\n")
+    versions = set()
+    for value in range(2):
+        (tmp_path / "first_core.py").write_text(f"VALUE = {value}\n")
+        versions.add(get_decoder_versions()["plugin:mine"])
+    assert len(versions) == 2

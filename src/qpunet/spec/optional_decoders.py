@@ -2,8 +2,11 @@
 
 import functools
 import hashlib
+import os
+import re
+import sys
 from collections.abc import Callable
-from importlib.metadata import distributions, entry_points
+from importlib.metadata import Distribution, distributions, entry_points
 from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple
@@ -25,7 +28,16 @@ ENTRY_POINT_GROUP = "qpunet.decoders"
 """Each entry point names a callable without arguments that returns a `sinter.Decoder`."""
 
 MISSING_VERSION = "uninstalled"
-"""The version of a decoder that has been removed from a running machine."""
+"""The version of a decoder that has been removed or moved under a running machine."""
+
+_STARTUP_IMPORT_HOOKS = {
+    (path.name, path.read_bytes())
+    for directory in sys.path
+    for pattern in ("*.pth", "__editable__*.py")
+    for path in Path(directory).glob(pattern)
+    if path.is_file() and os.access(path, os.R_OK) and path.stat().st_size < 1 << 20
+}
+"""Python reads these only at its start. A large `.pth` file is a model of PyTorch."""
 
 
 class DecoderChangedError(UnavailableError):
@@ -68,9 +80,19 @@ def _read_extra(module: str) -> Installation:
     return Installation(version or "unknown", change_times_ns)
 
 
+def _has_new_import_hook(distribution: Distribution) -> bool:
+    """Return whether an editable installation has a location that this process does not search."""
+    record = distribution.read_text("RECORD") or ""
+    names = re.findall(r"(?m)^([^/,\n]+\.pth|__editable__[^/,\n]+\.py),", record)
+    hooks = {(name, Path(str(distribution.locate_file(name))).read_bytes()) for name in names}
+    return not hooks <= _STARTUP_IMPORT_HOOKS
+
+
 def _read_plugin(distribution_name: str | None, plugin_name: str) -> Installation:
     for distribution in distributions(name=distribution_name):
         for point in distribution.entry_points.select(group=ENTRY_POINT_GROUP, name=plugin_name):
+            if _has_new_import_hook(distribution):
+                return Installation(MISSING_VERSION)
             paths = list_plugin_sources(point.value)
             change_times_ns = tuple(path.stat().st_ctime_ns for path in paths)
             digest = hashlib.sha256(

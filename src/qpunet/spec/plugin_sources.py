@@ -18,8 +18,8 @@ _DYNAMIC_NAMES = re.compile(
 )
 """With these, code can execute a file whose name it does not contain."""
 
-_INERT_SUFFIXES = (".py", ".py~", ".swp", ".typed", ".md", ".pdf", ".png", ".svg")
-"""A file with another suffix, such as an extension module, may name Python files."""
+_BINARY_SUFFIXES = (".so", ".pyc")
+"""Such a module may import any Python file."""
 
 
 @functools.lru_cache(maxsize=1024)
@@ -63,7 +63,7 @@ def list_plugin_sources(entry_point_value: str) -> list[Path]:
     package_name, *other_names = re.findall(r"\w+", entry_point_value)
     all_paths = _list_package_files(package_name)
     paths = [path for path in all_paths if path.suffix == ".py"] or all_paths
-    if any(path.suffix not in _INERT_SUFFIXES for path in all_paths):
+    if any(path.suffix in _BINARY_SUFFIXES for path in all_paths):
         return paths
     words = {"__init__", "__main__", package_name, *other_names}
     unreached = {path: set(re.findall(r"\w+", path.stem)) for path in paths}

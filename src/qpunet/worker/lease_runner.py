@@ -189,7 +189,9 @@ class LeaseRunner:
         member.installation = member.installation or installation
         subject, version = f'decoder "{name}" of {info.name}', installation.version
         if version == MISSING_VERSION:
-            raise DecoderChangedError(f"{subject} is not installed any more")
+            raise DecoderChangedError(
+                f"{subject} is not installed any more, or its new location needs a restart"
+            )
         if version != (expected := info.decoder_versions.get(name, version)):
             raise DecoderChangedError(f"{subject} has changed from {expected} to {version}")
         if installation != member.installation:
