@@ -12,3 +12,7 @@ A first version gave only the estimate a new plan, which then conflicted with th
 **Test.** `test_an_estimate_does_not_use_the_wrong_plan_of_a_cancelled_configuration`.
 
 **Cost.** One more build of the plan on each such machine. If a host fails such an estimate for another cause, its shots run again before it fails.
+
+**Follow-up.** Another tester (a model) showed that a cancelled configuration without an estimate kept the counts of a plan that another sweep's
+audit had rejected. It now runs again too: `test_a_rejected_plan_is_also_replaced_in_a_cancelled_configuration`. A missing decoder or too little
+memory no longer blames the plan, which had left the estimate `refused`.

@@ -223,6 +223,19 @@ def test_a_rejected_plan_of_a_cancelled_configurations_estimate_is_replaced(ledg
     assert ledger.state.replacements[format_row_key(key)].keeps_counts != has_shots
 
 
+def test_a_rejected_plan_is_also_replaced_in_a_cancelled_configuration(ledger):
+    keys = []
+    for name in ("cancelled", "audited"):
+        ledger.apply(sweep := create_sweep(name))
+        keys.append(key := get_key(sweep))
+        entry = create_plan(key)
+        ledger.apply(replace(entry, plan=replace(entry.plan, planner_id="worker")))
+        commit_batch(ledger, key, 0, "worker")
+    ledger.apply(CancelSweep(keys[0].sweep_id))
+    ledger.apply(RecomputeConfiguration(keys[1], "a wrong model", needs_host_plan=True))
+    assert all(map(ledger.state.is_being_replaced, keys))
+
+
 def test_no_figure_covers_a_run_before_its_audit(ledger):
     key = ledger.start_configuration(shots=100, estimate_precision=1.3)
     ledger.apply(create_batch(key, 0, errors=0))

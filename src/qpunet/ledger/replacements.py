@@ -38,9 +38,11 @@ def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Ou
     has_wrong_counts = entry.needs_host_plan and require_status(state, key).committed_shots
     if phase == "sample" or has_wrong_counts:
         is_wrong = entry.needs_host_plan
-        recompute_configuration(
-            state, key, entry.reason, is_refuted=is_wrong, needs_host_plan=is_wrong
-        )
+        ended_keys = state.unaudited_keys.get(plan.planner_id or "") if is_wrong else None
+        for holder in sorted({key, *(x for x in ended_keys or () if state.get_plan(x) == plan)}):
+            recompute_configuration(
+                state, holder, entry.reason, is_refuted=is_wrong, needs_host_plan=is_wrong
+            )
     else:
         if plan.input_digest:  # Another configuration may offer the same plan.
             del state.plan_sources[plan.input_digest]

@@ -163,11 +163,14 @@ class Dispatcher:
     async def _end_work(self, work: Work, verdict: Verdict) -> None:
         """If this fails, the scheduler's next review repeats the verdict."""
         if not work.has_ended:
-            await self._end_key(work.key, work.phase, verdict)
+            is_host_verdict = bool(work.restriction and work.restriction.verdict)
+            await self._end_key(work.key, work.phase, verdict, is_host_verdict)
 
-    async def _end_key(self, key: ConfigurationKey, phase: Phase, verdict: Verdict) -> None:
+    async def _end_key(
+        self, key: ConfigurationKey, phase: Phase, verdict: Verdict, is_host_verdict: bool = False
+    ) -> None:
         (state, reason), request_id = verdict, secrets.token_hex(16)
-        may_blame_plan = phase == "sample" or state == "failed"
+        may_blame_plan = phase == "sample" or (is_host_verdict and state == "failed")
         entry: Entry
         if state == "obsolete":
             entry = RecomputeConfiguration(key, reason, request_id=request_id)
