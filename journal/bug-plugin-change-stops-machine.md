@@ -25,9 +25,10 @@ identical wheel stopped a host. After an upgrade, one host that had not restarte
 users. Every plug-in has a new version once. A real edit restarts unfinished configurations after about 36 s. A plug-in that rewrites its own
 source whenever it is imported commits nothing.
 
-**Follow-up.** Another tester (a model) found two faults of this fix. After `pip install -e` from another checkout, a host ran the former code under
+**Follow-up.** Another tester (a model) found three faults of this fix. After `pip install -e` from another checkout, a host ran the former code under
 the new version, since Python reads `.pth` files only at its start. Such a plug-in now counts as uninstalled until a restart:
 `test_a_new_editable_installation_does_not_name_the_former_code`. And a new `results.csv` widened the digest to the whole package, which now only
-a binary module does.
+a binary module does. A plug-in that called `chmod` on its script also restarted nodes without end, so the times are now those of
+modification: `test_a_change_of_permissions_needs_no_new_process`. A rollback that restores those times is therefore not detected.
 
 **Still open.** An edit of a second top-level module keeps the version: `test_a_version_covers_a_second_top_level_module`.

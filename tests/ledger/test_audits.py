@@ -236,6 +236,19 @@ def test_a_rejected_plan_is_also_replaced_in_a_cancelled_configuration(ledger):
     assert all(map(ledger.state.is_being_replaced, keys))
 
 
+@pytest.mark.xfail(
+    reason="a replacement deletes the open audits", strict=True, raises=AssertionError
+)
+def test_a_refutation_during_another_replacement_outlasts_a_cancellation(ledger):
+    key, audited = ledger.start_configuration(), ledger.start_configuration("audited")
+    for other in (key, audited):
+        commit_batch(ledger, other, 0, "faulty", errors=0)
+    ledger.apply(RecomputeConfiguration(key, "another decoder version"))
+    commit_batch(ledger, audited, 0, None)
+    ledger.apply(CancelSweep(key.sweep_id))
+    assert ledger.state.is_being_replaced(key)
+
+
 def test_no_figure_covers_a_run_before_its_audit(ledger):
     key = ledger.start_configuration(shots=100, estimate_precision=1.3)
     ledger.apply(create_batch(key, 0, errors=0))

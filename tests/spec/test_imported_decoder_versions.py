@@ -51,11 +51,21 @@ def test_a_reverted_edit_needs_a_new_process(tmp_path):
     decoders, version = ImportedDecoders(), get_decoder_versions()["plugin:mine"]
     assert decoders.register_use("plugin:mine", version)
     assert decoders.register_use("plugin:mine", version)
-    change_time_ns = (path := tmp_path / "first_plugin.py").stat().st_ctime_ns
-    while path.stat().st_ctime_ns == change_time_ns:
+    change_time_ns = (path := tmp_path / "first_plugin.py").stat().st_mtime_ns
+    while path.stat().st_mtime_ns == change_time_ns:
         path.write_bytes(path.read_bytes())
     assert not decoders.register_use("plugin:mine", version)
     assert ImportedDecoders().register_use("plugin:mine", version)
+
+
+def test_a_change_of_permissions_needs_no_new_process(tmp_path):
+    install_plugin(tmp_path, "first", 1, "mine", "first_plugin")
+    decoders, version = ImportedDecoders(), get_decoder_versions()["plugin:mine"]
+    assert decoders.register_use("plugin:mine", version)
+    change_time_ns = (path := tmp_path / "first_plugin.py").stat().st_ctime_ns
+    while path.stat().st_ctime_ns == change_time_ns:
+        path.chmod(0o755)
+    assert decoders.register_use("plugin:mine", version)
 
 
 def test_another_target_of_an_entry_point_is_another_version(tmp_path):

@@ -76,7 +76,7 @@ def _read_extra(module: str) -> Installation:
     if (spec := find_spec(module)) is None:
         return Installation(MISSING_VERSION)
     version = next((distribution.version for distribution in distributions(name=module)), None)
-    change_times_ns = (Path(spec.origin).stat().st_ctime_ns,) if spec.origin else ()
+    change_times_ns = (Path(spec.origin).stat().st_mtime_ns,) if spec.origin else ()
     return Installation(version or "unknown", change_times_ns)
 
 
@@ -94,7 +94,7 @@ def _read_plugin(distribution_name: str | None, plugin_name: str) -> Installatio
             if _has_new_import_hook(distribution):
                 return Installation(MISSING_VERSION)
             paths = list_plugin_sources(point.value)
-            change_times_ns = tuple(path.stat().st_ctime_ns for path in paths)
+            change_times_ns = tuple(path.stat().st_mtime_ns for path in paths)
             digest = hashlib.sha256(
                 b"\0".join([point.value.encode(), *map(Path.read_bytes, paths)])
             )
