@@ -132,10 +132,12 @@ def copy_row(target: Array, target_start: int, source: Array, source_start: int)
 def _execute_tile(
     program: tuple[Array, Array],
     batch_key: int,
-    tile: int,
+    tiles: tuple[int, int],
     memory: tuple[Array, Array, Array, Array, Array],
     noise: tuple[Array, Array],
 ) -> None:
+    """`tiles` has the tile's index in `ports`, and its index in the batch."""
+    tile, batch_tile = tiles
     (instructions, flips), (rows, row_bytes, ports, records, pending) = program, memory
     lanes, (offsets, events) = get_short_lane_indices(np.uint64), noise
     for index, instruction in enumerate(instructions):
@@ -157,13 +159,13 @@ def _execute_tile(
         elif opcode <= opcodes.RANDOM_SUBSET:
             key = derive_key(batch_key, FRAME_STREAMS + argument)
             for word in range(0, TILE_WORDS, SHORT_LANES):
-                bits = draw_vector(key, tile * TILE_WORDS + word, lanes)
+                bits = draw_vector(key, batch_tile * TILE_WORDS + word, lanes)
                 if opcode == opcodes.RANDOM_SUBSET:
                     bits &= load_short(rows, source + word)
                 store(rows, target + word, bits)
         elif opcode == opcodes.BERNOULLI:
             key = derive_key(batch_key, _BERNOULLI_STREAMS + argument)
-            _draw_bernoulli_row(rows, target, key, tile, instruction.density)
+            _draw_bernoulli_row(rows, target, key, batch_tile, instruction.density)
         elif opcode == opcodes.RECEIVE:
             copy_row(rows, target, ports, argument * ports.shape[1] + tile * TILE_WORDS)
         elif opcode == opcodes.SEND:
@@ -179,13 +181,14 @@ def execute_instructions(
     instructions: Array,
     flips: Array,
     batch_key: int,
+    first_tile: int,
     workspace: Array,
     ports: Array,
     records: Array,
     offsets: Array,
     events: Array,
 ) -> None:
-    """Run `instructions` on every tile of a batch.
+    """Run `instructions` on consecutive tiles of a batch, from `first_tile` on.
 
     Args:
         workspace: uint64, shape (tile_count, row_count * TILE_WORDS).
@@ -198,4 +201,4 @@ def execute_instructions(
         rows = workspace[tile]  # Iteration would lose the contiguous layout.
         memory = (rows, rows.view(np.uint8), ports, records[tile * _TILE_BLOCKS :], pending)
         noise = (offsets[tile], events[tile])
-        _execute_tile((instructions, flips), batch_key, tile, memory, noise)
+        _execute_tile((instructions, flips), batch_key, (tile, first_tile + tile), memory, noise)

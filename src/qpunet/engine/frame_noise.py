@@ -132,6 +132,7 @@ def _sample_tile(
 def sample_local_noise(
     noise: tuple[Array, Array, Array],
     batch_key: int,
+    first_tile: int,
     first_site: int,
     offsets: Array,
     events: Array,
@@ -143,10 +144,11 @@ def sample_local_noise(
 
     Args:
         noise: the program's `blocks`, `scales` and `thresholds`.
+        first_tile: the index in the batch of the first tile of `offsets`.
     """
     draws = np.empty((2, _MAX_BLOCK_DRAWS), np.int32)
     for tile in range(len(offsets)):
         output = (offsets[tile][first_site:], events[tile])
-        if not _sample_tile(noise, batch_key, tile, output, draws):
+        if not _sample_tile(noise, batch_key, first_tile + tile, output, draws):
             return False
     return True

@@ -67,7 +67,7 @@ class FrameProgram:
         self.row_count = self.sizes["rows"] + self.port_count + self.record_count
 
     def list_events(
-        self, batch_key: int, link_events: Sequence[Array], ports: Array
+        self, batch_key: int, first_tile: int, link_events: Sequence[Array], ports: Array
     ) -> tuple[Array, Array]:
         """Return a batch's offsets and events (`frame_noise`), and put packed sites in `ports`."""
         noise = (self.arrays["blocks"], self.arrays["scales"], self.arrays["thresholds"])
@@ -87,7 +87,9 @@ class FrameProgram:
                     tile = read_link_tiles(buffer, site_counts, tile, ports, offsets, events)
             if 0 <= tile < tile_count:
                 raise ValueError(f"link_events has {tile} tiles, expected {tile_count}")
-            if tile >= 0 and sample_local_noise(noise, batch_key, sparse_count, offsets, events):
+            if tile >= 0 and sample_local_noise(
+                noise, batch_key, first_tile, sparse_count, offsets, events
+            ):
                 return offsets, events
             capacity *= 2
 
@@ -97,14 +99,20 @@ class FrameRun:
 
     Args:
         link_events: this QPU's buffers from the link nodes, in shot order.
+        first_shot: the index in the batch of the run's first shot, a multiple of `TILE_SHOTS`.
     """
 
     def __init__(
-        self, program: FrameProgram, batch_key: int, shot_count: int, link_events: Sequence[Array]
+        self,
+        program: FrameProgram,
+        batch_key: int,
+        shot_count: int,
+        link_events: Sequence[Array],
+        first_shot: int = 0,
     ) -> None:
         sizes, tile_count = program.sizes, -(-shot_count // TILE_SHOTS)
         self._program, self._shot_count = program, shot_count
-        row_count = program.port_count
+        row_count, first_tile = program.port_count, first_shot // TILE_SHOTS
         ports = allocate_aligned(row_count * tile_count * TILE_WORDS, np.uint64)
         self._port_bytes, self._row_size = ports.view(np.uint8), tile_count * TILE_WORDS * 8
         self._port_memory = self._port_bytes.data
@@ -115,10 +123,11 @@ class FrameRun:
         self._kernel_arguments: tuple[Any, ...] = (
             program.arrays["flips"],
             batch_key,
+            first_tile,
             workspace.reshape(tile_count, -1),
             ports,
             self._blocks,
-            *program.list_events(batch_key, link_events, ports),
+            *program.list_events(batch_key, first_tile, link_events, ports),
         )
         self._awaited = dict(program.incoming)
         self._awaited_counts = list(program.awaited_counts)

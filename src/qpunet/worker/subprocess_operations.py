@@ -1,6 +1,7 @@
 """What subprocesses do: compile, replay batches and run estimates."""
 
 import json
+import math
 import secrets
 import tempfile
 from pathlib import Path
@@ -8,12 +9,12 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from qpunet.arrays import map_arrays
+from qpunet.arrays import Array, map_arrays
 from qpunet.compiler.program_files import list_program_files, read_program_digest
 from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.frames import FrameProgram
-from qpunet.engine.local import run_batch
+from qpunet.engine.local import run_batch, run_batch_in_ranges
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
 from qpunet.network.compression import compute_digest
@@ -26,7 +27,7 @@ from qpunet.pipeline.compilation import (
 )
 from qpunet.pipeline.estimation_file import write_estimation_file
 from qpunet.pipeline.example_plans import EXAMPLE_SETTINGS
-from qpunet.spec.batches import BatchResult, combine_digests
+from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import Plan
 from qpunet.worker.program_checksums import Checksums, create_damage_error
@@ -52,6 +53,8 @@ from qpunet.worker.subprocess_tasks import (
 
 _REFERENCE_FILE_NAME = "reference.npy"
 _EVENT_BYTES = 2
+_REPLAY_RANGE_BYTES = 32 << 20
+"""The frames that a replay holds at once. Those of a whole batch may need several machines."""
 
 
 def run_task(task: Task) -> Result:
@@ -195,9 +198,19 @@ def _run_local_batch(task: BatchTask) -> LocalBatch:
 def _replay_batch(task: SampleTask) -> Samples:
     directory = Path(task.program_directory)
     batch_key = derive_batch_key(task.stream_key, task.batch_index)
-    records, qpu_records, _ = run_batch(directory, batch_key, task.shot_count)
-    digest = combine_digests(record.digest for record in qpu_records)
     readout = map_arrays(directory / "readout.bin")
     reference = np.load(directory / _REFERENCE_FILE_NAME) if task.kind == "measurements" else None
-    samples = extract_samples(readout, records, task.shot_count, task.kind, reference)
-    return Samples(memoryview(samples.tobytes()), get_bit_count(readout, task.kind), digest)
+    bit_count = get_bit_count(readout, task.kind)
+    samples = np.empty((task.shot_count, -(-bit_count // 8)), np.uint8)
+
+    def store_samples(shots: range, records: Array) -> None:
+        samples[shots.start : shots.stop] = extract_samples(
+            readout, records, len(shots), task.kind, reference
+        )
+
+    manifest = msgspec.json.decode((directory / MANIFEST_FILE_NAME).read_bytes(), type=Manifest)
+    tile_count = math.ceil(_REPLAY_RANGE_BYTES / TILE_SHOTS / max(manifest.qpu_shot_bytes, 1))
+    digest = run_batch_in_ranges(
+        directory, batch_key, task.shot_count, tile_count * TILE_SHOTS, store_samples
+    )
+    return Samples(samples.reshape(-1).data, bit_count, digest)

@@ -1,0 +1,53 @@
+"""A replay holds the frames of only a range of shots, since a batch may span machines."""
+
+import json
+import tracemalloc
+
+import numpy as np
+import pytest
+
+from qpunet.arrays import map_arrays
+from qpunet.decoding.readout import SAMPLE_KINDS, extract_samples
+from qpunet.engine.local import run_batch
+from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
+from qpunet.spec.batches import combine_digests
+from qpunet.worker import subprocess_operations
+from qpunet.worker.subprocess_operations import run_task
+from qpunet.worker.subprocess_tasks import CompileTask, SampleTask
+
+
+def compile_programs(directory, noise):
+    """Return the stream key."""
+    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 5, "noise": noise}
+    settings = {"circuit": circuit, "network": {"qpu_count": 3}, "link": {"fidelity": 1 - noise}}
+    task = CompileTask(
+        json.dumps(settings), None, str(directory), str(directory), None, ("reference_sample",)
+    )
+    return run_task(task).stream_key
+
+
+@pytest.mark.parametrize("noise", [0.001, 0.3])
+def test_a_replay_in_ranges_has_the_bits_of_the_whole_batch(tmp_path, monkeypatch, noise):
+    monkeypatch.setattr(subprocess_operations, "_REPLAY_RANGE_BYTES", 1)
+    stream_key, readout = compile_programs(tmp_path, noise), map_arrays(tmp_path / "readout.bin")
+    reference = np.load(tmp_path / "reference.npy")
+    for shot_count in (1, 2 * TILE_SHOTS, 3 * TILE_SHOTS + 777):
+        records, qpu_records, _ = run_batch(tmp_path, derive_batch_key(stream_key, 2), shot_count)
+        for kind in SAMPLE_KINDS:
+            samples = run_task(SampleTask(str(tmp_path), stream_key, 2, shot_count, kind))
+            assert samples.shot_digest == combine_digests(x.digest for x in qpu_records)
+            expected = extract_samples(readout, records, shot_count, kind, reference)
+            assert samples.content == expected.tobytes()
+
+
+def test_the_memory_of_a_replay_does_not_grow_with_its_frames(tmp_path):
+    stream_key, peak_bytes = compile_programs(tmp_path, 0.001), []
+    run_task(SampleTask(str(tmp_path), stream_key, 0, 1, "observables"))  # Loads the kernels.
+    for shot_count in (1 << 19, 1 << 21):
+        tracemalloc.start()
+        try:
+            run_task(SampleTask(str(tmp_path), stream_key, 0, shot_count, "observables"))
+            peak_bytes.append(tracemalloc.get_traced_memory()[1])
+        finally:
+            tracemalloc.stop()
+    assert peak_bytes[1] < 1.5 * peak_bytes[0]
