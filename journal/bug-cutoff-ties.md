@@ -13,3 +13,7 @@ float32 multiplies exactly, and the cutoff with it. A tolerance would have consu
 
 A second tester showed that rounding each hop alone broke ties between unequal links, by 6% of the duration. The route's common unit
 is now rounded instead: `test_ties_with_the_cutoff_are_exact_on_unequal_links`.
+
+A third tester found ties that still expired: at a success probability of 1, which was exempt from the rounding, and where the age includes
+a round of purification (20.9 attempts instead of 11.6). Such routes are now rounded too, with their purification time:
+`test_ties_with_the_cutoff_do_not_depend_on_the_unit_of_time`.

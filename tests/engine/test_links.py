@@ -161,6 +161,6 @@ def test_moving_window_of_half_width_clocks_changes_no_result(layer, prefetch):
 @pytest.mark.parametrize(("gate_count", "fits"), [(180, True), (500, False)])
 def test_only_a_wait_beyond_the_window_is_computed_in_32_bits(ending, gate_count, fits):
     """The shorter wait, about 3.7 s, is more than 2^15 ticks."""
-    text = f"CX 2 3\nREPEAT {gate_count} {{\nCX 0 1\n}}\n{ending}"
+    text = f"M 2\nCX 2 3\nREPEAT {gate_count} {{\nCX 0 1\n}}\n{ending}"
     plan = {"partition": [0, 1, 0, 2], "remote_gate": "gate", "packing": "none"}
     assert simulate_in_both_widths(text, {"network": {"qpu_count": 3}, "plan": plan}) == fits

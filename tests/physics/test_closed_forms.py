@@ -516,3 +516,36 @@ def test_ties_with_the_cutoff_are_exact_on_unequal_links(steps, cutoff, unit_s):
     )
     expected = times.max(axis=1) * unit_s
     assert get_mean_duration(batch) == approximate_mean(expected.mean(), 2**0.5 * expected.std())
+
+
+@pytest.mark.parametrize("rate_hz", [182, 1500, 3000])
+@pytest.mark.parametrize(
+    ("hop_count", "cutoff", "protocol_time", "link"),
+    [
+        (2, 1, 0, {"success_probability": 1, "max_parallel_attempts": 1}),
+        (1, 1, 0, {"success_probability": 1, "max_parallel_attempts": 1, "purification_rounds": 1}),
+        (1, 3, 1, {"success_probability": 0.5, "purification_rounds": 2}),
+    ],
+)
+def test_ties_with_the_cutoff_do_not_depend_on_the_unit_of_time(
+    hop_count, cutoff, protocol_time, link, rate_hz
+):
+    """With 1 ms, every duration is a whole number of ticks."""
+    counts = []
+    for unit_s in (1e-3, 1 / rate_hz):
+        batch = simulate_choi_circuit(
+            hop_count,
+            network={"topology": "line"},
+            link=link | {"attempt_time": unit_s, "cutoff": cutoff * unit_s},
+            qpu={"two_qubit_gate_time": 0, "measurement_time": protocol_time * unit_s},
+        )
+        counts.append(batch.get_mean("link_expired_count"))
+    assert counts[1] == pytest.approx(counts[0], rel=0.05)
+
+
+@pytest.mark.parametrize("probability", [0.5, 0.9, 0.99])
+def test_swap_with_a_cutoff_below_one_attempt_needs_simultaneous_pairs(probability):
+    link = {"success_probability": probability, "cutoff": ATTEMPT_TIME / 10}
+    batch = simulate_choi_circuit(2, network={"topology": "line"}, link=link)
+    expected, deviation = 2 / probability**2, 2 * math.sqrt(1 - probability**2) / probability**2
+    assert batch.get_mean("link_attempt_count") == approximate_mean(expected, deviation)

@@ -227,6 +227,13 @@ def test_remote_preparation_does_not_wait_for_an_unrelated_pair(slow_qpus):
     assert compute_mean_end_times(*arguments, model.RESET)[-1] > 2400 * MEASUREMENT_S - 0.1
 
 
+@pytest.mark.parametrize("unused_gates", ["", "H 2", "CZ 2 3"])
+def test_discarded_partner_does_not_hold_back_a_remote_preparation(unused_gates):
+    text = f"REPEAT 1000 {{\nM 0\n}}\nRX 1\nR 2\nH 3\nCZ 1 2\n{unused_gates}\nCX 0 1\nMX 1"
+    resets_s = compute_mean_end_times(text, [0, 0, 1, 2], {}, {}, model.RESET)
+    assert resets_s.min() > 1000 * MEASUREMENT_S - 0.1
+
+
 def test_queued_preparation_does_not_wait_for_a_slow_pair_on_another_slot():
     text = "R 200 201\nCX 200 201\nM 200 201\n"
     text += "".join(f"M {i}\nR {100 + i}\nCX {i} {100 + i}\nM {i}\n" for i in range(100))
@@ -275,6 +282,24 @@ def test_requests_are_not_postponed_if_qubits_then_wait_longer():
         compiled = compile_plan_file(text, plan, {"network": network})
         faults.append(compiled.plan.evaluation.expected_faults["data_waiting"])
     assert faults == sorted(faults, reverse=True)
+
+
+@pytest.mark.parametrize("queue_qpus", [[2, 3], [0, 2]])
+def test_queue_of_other_requests_does_not_delay_a_measurement(queue_qpus):
+    text = "M 0\nCZ 0 1\nREPEAT 10 {\nCZ 2 3\nH 2 3\n}\nCZ 1 2\nM 1 0\n"
+    text += "CX " + " ".join(map(str, range(4, 84)))
+    ends_s = compute_mean_end_times(text, [0, 0, 0, 1] + queue_qpus * 40, {}, {})
+    assert ends_s[-1] < 2 * MEASUREMENT_S + TWO_QUBIT_S + 0.02 / 8
+
+
+@pytest.mark.parametrize("targets", ["0 1", "1 0"])
+@pytest.mark.parametrize(
+    "template",
+    ["I[delay=1s] 0\nI[barrier] {}\nTICK\nM 2", "I[delay=1s] 2\nTICK\nI[barrier] {}\nM 0"],
+)
+def test_barrier_and_tick_wait_for_each_other_on_every_qpu(template, targets):
+    evaluation = evaluate_text(template.format(targets), [0, 1, 1], {}, {"tick_barrier": "qpu"})
+    assert get_end_times(evaluation, model.MEASURE) == pytest.approx([1 + MEASUREMENT_S])
 
 
 @pytest.mark.xfail(

@@ -260,9 +260,29 @@ def _purify_fresh_pair(
         pair = age_pair(pair, float(state.protocol_time), state)
         _add_count(route, hop, EBITS, mask, 2.0 * (level == 0))
         _store_integer(route, slot, _TIME, mask, -1)
-        time = select(mask, time + state.protocol_time, time)
+        time = select(mask, time + link.purification_time, time)
         mask &= _draw_outcome(route, mask, success)
     return mask, time, pair
+
+
+@inline_int64_kernel
+def _compute_lifetime(route: Route, hop: int) -> Vector:
+    """Return the time of the most attempts on `hop` that fit the cutoff."""
+    link = route.hops[hop]
+    attempt_count = np.float32(np.floor((link.cutoff + 0.5) / max(link.attempt_ticks, 1.0)))
+    return to_ticks(link, broadcast(attempt_count), route.integers.dtype)
+
+
+@inline_kernel
+def _compute_segment_lifetime(route: Route) -> Vector:
+    """Return after how long a segment that will expire is generated again.
+
+    Equal hops without purification attempt in phase, so no pair arrives between two attempts.
+    """
+    for link in route.hops:
+        if link.purification_rounds or link.attempt_ticks != route.hops[0].attempt_ticks:
+            return _broadcast_integer(route, max(link.cutoff, 1))
+    return _compute_lifetime(route, 0)
 
 
 @inline_int64_kernel
@@ -273,9 +293,7 @@ def _replace_expired_pairs(
 
     The earlier pair is generated again after the other's last attempt that could have been in time.
     """
-    link = route.hops[hop]
-    attempt_count = np.float32(np.floor((link.cutoff + 0.5) / max(link.attempt_ticks, 1.0)))
-    lifetime = to_ticks(link, broadcast(attempt_count), route.integers.dtype)
+    link, lifetime = route.hops[hop], _compute_lifetime(route, hop)
     while True:
         first_time, time = min(time, other_time), max(time, other_time)
         mask &= (time - first_time > link.cutoff) & ~is_abandoned(route, time)
@@ -411,7 +429,9 @@ def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vec
         time = select(mask, swap[0], time)
         is_expired = mask & (time - oldest_time > cutoff) & ~is_abandoned(route, time)
         if pack_mask(is_expired):
-            _replace_segment(route, is_expired, oldest, oldest_time + max(cutoff, 1))
+            _replace_segment(
+                route, is_expired, oldest, oldest_time + _compute_segment_lifetime(route)
+            )
         if pack_mask(mask & ~is_expired):
             _swap_segments(route, mask & ~is_expired, swap)
     return time + state.protocol_time, _load_field(route, 0, _AGE) + state.protocol_time

@@ -66,6 +66,7 @@ HOP = np.dtype(
     [
         ("cutoff", "i8"),
         ("attempt_time", "i8"),
+        ("purification_time", "i8"),
         ("link", "i4"),
         ("attempt_scale", "f4"),
         ("attempt_ticks", "f4"),
@@ -78,6 +79,7 @@ HOP = np.dtype(
 )
 """One link of a route. Row i serves the direct requests on link i, and the routes of repeated
 requests follow those rows. `attempt_time` is `attempt_ticks` rounded to an integer.
+`purification_time` is the protocol time of a purified hop, rounded as its attempts are.
 
 The last three fields are 0 unless they affect times. A purified hop has a fresh pair's
 `PairErrors` and the `protocol_error` at each end. With a `min_pair_fidelity`, the first hop of a

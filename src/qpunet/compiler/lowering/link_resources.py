@@ -9,6 +9,7 @@ from qpunet.arrays import Array
 from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routes import Routes
+from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
 from qpunet.engine.fault_format import NO_SITE, PACKED_SITE, PAIR
 from qpunet.engine.pair_states import combine_errors
 from qpunet.engine.streams import compute_decay, compute_geometric_scales
@@ -74,25 +75,38 @@ def _find_denominator(ratio: float) -> int:
 
 
 def _align_cutoffs(hops: Array, requests: Array, ratios: Array, cutoff_ticks: float) -> None:
-    """Round down the common unit of each route's attempt times and cutoff, so that ties are exact.
+    """Round down the common unit of each route's durations and cutoff, so that ties are exact.
 
-    `ratios` has each hop's attempt time divided by the cutoff.
+    `ratios` has each hop's attempt time and purification time, divided by the cutoff.
     """
     values, value_rows = np.unique(ratios, return_inverse=True)
-    denominators = np.array([_find_denominator(value) for value in values])[value_rows]
+    denominators = np.array([_find_denominator(value) for value in values])
+    denominators = denominators[value_rows].reshape(ratios.shape)
     _, starts, routes = np.unique(requests, return_index=True, return_inverse=True)
-    counts = np.lcm.reduceat(denominators, starts)[routes]
-    units = hops["cutoff"] // counts.clip(1)
-    units -= units % (1 << np.maximum(np.frexp(units)[1].astype(np.int64) - _ATTEMPT_BITS, 0))
-    is_aligned = np.maximum.reduceat(hops["attempt_scale"], starts)[routes] > 0
-    is_aligned &= units * counts.astype(float) >= 0.998 * cutoff_ticks
-    ticks = (np.rint(ratios * counts) * units)[is_aligned]
-    hops["attempt_ticks"][is_aligned] = hops["attempt_time"][is_aligned] = ticks
-    hops["cutoff"][is_aligned] = counts[is_aligned] * units[is_aligned]
+    cutoff, ticks = hops["cutoff"][0], np.c_[hops["attempt_time"], hops["purification_time"]]
+    is_exact = np.isclose(ticks, ratios * cutoff, 1e-14).all(axis=1) & (hops["attempt_scale"] == 0)
+    is_exact = np.logical_and.reduceat(is_exact, starts)[routes]
+    # The attempts may have a common unit even if the purification time does not share it.
+    for hop_counts in np.lcm.accumulate(denominators, axis=1).T:
+        counts = np.lcm.reduceat(hop_counts, starts)[routes]
+        units = cutoff // counts.clip(1)
+        units -= units % (1 << np.maximum(np.frexp(units)[1].astype(np.int64) - _ATTEMPT_BITS, 0))
+        is_aligned = ~is_exact & (units * counts.astype(float) >= 0.998 * cutoff_ticks)
+        hops["cutoff"][is_aligned] = counts[is_aligned] * units[is_aligned]
+        multiples = np.round(ratios * counts[:, None], 6)
+        attempt_times, purification_times = np.rint(multiples * units[:, None])[is_aligned].T
+        hops["attempt_ticks"][is_aligned] = hops["attempt_time"][is_aligned] = attempt_times
+        hops["purification_time"][is_aligned] = purification_times
 
 
 def build_hops(
-    routes: Routes, hardware: Hardware, tick_s: float, max_ticks: int, *, prefetch: bool
+    routes: Routes,
+    hardware: Hardware,
+    tick_s: float,
+    max_ticks: int,
+    protocol_ticks: int,
+    *,
+    prefetch: bool,
 ) -> tuple[Array, Array]:
     """Return the `HOP` rows without `route_errors`, and the first row of each request."""
     table, link, link_count = hardware.link_table, hardware.link, len(routes.links)
@@ -113,8 +127,12 @@ def build_hops(
     hops["attempt_ticks"] = table["attempt_time"][classes] / tick_s
     hops["attempt_time"] = np.rint(hops["attempt_ticks"])
     route_hops, is_purified = hops[link_count:], routes.hop_rounds[repeated, None] > 0
+    route_hops["purification_time"] = protocol_ticks * is_purified[:, 0]
     if len(repeated) and 0 < cutoff < max_ticks:
-        ratios = table["attempt_time"][classes[link_count:]] / link.cutoff
+        purification_times = get_protocol_time(hardware) / PICOSECONDS * is_purified
+        ratios = (
+            np.c_[table["attempt_time"][classes[link_count:]], purification_times] / link.cutoff
+        )
         _align_cutoffs(route_hops, routes.hop_requests[repeated], ratios, link.cutoff / tick_s)
     ends = routes.qpus[np.add.outer(routes.hop_entries[repeated], [0, 1])]
     route_hops["errors"] = np.where(is_purified, errors[classes[link_count:]], 0)

@@ -308,7 +308,7 @@ def lower_timeline(
 
     requests = np.zeros(len(request_steps), formats.REQUEST)
     hops, requests["hop_start"] = build_hops(
-        routes, hardware, tick / PICOSECONDS, max_ticks, prefetch=problem.prefetch
+        routes, hardware, tick / PICOSECONDS, max_ticks, protocol_time, prefetch=problem.prefetch
     )
     requests["hop_stop"] = requests["hop_start"] + routes.hop_counts
     requests["claim_count"] = np.bincount(claim_requests, minlength=len(requests))

@@ -26,9 +26,6 @@ from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel, leaf_kernel
 from qpunet.kernels.sorting import sort_by_key
 
-_MEASUREMENT_SLACK = 4
-"""How long a block may delay a measurement, in mean times that a ready request waits for slots. It
-halves the steps of a busy network for 2% more errors; see journal/link-timeline.md."""
 _MAX_PREPARATION_DELAY = 1 / 8
 """A preparation that starts before a pair has arrived waits for it. It rather starts afterwards if
 that delays its use by at most this share of the standard deviation of the pair's time."""
@@ -125,29 +122,68 @@ def _try_placing(builder: ClockBuilder, block: Array, extra_delay: float) -> boo
 
 @int64_kernel
 def _try_preparing(builder: ClockBuilder, block: Array, duration: int, user: int) -> bool:
-    """Time `block` to end when the other predecessors of `user` do, unless that is too late.
+    """Time `block` to end when the other predecessors of `user` do.
 
-    `user` can start `duration` after the last task of `block` starts.
+    `user` can start `duration` after the last task of `block` starts. Returns False if the block
+    would be late, or if another use of one task would make the last task early.
     """
     keep_code_compact()
     times, protocol_time = builder.schedule.task_times, builder.state[0].protocol_time
     use_clock, use_offset = _find_use(builder, user)
     if use_clock == 0 and clocks.find_covering_clock(builder, block) == 0:
-        return _try_placing(builder, block, 0.0)  # `postpone_tasks` does the rest.
+        clocks.start_block(builder, block, 0)
+        last_offset = max(use_offset - duration, times[block[-1]].offset)
+        clocks.postpone_preparations(builder, block, last_offset)
+        return True
     use_time = builder.clock_times[use_clock] + use_offset
     max_lateness = _find_max_lateness(builder, block, 0.0)
     max_lateness = max(max_lateness, use_time - builder.progress[user].deadline)
     clocks.add_block_inputs(builder, block)
     duration += times[block[-1]].offset
-    limit = use_time - duration
-    for task in block:
+    limit = last_limit = use_time - duration
+    for task in block[::-1]:
         limit = min(limit, builder.progress[task].deadline + max_lateness - times[task].offset)
+        last_limit = limit if task == block[-1] else last_limit
+    if limit < last_limit - builder.state[0].tolerance:
+        clocks.discard_inputs(builder)
+        return False
     clock, gap, _ = _find_earlier_clock(builder, use_clock, limit)
     offset, max_offset = gap + use_offset - duration, limit - builder.clock_times[clock]
     if offset > max_offset + 1:  # Only multiples of a duration keep the clock tick long.
         offset = int(max_offset // protocol_time) * protocol_time if protocol_time else 0
     clocks.add_input(builder, clock, max(offset, clocks.get_min_offset(builder, clock)), False)
     return clocks.try_block(builder, block, -1, max_lateness)
+
+
+@int64_kernel
+def _prepare_in_parts(builder: ClockBuilder, rows: slice, duration: int, user: int) -> None:
+    """Time each part of the block in `rows` by itself. See `_try_preparing` for the arguments."""
+    keep_code_compact()
+    block, progress = builder.block[rows], builder.progress
+    own, clock_times = progress[user], builder.clock_times
+    ready_clock, ready_offset = own.ready_clock, own.ready_offset
+    for task in block:
+        progress[task].remaining_time = duration
+    for task in block[::-1]:
+        for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
+            before, time = progress[row.before], progress[task].remaining_time + row.offset
+            before.remaining_time = max(before.remaining_time, time)
+            if _is_pending(builder, row.before) or row.offset == ORDER_ONLY:
+                continue
+            source = builder.schedule.task_times[row.before]  # The use also waits for this input.
+            offset = source.offset + time
+            if clock_times[source.clock] + offset > clock_times[own.ready_clock] + own.ready_offset:
+                own.ready_clock, own.ready_offset = source.clock, offset
+    for task in block:
+        if task != block[-1] and progress[task].lead:
+            continue
+        part = builder.block[collect_block(builder, task, rows.stop)]
+        if not _try_preparing(builder, part, progress[task].remaining_time, user):
+            for index, member in enumerate(part):
+                single = part[index : index + 1]
+                if not _try_preparing(builder, single, progress[member].remaining_time, user):
+                    _try_placing(builder, single, 0.0)
+    own.ready_clock, own.ready_offset = ready_clock, ready_offset
 
 
 @int64_kernel
@@ -167,15 +203,9 @@ def _place_preparations(builder: ClockBuilder, user: int, start: int) -> None:
                     root, duration, latest_end = row.before, row.offset, end
         if root < 0:
             return
-        block = builder.block[collect_block(builder, root, start)]
-        if _try_preparing(builder, block, duration, user):
-            continue
-        for task in block:
-            if task == root or progress[task].lead == 0:
-                part = builder.block[collect_block(builder, task, start + len(block))]
-                if not _try_placing(builder, part, 0.0):
-                    for index in range(len(part)):
-                        _try_placing(builder, part[index : index + 1], 0.0)
+        rows = collect_block(builder, root, start)
+        if not _try_preparing(builder, builder.block[rows], duration, user):
+            _prepare_in_parts(builder, rows, duration, user)
 
 
 @int64_kernel
@@ -354,7 +384,6 @@ def _rank_tasks(
     graph: TaskGraph,
     order: RequestOrder,
     pair_times: Array,
-    measurement_slack: float,
     progress: Array,
 ) -> Array:
     """Fill in the deadlines, and return keys that sort each task before the first request that
@@ -364,11 +393,14 @@ def _rank_tasks(
     keys, earliest_keys = np.empty(len(tasks), np.int32), np.zeros(len(tasks), np.int32)
     for task, row in enumerate(tasks):
         is_urgent = row.is_urgent and not progress[task].is_preparation
-        slack = 0.0 if row.is_exact else measurement_slack if is_urgent else np.inf
+        slack = 0.0 if row.is_exact or is_urgent else np.inf
         keys[task], progress[task].deadline = 2 * request_count, order.rough_times[task] + slack
+        is_preparation = progress[task].is_preparation
+        progress[task].latest_start = np.inf if is_preparation else order.rough_times[task]
     for request, task in enumerate(order.request_tasks):
         keys[task], earliest_keys[task] = 2 * request + 1, 2 * request + 2
         progress[task].deadline = order.rough_times[task] - pair_times[tasks[task].pair]
+        progress[task].latest_start = order.paths[task].ready_time
     for row in graph.dependencies:
         earliest_keys[row.after] = max(earliest_keys[row.after], earliest_keys[row.before])
     for row in tasks:
@@ -377,8 +409,10 @@ def _rank_tasks(
     for row in graph.dependencies[::-1]:
         if tasks[row.before].pair < 0:
             keys[row.before] = min(keys[row.before], keys[row.after] & ~1)
-            before = progress[row.before]
-            before.deadline = min(before.deadline, progress[row.after].deadline - row.offset)
+            before, after = progress[row.before], progress[row.after]
+            before.deadline = min(before.deadline, after.deadline - row.offset)
+            if before.is_preparation:
+                before.latest_start = min(before.latest_start, after.latest_start - row.offset)
     return keys
 
 
@@ -423,9 +457,8 @@ def assign_clocks(
         np.empty(task_count, np.int32),
     )
     builder.progress["first_release"] = -1
-    slack = _MEASUREMENT_SLACK * order.mean_queueing_time
     _find_preparations(graph, order.rough_times, times[1], builder.progress)
-    keys = _rank_tasks(graph, order, pair_times, slack, builder.progress)
+    keys = _rank_tasks(graph, order, pair_times, builder.progress)
     _, is_used = find_fresh_tasks(graph.tasks, graph.dependencies)
     task_order = sort_by_key(keys, 2 * request_count + 1)[0]
     _assign_clocks(builder, task_order, order)

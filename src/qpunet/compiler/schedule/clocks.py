@@ -9,6 +9,7 @@ No input follows a consumption by less than the protocol time. Every other clock
 that long ahead. Borrowers rely on this, and a short preparation starts before its clock.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -34,7 +35,9 @@ STATE = np.dtype(
 PROGRESS = np.dtype(
     [
         *((name, "i8") for name in ("depth", "preparation_time", "lead", "ready_offset")),
-        *((name, "f8") for name in ("deadline", "block_deadline", "use_time", "earliest_start")),
+        *((name, "i8") for name in ("remaining_time", "max_offset")),
+        *((name, "f8") for name in ("deadline", "block_deadline", "use_time")),
+        *((name, "f8") for name in ("earliest_start", "latest_start")),
         *((name, "i4") for name in ("cursor", "next_release", "first_release", "ready_clock")),
         ("is_preparation", "?"),
     ],
@@ -49,9 +52,10 @@ PROGRESS = np.dtype(
   its pending ancestors.
 - `use_time`: the rough start of the task or, for a preparation, of the last task that uses it.
 - `earliest_start`: its rough start if it had a clock of its own.
+- `latest_start`: for a preparation, the last rough start that delays none of its uses.
 - `ready_clock`, `ready_offset`: a time before which the qubits of its request need not be ready.
 
-The other integer fields serve a search and a linked list."""
+The other integer fields serve passes over a block and a linked list."""
 
 
 class Schedule(NamedTuple):
@@ -163,9 +167,9 @@ def add_clock(builder: ClockBuilder, request: int, released_task: int) -> int:
 
 
 @inline_int64_kernel
-def _remove_last_clock(builder: ClockBuilder) -> None:
+def discard_inputs(builder: ClockBuilder) -> None:
+    """Remove the inputs that were added since the last clock."""
     state, schedule = builder.state[0], builder.schedule
-    state.clock_count -= 1
     while state.input_count > schedule.clocks[state.clock_count - 1].input_stop:
         state.input_count -= 1
         clock = schedule.inputs[state.input_count].clock
@@ -273,6 +277,30 @@ def start_block(builder: ClockBuilder, block: Array, clock: int) -> None:
 
 
 @int64_kernel
+def postpone_preparations(builder: ClockBuilder, block: Array, max_offset: int) -> None:
+    """Move preparations that are early for a last task of `block` at `max_offset`.
+
+    `postpone_tasks` comes too late for one that a further use reads from another clock.
+    """
+    keep_code_compact()
+    times, progress = builder.schedule.task_times, builder.progress
+    for task in block:
+        progress[task].max_offset = max_offset
+    for task in block[::-1]:
+        own, time = progress[task], times[task]
+        offset = own.max_offset
+        excess = builder.clock_times[time.clock] + offset - own.latest_start
+        if excess > 1:
+            unit = max(builder.state[0].protocol_time, builder.schedule.resolution)
+            offset -= math.ceil(excess / unit) * unit
+        if own.is_preparation and offset > time.offset + builder.state[0].tolerance:
+            time.offset = offset
+        for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
+            before = progress[row.before]
+            before.max_offset = min(before.max_offset, time.offset - max(row.offset, 0))
+
+
+@int64_kernel
 def try_block(builder: ClockBuilder, block: Array, clock: int, max_lateness: float) -> bool:
     """Start `block` on `clock`, or for -1 on a new clock with the inputs that were just added.
 
@@ -288,11 +316,13 @@ def try_block(builder: ClockBuilder, block: Array, clock: int, max_lateness: flo
         start = builder.clock_times[clock] + times[task].offset
         lateness = max(lateness, start - builder.progress[task].deadline)
     if lateness <= max_lateness + 1:  # Rough times are not whole picoseconds.
+        postpone_preparations(builder, block, times[block[-1]].offset)
         return True
     for task in block:
         times[task].clock = PENDING
     if is_new:
-        _remove_last_clock(builder)
+        builder.state[0].clock_count -= 1
+        discard_inputs(builder)
     return False
 
 

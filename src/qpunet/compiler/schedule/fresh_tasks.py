@@ -71,7 +71,7 @@ def compute_earliest_starts(
     rough_times, paths = rough_schedule
     earliest_starts, latest_times = np.zeros(len(graph.tasks)), np.full(len(graph.tasks), np.inf)
     reference_tasks, variances = np.arange(len(graph.tasks)), np.zeros(len(graph.tasks))
-    next_starts = np.full(route_qpus.max() + 1, np.inf)
+    next_starts, last_task = np.full(route_qpus.max() + 1, np.inf), rough_times.argmax()
     for task in range(len(graph.tasks) - 1, -1, -1):
         pair, start, is_movable = graph.tasks[task].pair, latest_times[task], is_fresh[task]
         if pair >= 0 and is_movable:
@@ -81,8 +81,8 @@ def compute_earliest_starts(
                 start = min(start, next_starts[route_qpus[entry]] - loads[entry])
             variances[task] += pair_deviations[pair] ** 2
             earliest_start = start - FRESH_MARGIN * np.sqrt(variances[task])
-            is_movable = is_used[task] and earliest_start > rough_times[task]
-            if is_movable:
+            is_movable = earliest_start > rough_times[task]
+            if is_movable and is_used[task]:
                 earliest_starts[task] = earliest_start
                 for entry in entries:
                     next_starts[route_qpus[entry]] = start
@@ -92,6 +92,8 @@ def compute_earliest_starts(
         if not is_movable:
             # A short wait for slots is no slack: it recurs if the predecessors start later.
             start, reference_tasks[task], variances[task] = paths[task].ready_time, task, 0.0
+            if latest_times[task] == np.inf:  # A QPU may end as late as the shot does.
+                start, reference_tasks[task] = rough_times[last_task], last_task
         for index in range(graph.dependency_offsets[task], graph.dependency_offsets[task + 1]):
             row = graph.dependencies[index]
             latest_time = start - (0 if row.offset == ORDER_ONLY else row.offset)

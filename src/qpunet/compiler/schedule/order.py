@@ -41,7 +41,7 @@ that is already in use waits for the request. See journal/bug-preparation-before
 class RequestOrder(NamedTuple):
     """The remote tasks in reservation order, and the rough start of every task in picoseconds.
 
-    A remote task starts when its pair is consumed. Its queueing time is its wait for slots.
+    A remote task starts when its pair is consumed.
     `ready_times` has, by request, the rough time at which its fresh qubits should be prepared.
     `is_postponed` marks the tasks whose requests start late because their results are needed late.
     A request's ready time is measured from a request on its own critical path in `paths` or, if it
@@ -50,7 +50,6 @@ class RequestOrder(NamedTuple):
 
     request_tasks: Array
     rough_times: Array
-    mean_queueing_time: float
     ready_times: Array
     is_postponed: Array
     paths: Array
@@ -130,7 +129,7 @@ def _list_schedule(
     last_requests = np.full(len(slots.offsets) - 1, -1)
     missing_counts, finished = np.empty(len(tasks), np.int32), np.empty(len(tasks), np.int64)
     queue = [(0.0, 0, 0) for _ in range(0)]  # (rank, task, deferral count)
-    finished_count, request_count, queueing_time = 0, 0, 0.0
+    finished_count, request_count = 0, 0
     for task in range(len(tasks)):
         paths[task].previous_request = -1
         missing_counts[task] = graph.dependency_offsets[task + 1] - graph.dependency_offsets[task]
@@ -153,7 +152,6 @@ def _list_schedule(
             if start - priorities[task] > rank and deferral_count < _MAX_DEFERRAL_COUNT:
                 heapq.heappush(queue, (start - priorities[task], task, deferral_count + 1))
                 continue
-            queueing_time += start - times[task]
             margin = margin_factors[task] * pair_deviations[pair]
             is_queued = start - margin > times[task] + pair_times[pair]
             ready_times[request_count] = start - margin if is_queued else earliest_starts[task]
@@ -181,9 +179,8 @@ def _list_schedule(
             if missing_counts[row.after] == 0:
                 finished[finished_count] = row.after
                 finished_count += 1
-    queueing_time /= max(request_count, 1)
     return RequestOrder(
-        order, times, queueing_time, ready_times, earliest_starts > 0, paths, paths, reference_tasks
+        order, times, ready_times, earliest_starts > 0, paths, paths, reference_tasks
     )
 
 
@@ -233,7 +230,8 @@ def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> list[Reque
     slots.free_times[:] = 0
     late_order = _list_schedule(*arguments, earliest_starts, reference_tasks)
     # Postponed requests can take slots from qubits in use. One pair's delay is sampling noise.
-    max_delay = (late_order.rough_times - order.rough_times)[~masks[0]].max()
+    limits = np.where(np.diff(successors[1]), order.rough_times, order.rough_times.max())
+    max_delay = (late_order.rough_times - limits)[~masks[0]].max()
     tolerance = (hold_times + deviations)[graph.tasks["pair"][late_order.is_postponed]].max()
     if max_delay > tolerance + 1:
         return [order]

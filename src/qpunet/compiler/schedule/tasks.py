@@ -223,8 +223,16 @@ def _add_waits(builder: _TaskBuilder, waits: Array, start: int, position: int) -
             task = _add_barrier(builder, builder.qubit_qpus[waits[start].qubit])
             for wait in waits[start:stop]:
                 _wait_for_qubit(builder, builder.qubits[wait.qubit], task)
+                _wait_for(
+                    builder, _get_tick_barrier(builder, builder.qubit_qpus[wait.qubit]), task, 0
+                )
                 builder.qubits[wait.qubit].barrier = task
                 _make_last_task_urgent(builder.graph.tasks, builder.qubits[wait.qubit], True)
+            own_group = builder.tick_groups[builder.graph.tasks[task].qpus[0]]
+            for wait in waits[start:stop]:
+                qpu = builder.qubit_qpus[wait.qubit]
+                if builder.tick_groups[qpu] != own_group:  # Its next `TICK` waits for this too.
+                    _wait_for(builder, task, _add_barrier(builder, qpu), 0)
         start = stop
     return start
 
@@ -345,12 +353,16 @@ def find_tasks(distributed: DistributedCircuit, hardware: Hardware) -> TaskGraph
         hardware.qpu_count,
     )
     tick_groups = {"none": -1, "global": 0, "qpu": np.arange(qpu_count)}[hardware.qpu.tick_barrier]
-    task_capacity = len(operations) * (2 if hardware.qpu.tick_barrier == "qpu" else 1)
-    task_capacity += len(waits) + qpu_count
+    task_capacity = (len(operations) + len(waits)) * (
+        2 if hardware.qpu.tick_barrier == "qpu" else 1
+    )
+    task_capacity += qpu_count
     qubits = np.zeros(distributed.circuit.qubit_count, _QUBIT)
     qubits["last_task"] = qubits["pair_task"] = qubits["barrier"] = qubits["reset_task"] = -1
     dependency_capacity = 2 * (len(operations) + len(waits)) + len(qubits) + 1
-    dependency_capacity += 0 if hardware.qpu.tick_barrier == "none" else 2 * task_capacity
+    dependency_capacity += (
+        0 if hardware.qpu.tick_barrier == "none" else 2 * task_capacity + len(waits)
+    )
     graph = TaskGraph(
         np.zeros(task_capacity, TASK),
         np.full(len(operations), -1, np.int32),

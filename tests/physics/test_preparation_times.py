@@ -1,0 +1,84 @@
+"""When qubits are reset, against a backward pass that shares no code with the compiler."""
+
+import numpy as np
+import pytest
+import stim
+
+from qpunet.circuit import model
+from tests.physics.test_longest_path import (
+    DURATIONS_S,
+    PROTOCOL_S,
+    TWO_QUBIT_S,
+    assert_longest_path,
+    evaluate_text,
+    get_end_times,
+)
+
+
+def compute_latest_reset_ends(text, partition, pair_time_s):
+    """Return how late each `R` can end if all that is no preparation starts as early as it can.
+
+    It is -inf for a reset whose state is discarded without a use.
+    """
+    free_times, is_fresh, operations = np.zeros(len(partition)), np.ones(len(partition), bool), []
+    for instruction in stim.Circuit(text).flattened():
+        for group in instruction.target_groups():
+            name, qubits = instruction.name, [target.value for target in group]
+            is_remote = len({partition[qubit] for qubit in qubits}) == 2
+            local_s = DURATIONS_S.get(name, TWO_QUBIT_S)
+            duration_s = pair_time_s + PROTOCOL_S if is_remote else local_s
+            is_preparation = name == "R" or (is_fresh[qubits].all() and not is_remote)
+            is_fresh[qubits] = is_preparation = is_preparation and name != "M"
+            operations.append((name, qubits, free_times[qubits].max(), duration_s, is_preparation))
+            free_times[qubits] = operations[-1][2] + duration_s
+    next_starts, is_used, ends = np.full(len(partition), np.inf), np.zeros(len(partition), bool), []
+    for name, qubits, start_s, duration_s, is_preparation in reversed(operations):
+        end_s = next_starts[qubits].min() if is_preparation else start_s + duration_s
+        ends += [end_s if is_used[qubits].any() else -np.inf] * (name == "R")
+        next_starts[qubits] = end_s - duration_s
+        is_used[qubits] = name != "R" and (is_used[qubits].any() or not is_preparation)
+    return np.array(ends[::-1])
+
+
+def assert_just_in_time(text, partition, pair_time_s):
+    link = {"success_probability": 1, "attempt_time": pair_time_s}
+    ends_s = get_end_times(evaluate_text(text, partition, link), model.RESET)
+    leads_s = compute_latest_reset_ends(text, partition, pair_time_s) - ends_s
+    assert leads_s.max() < 3 * (pair_time_s + PROTOCOL_S)
+    assert_longest_path(text, partition, pair_time_s)
+
+
+CHAIN = "REPEAT 30 {;CZ 0 1;H 0 1;}"
+CIRCUITS = {
+    "meets_reused_qubit": f"{CHAIN};M 1;R 1 2 3;REPEAT 20 {{;CZ 2 3;}};CX 1 2;CZ 2 3;M 3 2",
+    "only_use_follows_reset": f"{CHAIN};R 1 2 3;REPEAT 100 {{;CZ 2 3;}};CX 1 2;M 2",
+    "two_uses": "REPEAT 1000 {;M 0;};R 1 2;CX 1 2;CZ 1 0;CZ 2 0;M 1 2 3",
+    "discarded_then_remote": f"CZ 2 3;M 3;{CHAIN};R 2;H 2;CX 0 2;M 2",
+    "discarded_then_local": f"CZ 2 3;{CHAIN};R 2;H 2;CX 1 2;M 1 3 2",
+}
+
+
+@pytest.mark.parametrize("name", CIRCUITS)
+def test_preparation_runs_just_in_time(name):
+    assert_just_in_time(CIRCUITS[name].replace(";", "\n"), [0, 1, 1, 1], 0.02)
+
+
+def generate_circuit(generator, qubit_count):
+    """Return resets, measurements and series of gates of very different lengths."""
+    lines = ["R " + " ".join(map(str, range(qubit_count)))]
+    for _ in range(generator.integers(8, 40)):
+        first, second = generator.choice(qubit_count, 2, replace=False)
+        line = generator.choice(
+            [f"CX {first} {second}\nH {first} {second}", f"M {first}", f"R {first}", f"H {first}"],
+            p=[0.45, 0.2, 0.3, 0.05],
+        )
+        lines += [line] * generator.choice([1, 1, 1, 3, 20, 100]) if line[0] != "R" else [line]
+    return "\n".join([*lines, "M " + " ".join(map(str, generator.permutation(qubit_count)))])
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_circuit_resets_its_qubits_just_in_time(seed):
+    generator = np.random.default_rng(seed)
+    partition = [0, 0, 0, 0, 0, 1, 1 + seed % 2]
+    pair_time_s = generator.choice([0.001, 0.004, 0.02])
+    assert_just_in_time(generate_circuit(generator, len(partition)), partition, pair_time_s)
