@@ -549,3 +549,12 @@ def test_swap_with_a_cutoff_below_one_attempt_needs_simultaneous_pairs(probabili
     batch = simulate_choi_circuit(2, network={"topology": "line"}, link=link)
     expected, deviation = 2 / probability**2, 2 * math.sqrt(1 - probability**2) / probability**2
     assert batch.get_mean("link_attempt_count") == approximate_mean(expected, deviation)
+
+
+@pytest.mark.parametrize("rate_hz", [182, 300, 1500, 3000, 30_000])
+def test_fixed_pair_times_that_differ_by_the_cutoff_never_expire(rate_hz):
+    link = {"success_probability": 1, "attempt_time": 1 / rate_hz, "cutoff": 1 / rate_hz}
+    link["override"] = [{"qpus": [1, 2], "attempt_time": 2 / rate_hz}]
+    qpu = {"two_qubit_gate_time": 0, "measurement_time": 0}
+    batch = simulate_cut("CX 0 1", [0, 2], network={"topology": "line"}, link=link, qpu=qpu)
+    assert batch.get_mean("link_expired_count") == 0

@@ -83,7 +83,7 @@ def _align_cutoffs(hops: Array, requests: Array, ratios: Array, cutoff_ticks: fl
     denominators = np.array([_find_denominator(value) for value in values])
     denominators = denominators[value_rows].reshape(ratios.shape)
     _, starts, routes = np.unique(requests, return_index=True, return_inverse=True)
-    cutoff, ticks = hops["cutoff"][0], np.c_[hops["attempt_time"], hops["purification_time"]]
+    cutoff, ticks = hops["cutoff"][0], np.c_[hops["attempt_ticks"], hops["purification_time"]]
     is_exact = np.isclose(ticks, ratios * cutoff, 1e-14).all(axis=1) & (hops["attempt_scale"] == 0)
     is_exact = np.logical_and.reduceat(is_exact, starts)[routes]
     # The attempts may have a common unit even if the purification time does not share it.
