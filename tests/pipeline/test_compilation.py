@@ -1,5 +1,6 @@
 import json
 import math
+import re
 
 import numpy as np
 import pytest
@@ -139,3 +140,33 @@ def test_missing_postselected_detector_is_rejected_with_the_plan():
     compile_text(text, NETWORK, {"postselected_detectors": [0]})
     with pytest.raises(InvalidInputError, match="has index 1, but the circuit has 1 detectors"):
         compile_text(text, NETWORK, {"postselected_detectors": [1]})
+
+
+@pytest.mark.parametrize("round_count", [2, "auto"])
+@pytest.mark.parametrize("last_qpu", [1, 2])
+def test_refusal_gives_a_fidelity_that_pairs_reach(last_qpu, round_count):
+    sections = {
+        "network": {"qpu_count": 3, "topology": "line", "comm_qubits": 8},
+        "link": {"purification_rounds": round_count, "memory_t2": math.inf},
+        "qpu": {"protocol_error": 0.005},
+        "plan": {"partition": [0, last_qpu], "remote_gate": "gate"},
+    }
+    with pytest.raises(RefusalError, match="fidelity at most") as error:
+        compile_text("CX 0 1", sections, {"budget": {"min_pair_fidelity": 0.9999}})
+    stated = re.search(r"purification_rounds = 2 .*? at most (\d\.\d+)", str(error.value))[1]
+    compiled = compile_text("CX 0 1", sections, {"link": {"purification_rounds": 2}})
+    assert 0 <= simulate_batch(compiled, 64).mean_pair_fidelity - float(stated) < 1e-4
+
+
+def test_budget_of_ebits_is_also_tried_with_the_shortest_plans():
+    text = generate_circuit_text("color_code:memory_x", 3, 3, 0.001, alternate_rounds=True)
+    sections = {
+        "network": {"qpu_count": 2},
+        "link": {"fidelity": 0.9, "memory_t2": math.inf, "cutoff": 0.02},
+        "plan": {"partition": "random"},
+    }
+    ebits = compile_text(text, sections, {"plan": {"objective": "duration"}}).summary[
+        "ebits_per_shot"
+    ]
+    compiled = compile_text(text, sections, {"budget": {"max_ebits": ebits}})
+    assert compiled.summary["ebits_per_shot"] <= ebits

@@ -1,5 +1,6 @@
 """The fixed-seed run of a plan's timeline, which supplies every predicted or mean value."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -17,6 +18,7 @@ from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.decoherence import compute_error_probabilities, measure_wait
 from qpunet.engine.fault_format import LinkFaults
 from qpunet.engine.link_statistics import Constants, summarize_totals
+from qpunet.engine.pair_states import combine_errors, purify_pairs
 from qpunet.engine.timeline_format import LANE_COUNT, Timeline
 from qpunet.errors import RefusalError
 from qpunet.kernels.jit import leaf_kernel
@@ -89,10 +91,26 @@ class Pilot:
         return 1 - self.statistics.infidelity / INFIDELITY_SCALE / pair_count
 
 
-def _describe_stalled_request(problem: TimingProblem, request: int) -> str:
+@leaf_kernel
+def _compute_fresh_fidelity(hops: Array, errors: Array) -> float:
+    """Return a route's fidelity without ageing. `errors` are those of its `PAIR`."""
+    zero = (0.0, 0.0, 0.0)
+    total = combine_errors(zero, errors)
+    for hop in hops:
+        pair = combine_errors(zero, hop.errors)
+        for _ in range(hop.purification_rounds):
+            _, pair = purify_pairs(pair, pair, hop)
+        total = combine_errors(total, pair)
+    return float(1 - sum(total))
+
+
+def _describe_stalled_request(
+    problem: TimingProblem, timeline: Timeline, faults: LinkFaults, request: int
+) -> str:
     hardware, routes = problem.hardware, problem.routes
     route = routes.qpus[routes.offsets[request] : routes.offsets[request + 1]].tolist()
-    best_fidelity = 1 - hardware.pair_infidelity[route[0], route[-1]]
+    hops = timeline.hops[slice(*timeline.requests[["hop_start", "hop_stop"]][request].item())]
+    best_fidelity = _compute_fresh_fidelity(hops, faults.pairs["errors"][request])
     rounds = routes.hop_rounds[routes.hop_requests == request].max()
     limits = f"link.cutoff = {hardware.link.cutoff:g} s"
     if hardware.min_pair_fidelity:
@@ -101,7 +119,8 @@ def _describe_stalled_request(problem: TimingProblem, request: int) -> str:
         f"pairs over the route {route} with link.purification_rounds = "
         f"{rounds} are practically never delivered within {limits}: "
         f"one takes about {routes.pair_times[request]:.3g} s and has fidelity at most "
-        f"{best_fidelity:.4f}; relax the limit or improve the links"
+        f"{math.floor(best_fidelity * 1e5) / 1e5:g}; relax the limit, improve the links or "
+        "lower qpu.protocol_error"
     )
 
 
@@ -146,7 +165,7 @@ def _run_with_sum_unit(problem: TimingProblem, groups: Array, sum_unit: int) -> 
         if min_draw_count > 1 and longest * _CLOCK_HEADROOM > timeline.parameters[0]["max_ticks"]:
             return None
         if abandoned := int(totals.scalars[columns.ABANDONED]):
-            raise RefusalError(_describe_stalled_request(problem, abandoned - 1))
+            raise RefusalError(_describe_stalled_request(problem, timeline, faults, abandoned - 1))
         _add_idle_probabilities(groups, offsets, faults.decay_classes, sampler.clocks, idle_sums)
         _add_lanes(sampler.pair_errors, pair_sums.reshape(-1))
     return Pilot(

@@ -142,7 +142,7 @@ class Planner:
     def choose_plan(self, configuration: Configuration) -> SelectedPlan:
         """Return the best plan found for `plan.objective` within the budget.
 
-        If that search finds none, the planner searches for the quantities that the budget limits.
+        If that search finds none, the planner searches for the fewest ebits and the shortest shot.
         If some QPUs have no route between them, it then tries without those.
 
         Raises:
@@ -170,6 +170,7 @@ class Planner:
         budget, violations = configuration.budget, []
         limits = {"ebits": budget.max_ebits, "duration": budget.max_duration}
         fallbacks = [name for name, limit in limits.items() if limit is not None]
+        fallbacks += limits if fallbacks else []
         for objective in dict.fromkeys([configuration.plan.objective, *fallbacks]):
             variant = update_section(configuration, "plan", objective=objective)
             for plan in self._list_plans(variant):
@@ -242,7 +243,8 @@ class Planner:
             return
         candidates, rows = self._rank_finalists(builder)
         if not candidates:
-            raise RefusalError(rows[0]["outcome"])
+            reasons = {row["purification_rounds"]: row["outcome"] for row in reversed(rows)}
+            raise RefusalError(". ".join(dict.fromkeys(map(reasons.__getitem__, sorted(reasons)))))
         for candidate, row in zip(candidates, rows, strict=False):
             assignment = builder.problem.planning.extend_assignment(
                 builder.build_assignment(candidate)
