@@ -66,6 +66,15 @@ def corrupt_report(report, directory):
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-time-unit":
             summary = json.loads(plan.summary_json) | {"sum_unit_s": 0.5}
             return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-gate-count":
+            summary = json.loads(plan.summary_json)
+            summary["remote_gate_count"] += 1
+            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-decoder-name":
+            summary = json.loads(plan.summary_json) | {"decoder": "chromobius"}
+            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-batch-size":
+            return replace(report, plan=replace(plan, batch_size=3000))
         case reports.RunFinished(result=result) if is_faulty and fault == "wrong-runs":
             return replace(report, result=replace(result, rate=result.rate / 1000))
         case reports.BatchFinished(result=result) if is_faulty and fault == "wrong-tally":

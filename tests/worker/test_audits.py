@@ -9,6 +9,7 @@ import stim
 
 from qpunet.circuit import codes
 from qpunet.errors import QpunetError
+from qpunet.pipeline.compilation import compile_configuration
 from tests.support.cluster import compute_outcomes, create_sweep, get_outcomes, wait_until
 from tests.support.workers import RunningWorker
 
@@ -94,6 +95,19 @@ def test_a_plan_that_only_its_worker_can_use_is_replaced(client, start_worker, t
         assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
     assert client.get_results(sweep_id)["configurations"][0]["plan"]["sum_unit_s"] != 0.5
     assert client.get_samples(sweep_id, 0, 0).unpack_bits().any()
+
+
+@pytest.mark.parametrize("fault", ["wrong-gate-count", "wrong-decoder-name", "wrong-batch-size"])
+def test_a_plan_with_a_wrong_figure_is_replaced(client, start_worker, tmp_path, fault):
+    sweep = create_faulty_sweep(tmp_path / fault, batch_size=None)
+    with start_worker():
+        results = wait_for_results(client, client.submit(sweep))
+    [result], [configuration] = results["configurations"], sweep.configurations
+    expected = compile_configuration(configuration, None).summary
+    for key in ("remote_gate_count", "decoder"):
+        assert result[key] == expected[key]
+    batch_count = -(-configuration.shots // expected["batch_size"])
+    assert (result["state"], result["committed_batches"]) == ("completed", batch_count)
 
 
 def test_wrong_runs_are_never_published(client, start_worker, tmp_path):

@@ -4,10 +4,15 @@ A lease holds all that its work needs, or the digests of files for `LeaseChannel
 only avoids duplicate work: the ledger drops a second commit of any result.
 """
 
+from typing import Self
+
 import msgspec
 
 from qpunet.spec.decoder_options import DECODER_NAMES
 from qpunet.spec.plans import ConfigurationKey, Phase, Plan
+
+_INTEGER_BIT_COUNT = 64
+_Scalar = bool | int | float | str | None
 
 
 class _Order(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -38,17 +43,31 @@ class Programs(msgspec.Struct, frozen=True, array_like=True):
     has_decoder_file: bool
 
 
-class AuditedSummary(msgspec.Struct, frozen=True):
-    """The keys of a plan's summary on which its measured results depend."""
+def _is_scalar(value: object) -> bool:
+    """MessagePack cannot encode an integer of more than 64 bits."""
+    return (
+        value.bit_length() < _INTEGER_BIT_COUNT
+        if isinstance(value, int)
+        else isinstance(value, _Scalar)
+    )
 
-    tick_s: float
-    sum_unit_s: float
-    decoder: str | None = None
+
+class AuditedSummary(msgspec.Struct, frozen=True):
+    """The scalars at the top level of a plan's summary, which results show or depend on."""
+
+    values: dict[str, _Scalar]
+
+    @classmethod
+    def from_json(cls, summary_json: str | bytes) -> Self:
+        """Extract the values of `Plan.summary_json`."""
+        items = msgspec.json.decode(summary_json).items()
+        return cls({key: value for key, value in items if _is_scalar(value)})
 
     @property
     def has_portable_model(self) -> bool:
         """Whether every machine builds the same decoder model. Stim's may depend on its build."""
-        return self.decoder in DECODER_NAMES and self.decoder != "chromobius"
+        decoder = self.values.get("decoder")
+        return decoder in DECODER_NAMES and decoder != "chromobius"
 
 
 class _Lease(_Order, frozen=True):

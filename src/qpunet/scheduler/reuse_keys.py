@@ -20,11 +20,16 @@ _INSTALLATION_DIGEST = hash_installation()
 _KEYS_WITHOUT_EFFECT_ON_PLAN = ("shots", "max_errors", "label", "estimate")
 
 
-class _TimeUnits(msgspec.Struct, frozen=True):
-    """The units of a batch's times, from `Plan.summary_json`. Reused batches open no plan audit."""
+class _ResultValues(msgspec.Struct, frozen=True):
+    """What results take from `Plan.summary_json`. Reused batches open no plan audit."""
 
     tick_s: float | None = None
     sum_unit_s: float | None = None
+    decoder: str | None = None
+    remote_gate_count: int | None = None
+    state_teleport_count: int | None = None
+    correction_bits_per_shot: int | None = None
+    used_qpu_count: int | None = None
 
 
 def _hash_values(*values: object) -> str:
@@ -52,7 +57,7 @@ def add_reuse_keys(plan: Plan, configuration_json: str) -> Plan:
         plan.stream_key,
         plan.batch_size,
         plan.decoder_version,
-        msgspec.json.decode(plan.summary_json, type=_TimeUnits),
+        msgspec.json.decode(plan.summary_json, type=_ResultValues),
     )
     return msgspec.structs.replace(plan, input_digest=input_digest, reuse_key=reuse_key)
 

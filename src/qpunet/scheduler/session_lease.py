@@ -301,7 +301,7 @@ class SessionLease:
             audit = next(iter(state.get_audits(format_row_key(key)).values()), None)
             is_due = audit is not None and audit.index in self.assignment.indices
         if is_due and has_unaudited_plan(state, key) and (plan := state.get_plan(key)):
-            return msgspec.json.decode(plan.summary_json, type=AuditedSummary)
+            return AuditedSummary.from_json(plan.summary_json)
         return None
 
     def _check_estimate(self, programs: Programs) -> bool:

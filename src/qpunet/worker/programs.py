@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections import deque
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -32,6 +33,8 @@ FileFetcher = Callable[[str], Awaitable[bytes]]
 _logger = logging.getLogger(__name__)
 
 _MAX_VERIFIED_PLAN_COUNT = 256
+_PREDICTION_TOLERANCE = 1e-6
+"""Relative. The last bits of `predicted_error_rate` may depend on the processor."""
 
 
 class ModelMismatchError(UnsupportedTaskError):
@@ -55,11 +58,23 @@ async def _read_file(fetch_file: FileFetcher, digest: str | None) -> bytes | Non
     return content
 
 
-def _require_value(name: str, value: float, expected: float) -> None:
+def _require_value(name: str, value: object, expected: object) -> None:
     if value != expected:
         raise UnsupportedTaskError(
             f"this machine rebuilds {name} = {value}, but the committed plan has {expected}"
         )
+
+
+def _require_summary(rebuilt: AuditedSummary, committed: AuditedSummary, plan: Plan) -> None:
+    for name, value in rebuilt.values.items():
+        match name, value, committed.values.get(name):
+            case "predicted_error_rate", float(rate), float(expected) if math.isclose(
+                rate, expected, rel_tol=_PREDICTION_TOLERANCE
+            ):
+                continue
+        _require_value(name, value, committed.values.get(name))
+    _require_value("batch_size", rebuilt.values["batch_size"], plan.batch_size)
+    _require_value("timeline_digest", rebuilt.values["timeline_digest"], plan.timeline_digest)
 
 
 class ProgramBuilder:
@@ -220,6 +235,7 @@ class ProgramBuilder:
                 extra_files=tuple(extra_files),
                 is_committed=True,
                 model_digest=model_digest,
+                needs_summary=summary is not None,
             )
             rebuilt = await self._subprocesses.run(task, Compilation, account)
             for part, digest, expected, error_type in (
@@ -233,8 +249,8 @@ class ProgramBuilder:
                     )
             _require_value("stream_key", rebuilt.stream_key, plan.stream_key)
             if summary:
-                _require_value("tick_s", rebuilt.tick_s, summary.tick_s)
-                _require_value("sum_unit_s", rebuilt.sum_unit_s, summary.sum_unit_s)
+                assert rebuilt.summary
+                _require_summary(rebuilt.summary, summary, plan)
             await directory.verify()
             self._cache.publish_directory(directory, directory_name)
             cleanup.pop_all()

@@ -4,6 +4,7 @@ from typing import Generic, Literal, TypeVar
 
 import msgspec
 
+from qpunet.leases.orders import AuditedSummary
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
@@ -41,6 +42,7 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
         is_committed: the ledger has the plan, so the result needs none.
         call_cache_directory: as in `compile_configuration`.
         model_digest: that of the decoder model that `output_directory` already holds, if any.
+        needs_summary: whether to set `Compilation.summary`.
     """
 
     configuration_json: str
@@ -55,6 +57,7 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     is_committed: bool = False
     call_cache_directory: str | None = None
     model_digest: str | None = None
+    needs_summary: bool = False
 
 
 class SearchTask(msgspec.Struct, frozen=True, tag=True):
@@ -131,9 +134,8 @@ class Compilation(msgspec.Struct, frozen=True, tag=True):
     program_digest: str
     decoder_digest: str | None
     stream_key: int
-    tick_s: float
-    sum_unit_s: float
     plan: Plan | None = None
+    summary: AuditedSummary | None = None
 
 
 class Samples(msgspec.Struct, frozen=True, tag=True):

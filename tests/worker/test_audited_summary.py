@@ -1,0 +1,54 @@
+"""An audit compares a plan's summary with a rebuilt one, so a correct plan's must be equal."""
+
+import json
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from qpunet.leases.orders import AuditedSummary
+from qpunet.scheduler.reuse_keys import add_reuse_keys
+from qpunet.worker.subprocess_operations import run_task
+from qpunet.worker.subprocess_tasks import CompileTask
+from tests.support.ledger_entries import create_plan
+
+CIRCUIT = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.002}
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {},
+        {"network": {"qpu_count": 1}},
+        {"network": {"qpu_count": 4, "topology": "line"}, "qpu": {"t1": 20}},
+        {"plan": {"partition": "random", "remote_gate": "state"}},
+        {"plan": {"objective": "accuracy"}, "link": {"fidelity": 0.9}},
+        {"decoder": "none"},
+        {"decoder": "bposd", "postselected_detectors": [0]},
+        {"circuit": CIRCUIT | {"generator": "color_code:memory_xyz"}},
+    ],
+    ids=str,
+)
+def test_a_rebuilt_plan_has_the_summary_of_its_search(tmp_path, settings):
+    text = json.dumps({"circuit": CIRCUIT, "network": {"qpu_count": 2}} | settings)
+    task = CompileTask(text, None, str(tmp_path), str(tmp_path), extra_files=())
+    plan = run_task(task).plan
+    rebuilt = run_task(
+        replace(task, serialized_plan=plan.serialized_plan, is_committed=True, needs_summary=True)
+    )
+    assert rebuilt.summary == AuditedSummary.from_json(plan.summary_json)
+    assert rebuilt.summary.values["batch_size"] == plan.batch_size
+
+
+def test_a_summary_with_an_oversized_integer_can_be_sent_to_an_auditor():
+    summary = AuditedSummary.from_json(json.dumps({"batch_size": 1 << 70, "tick_s": 0.5}))
+    content = msgspec.msgpack.encode(summary)
+    assert msgspec.msgpack.decode(content, type=AuditedSummary).values == {"tick_s": 0.5}
+
+
+def test_a_plan_with_another_gate_count_reuses_no_batches():
+    plans = [
+        replace(create_plan(None).plan, summary_json=json.dumps({"remote_gate_count": count}))
+        for count in (21, 22)
+    ]
+    assert len({add_reuse_keys(plan, "{}").reuse_key for plan in plans}) == 2
