@@ -12,3 +12,5 @@ reason.
 **Test.** `test_unsupported_work_waits_for_the_successor_of_a_lost_host`.
 
 **Cost.** After a host has left for good, earlier work that only it could run waits until its owner cancels it.
+
+A reviewing tester found that a later estimate request ended this protection for the sampling too. Each phase now has its own index.

@@ -123,6 +123,8 @@ async def test_unsupported_work_waits_for_the_successor_of_a_lost_host(
             await host.append(RegisterCertificate("former", "1"))
         if is_earlier_sweep:
             host._driver.mark.record_membership(host.state.position.index)
+        await host.append(RequestEstimates(sweep.sweep_id, [0], 1.3, host.state.position.index))
+        dispatcher._handle_ledger_change(None)  # A new term reads the queue again.
         verdicts = list_verdicts_after_failure(dispatcher, get_key(sweep), host.name)
         assert verdicts == ([] if has_lost_host and is_earlier_sweep else ["failed"])
 

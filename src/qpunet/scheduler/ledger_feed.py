@@ -116,9 +116,9 @@ class LedgerFeed:
 
     def _add_work(self, key: ConfigurationKey, phase: Phase) -> Work:
         traits = derive_traits(self._state, key)
+        sweep = self._state.sweeps[key.sweep_id]
+        request_index = max(sweep.submission_index, sweep.estimate_request_index)
         if key.sweep_id not in self._queue.sweeps:
-            sweep = self._state.sweeps[key.sweep_id]
-            request_index = max(sweep.submission_index, sweep.estimate_request_index)
             has_priority = sweep.committed_shots == sweep.reused_shots
             if phase == "estimate":
                 runs_key = self._state.active_estimates[key].runs_key
@@ -127,6 +127,7 @@ class LedgerFeed:
         status = self._state.active_statuses.get(key)
         shot_count = status.requested_shots if status else MIN_RUN_COUNT * SHOTS_PER_RUN
         work = self._scheduler.add_work(key, shot_count, phase, traits)
+        work.request_index = sweep.submission_index if phase == "sample" else request_index
         if work.sweep.shot_count == shot_count:  # Sorting many new sweeps at once would take long.
             work.sweep.user.update_indices()
         if key.is_replacement and status and not status.batch_size:

@@ -88,6 +88,7 @@ class Scheduler:
     def restart_work(self, work: Work, needs_host: bool = True) -> Work:
         """Replace `work` with one that is planned from its input alone, by default by a host."""
         new_work = self.add_work(work.key, work.shot_count, "sample", work.traits.stop_sharing())
+        new_work.request_index = work.request_index
         self.queue.isolate_work(new_work)
         if not needs_host:
             return new_work
@@ -209,7 +210,7 @@ class Scheduler:
             elif work.phase == "estimate" and restriction.has_other_model():
                 self._review_decoder_version(work, restriction, "the plan's decoder model")
             elif hosts and not may_gain_machines and restriction.host_reason:
-                if work.sweep.sequence_number <= membership_index:
+                if work.request_index <= membership_index:
                     continue
                 lacks_decoder = restriction.decoder and not restriction.memory_bytes
                 # Only a failed estimate can be requested again, after the installation.

@@ -87,6 +87,7 @@ class Work:
     A run is scheduled as a batch of `SHOTS_PER_RUN` shots.
 
     Attributes:
+        request_index: the ledger index at which its phase was requested.
         has_worker_plan: its plan is from a worker, so a host's verdict only discards that.
         planner_id: the ID of that worker.
         batch_size: 0 until the plan is committed.
@@ -107,6 +108,7 @@ class Work:
     shot_count: int
     phase: Phase
     traits: WorkTraits
+    request_index: int = 0
     has_ended: bool = False
     has_worker_plan: bool = False
     planner_id: str | None = None
