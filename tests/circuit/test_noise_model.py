@@ -1,6 +1,7 @@
 import pytest
 import stim
 
+from qpunet.circuit.alternation import alternate_with_noise
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.noise_model import add_noise
 from qpunet.errors import InvalidInputError
@@ -95,3 +96,35 @@ def test_two_qubit_identity_adds_no_noise(model):
         for line in ("II 0 1", "")
     )
     assert actual == expected
+
+
+@pytest.mark.parametrize("add_model", [add_noise, alternate_with_noise])
+@pytest.mark.parametrize("suffix", ["", "\nTICK"])
+def test_si1000_barrier_on_all_qubits_ends_a_layer_like_a_tick(add_model, suffix):
+    circuit = stim.Circuit.generated("surface_code:rotated_memory_z", distance=3, rounds=4)
+    text = str(circuit.flattened())
+    barrier = "I[barrier] " + " ".join(map(str, range(circuit.num_qubits)))
+    actual, expected = (
+        stim.Circuit(add_model(source, 0.002, "si1000")).detector_error_model()
+        for source in (text.replace("TICK", barrier) + suffix, text)
+    )
+    assert actual.approx_equals(expected, atol=1e-12)
+
+
+@pytest.mark.parametrize(("qubits", "idle_count"), [("0 1", 100), ("1 0 1", 100), ("1 2", 0)])
+def test_si1000_qubit_idles_until_the_others_reach_its_barrier(qubits, idle_count):
+    text = "H 0\n" * 100 + f"I[barrier] {qubits}\nM 1\nDETECTOR rec[-1]"
+    (error,) = stim.Circuit(add_noise(text, 0.002, "si1000")).detector_error_model()
+    expected = (1 - (1 - 2 * 0.01) * (1 - 4 / 3 * 0.0002) ** idle_count) / 2
+    assert error.args_copy() == pytest.approx([expected])
+
+
+def test_si1000_depolarizes_a_two_qubit_product_like_a_pair_measurement():
+    text = "MXX 0 1\nMPP !X2 * Z3 Z4*Z5*Z6"
+    assert stim.Circuit(add_noise(text, 0.01, "si1000")) == stim.Circuit("""
+        MXX(0.05) 0 1
+        DEPOLARIZE2(0.01) 0 1
+        MPP(0.05) !X2*Z3 Z4*Z5*Z6
+        DEPOLARIZE2(0.01) 2 3
+        DEPOLARIZE1(0.01) 4 5 6
+    """)

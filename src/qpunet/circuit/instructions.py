@@ -9,7 +9,7 @@ import stim
 from qpunet.circuit.gates import GATE_DATA
 from qpunet.circuit.scanner import WITHOUT_EFFECT, iterate_lines
 from qpunet.circuit.text import BLOCK_DELIMITER
-from qpunet.circuit.waits import parse_wait_tag
+from qpunet.circuit.waits import BARRIER_TAG, parse_wait_tag
 
 _COMBINER = re.compile(r"\s*\*\s*")
 _QUBIT = re.compile(r"(?<![-\[0-9])[0-9]+")
@@ -51,6 +51,10 @@ class Instruction(NamedTuple):
     @property
     def is_wait(self) -> bool:
         return self.name == "I" and parse_wait_tag(self.tag) is not None
+
+    @property
+    def is_barrier(self) -> bool:
+        return self.name == "I" and parse_wait_tag(self.tag) == parse_wait_tag(BARRIER_TAG)
 
     @property
     def is_noise(self) -> bool:

@@ -92,6 +92,15 @@ def _split_runs(instruction: Instruction) -> Iterator[tuple[list[str], list[int]
     yield run, list(run_qubits)
 
 
+def _depolarize_products(run: Instruction, probability: float) -> Items:
+    """A product on two qubits gets one channel, and any other gets one for each qubit."""
+    targets = defaultdict(list)
+    for group in run.list_groups():
+        qubits = list(dict.fromkeys(list_qubits(group)))
+        targets["DEPOLARIZE2" if len(qubits) == 2 else "DEPOLARIZE1"].extend(qubits)
+    return [_build_channel(name, probability, qubits) for name, qubits in targets.items()]
+
+
 def _add_run_noise(run: Instruction, qubits: list[int], noise: NoiseProbabilities) -> Items:
     """Return one run of a gate, measurement or reset with its noise."""
     gate = run.gate
@@ -105,7 +114,7 @@ def _add_run_noise(run: Instruction, qubits: list[int], noise: NoiseProbabilitie
     if not gate.is_single_qubit_gate:
         items: Items = [run._replace(arguments=f"({float(noise.measurement)!r})")]
         if noise.after_product_measurement:
-            items.append(_build_channel(depolarization, noise.after_product_measurement, qubits))
+            items += _depolarize_products(run, noise.after_product_measurement)
         return items
     before = [_build_channel(flip, noise.measurement, qubits)] * run.is_measurement
     return [*before, run, *[_build_channel(flip, noise.reset, qubits)] * gate.is_reset]
@@ -115,16 +124,23 @@ class _IdleNoise:
     """The idle noise between two `TICK`s, where each operation takes its earliest free layer."""
 
     def __init__(self, instructions: list[Instruction], noise: NoiseProbabilities) -> None:
-        self._busy_layers: dict[int, list[int]] = defaultdict(list)
+        self._busy_layers: dict[int, list[tuple[int, int]]] = defaultdict(list)
+        """By qubit: the first layer and the layer count of each operation or barrier."""
         next_layers: Counter[int] = Counter()
         slow_layers = set()
-        for instruction in filter(_is_operation, instructions):
-            for group in instruction.list_groups():
+        for instruction in instructions:
+            if instruction.is_barrier:
+                groups, layer_count = [instruction.targets], 0
+            elif _is_operation(instruction):
+                groups, layer_count = instruction.list_groups(), 1
+            else:
+                continue
+            for group in groups:
                 qubits = set() if "[" in group else set(list_qubits(group))
                 layer = max((next_layers[qubit] for qubit in qubits), default=0)
                 for qubit in qubits:
-                    self._busy_layers[qubit].append(layer)
-                    next_layers[qubit] = layer + 1
+                    self._busy_layers[qubit].append((layer, layer_count))
+                    next_layers[qubit] = layer + layer_count
                 if not instruction.gate.is_unitary:
                     slow_layers.add(layer)
         for layers in self._busy_layers.values():
@@ -144,13 +160,13 @@ class _IdleNoise:
         return float((1 - idle ** (stop - start) * resonator_idle**slow_count) * 3 / 4)
 
     def advance_qubits(self, qubits: Iterable[int]) -> Items:
-        """Return the noise of `qubits` until their next operations, or else until the `TICK`."""
+        """Return the noise of `qubits` until their next operation, barrier or `TICK`."""
         qubits_by_range = defaultdict(list)
         for qubit in qubits if self._layer_count else ():
             layers = self._busy_layers.get(qubit)
-            stop = layers.pop() if layers else self._layer_count
+            stop, layer_count = layers.pop() if layers else (self._layer_count, 0)
             qubits_by_range[self._next_layers[qubit], stop].append(qubit)
-            self._next_layers[qubit] = stop + 1
+            self._next_layers[qubit] = stop + layer_count
         return [
             _build_channel("DEPOLARIZE1", self._compose_channels(start, stop), idle_qubits)
             for (start, stop), idle_qubits in qubits_by_range.items()
@@ -161,7 +177,8 @@ class _IdleNoise:
 class _NoiseWriter:
     def __init__(self, items: Items, noise: NoiseProbabilities) -> None:
         operations = filter(_is_operation, iterate_instructions(items if noise.idle else []))
-        self._qubits = sorted({qubit for operation in operations for qubit in operation.qubits})
+        qubits = {qubit for operation in operations for qubit in operation.qubits}
+        self._qubits = dict.fromkeys(sorted(qubits))
         self._noise = noise
         self._idle_target_count = 0
 
@@ -170,6 +187,8 @@ class _NoiseWriter:
         idle_noise = _IdleNoise(instructions if self._noise.idle else [], self._noise)
         items: Items = []
         for instruction in instructions:
+            if instruction.is_barrier:
+                items += idle_noise.advance_qubits(sorted(self._qubits.keys() & instruction.qubits))
             if not _is_operation(instruction):
                 items.append(instruction)
                 continue
