@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 import stim
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, qasm2, qasm3
+from qiskit.circuit import library
 from qiskit.quantum_info import Operator, random_clifford
 
 from qpunet import Sweep
+from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
 
 
 def build_sweep(circuit, qpu_count=1, **options):
@@ -82,3 +84,30 @@ def test_feedback_on_zero_costs_as_much_as_feedback_on_one():
         assert convert_circuit(circuit).reference_sample().tolist() == [False, not value]
     assert list_channels(circuits[0], "si1000") == list_channels(circuits[1], "si1000")
     assert predict_duration(circuits[0]) == predict_duration(circuits[1])
+
+
+@pytest.mark.parametrize("exporter", [qasm2, qasm3])
+@pytest.mark.parametrize(
+    "gates",
+    [
+        [library.ECRGate(), library.iSwapGate(), library.DCXGate(), library.SXdgGate()],
+        [gate(ctrl_state=0) for gate in (library.CXGate, library.CYGate, library.CZGate)],
+        [library.CPhaseGate(angle, ctrl_state=0) for angle in (np.pi, -np.pi)],
+        [gate(np.pi / 2) for gate in (library.RXXGate, library.RYYGate, library.RZZGate)],
+        [library.RZXGate(angle) for angle in (np.pi / 2, -np.pi / 2)],
+        [library.XXPlusYYGate(np.pi), library.XXMinusYYGate(np.pi)],
+        [library.UnitaryGate(gate) for gate in (library.ECRGate(), library.iSwapGate())],
+    ],
+)
+def test_exported_library_gate_is_converted_like_its_object(exporter, gates):
+    circuit = QuantumCircuit(2)
+    for gate in gates:
+        circuit.append(gate, [1, 0][: gate.num_qubits])
+    assert convert_qasm(exporter.dumps(circuit)) == convert_circuit_object(circuit)
+
+
+@pytest.mark.parametrize("name", ["ecr", "rzx", "cz", "custom", "custom_o0"])
+def test_other_defined_gate_keeps_its_body(name):
+    definition = f"gate {name} a, b {{ U(pi/2, 0, pi) b; CX a, b; U(pi/2, 0, pi) b; }}"
+    text = convert_qasm(f"OPENQASM 2.0; {definition} qreg q[2]; {name} q[0], q[1];")
+    assert stim.Circuit(text) == stim.Circuit("H 1\nCX 0 1\nH 1")

@@ -247,3 +247,11 @@ def test_gates_on_whole_registers_count_before_they_are_expanded(header, stateme
 def test_version_3_is_read_as_qiskits_reference_parser_reads_it(body):
     text = f'OPENQASM 3.0;\ninclude "stdgates.inc";\n{body}'
     assert convert_qasm(text) == convert_circuit_object(qiskit.qasm3.loads(text))
+
+
+@pytest.mark.parametrize("comment", ["/* text * /", "/*/", "/**/ /*"])
+def test_unterminated_qasm_comment_is_refused(comment):
+    template = 'OPENQASM 3;\ninclude "stdgates.inc";\nqubit q; h q;\n{}\nx q;'
+    with pytest.raises(InvalidInputError, match=r"line 4.*no closing"):
+        convert_qasm(template.format(comment))
+    assert convert_qasm(template.format("// " + comment)) == "H 0\nX 0\n"

@@ -280,6 +280,7 @@ def test_dialect_has_its_vendors_meaning(program, expected):
         ("rx(1/2) q[0];", "write 0.5"),
         ("ctrl @ gphase(pi * (-3/2)) q[0];", "write -1.5"),
         ("gate g a { gphase(1/2*pi); } ctrl @ g q[0], q[1];", "write 0.5"),
+        ("gate g a { for int i in [0:1] { gphase(1/2*pi); } } ctrl @ g q[0], q[1];", "write 0.5"),
         ("const float half = 1/2; rx(half * pi) q[0];", "write 0.5"),
         ("gate g(t) a { rx(1/2*t) a; } g(pi) q[0];", "write 0.5"),
         ("for int i in [0:1] { rz(i / 2 * pi) q[0]; }", "write 0.5"),

@@ -191,7 +191,7 @@ class _Visitor(ConvertVisitor):  # type: ignore[misc]
 
     def visit_QuantumPhase(self, node: Any, context: Any) -> Any:
         """A control makes a phase observable, and any call of a defined gate may have one."""
-        has_effect = bool(node.modifiers) or context.scope is Scope.GATE
+        has_effect = bool(node.modifiers) or context.circuit is not self._circuit
         angle = self._resolve_angle(node.argument, context, has_effect)
         self._append_gate(GlobalPhaseGate(angle), node, context)
         return context

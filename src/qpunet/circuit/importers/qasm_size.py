@@ -7,11 +7,12 @@ import re
 
 from qpunet.circuit import limits
 from qpunet.circuit.importers.errors import check_operation_count
+from qpunet.circuit.text import build_line_error
 from qpunet.errors import InvalidInputError
 
 _NAME = rb"[\w\x80-\xff]++"
 _INTEGER = rb"\s*+(-?[0-9]{1,30})\s*+"
-_COMMENT = re.compile(rb"/(?:/.*|\*(?s:.*?)(?:\*/|\Z))")
+_COMMENT = re.compile(rb"/(?:/.*|\*(?s:.*?)(?:\*/|(?P<end_of_file>\Z)))")
 _GATE_DEFINITION = re.compile(rb"gate(?<!\wgate)\s+(%b)[^{};]*+\{([^{}]*+)" % _NAME)
 _REGISTERS = (
     re.compile(rb"reg(?<=\b[qc]reg)\s+(?P<name>%b)\s*\[\s*(?P<size>[0-9]{1,30})" % _NAME),
@@ -79,10 +80,18 @@ def _check_broadcasts(code: bytes, register_sizes: dict[bytes, int]) -> None:
         check_operation_count(operation_count)
 
 
+def _remove_comment(comment: re.Match[bytes]) -> bytes:
+    """Return whitespace with the line breaks of `comment`, which must be terminated."""
+    if comment["end_of_file"] is not None:
+        line = comment.string.count(b"\n", 0, comment.start()) + 1
+        raise build_line_error(comment.string, line, "the comment '/*' has no closing '*/'")
+    return b" " + b"\n" * comment[0].count(b"\n")
+
+
 def check_program_size(text: bytes) -> bytes:
     """Return `text` without comments, or raise `InvalidInputError` if it is empty or too large."""
     limits.check_limit(text.count(b";"), limits.MAX_IMPORTED_OPERATION_COUNT, "statements")
-    code = _COMMENT.sub(lambda comment: b" " + b"\n" * comment[0].count(b"\n"), text)
+    code = _COMMENT.sub(_remove_comment, text)
     if not code or code.isspace():
         raise InvalidInputError("the OpenQASM program has no statements")
     _check_broadcasts(code, _measure_registers(code))

@@ -1,6 +1,7 @@
 """Qiskit's unitary gates to Stim's. Needs the `qiskit` extra."""
 
 import contextlib
+import re
 from collections.abc import Hashable, Iterator
 from typing import Any
 
@@ -32,7 +33,13 @@ from qpunet.circuit.importers.matrices import (
     has_rotation,
 )
 
-_STANDARD_CLASSES = {gate.base_class for gate in get_standard_gate_name_mapping().values()}
+_STANDARD_GATES = get_standard_gate_name_mapping()
+_STANDARD_CLASSES = {gate.base_class for gate in _STANDARD_GATES.values()}
+_EXPORTED_NAME = re.compile(
+    r"(c?unitary|sxdg|dcx|ecr|iswap|r(?:xx|yy|zz|zx)|xx_(?:plus|minus)_yy|cu[13]|c[a-z13]+(?=_o0))"
+    r"(?:_o0|_[0-9]+)*+"
+)
+"""The names under which Qiskit's exporters define library gates that an include file lacks."""
 _MAX_MATRIX_OPERATION_COUNT = 10_000
 """The matrix of a nested definition with more operations is not computed."""
 
@@ -74,6 +81,18 @@ def _has_only_gates(operation: Any) -> bool:
         operation.definition is not None
         and all(_has_only_gates(item.operation) for item in operation.definition.data)
     )
+
+
+def _is_exported_library_gate(operation: Any) -> bool:
+    """Return whether a defined gate with an `_EXPORTED_NAME` has that library gate's matrix."""
+    name = re.split(r"_o?[0-9]", operation.name)[0]
+    if (gate := _STANDARD_GATES.get(name)) is None:
+        return name in ("unitary", "cunitary")
+    if (gate.num_qubits, len(gate.params)) != (operation.num_qubits, len(operation.params)):
+        return False
+    has_open_control = isinstance(gate, ControlledGate) and "_o0" in operation.name
+    options = {"ctrl_state": 0} if has_open_control else {}
+    return bool(Operator(operation).equiv(gate.base_class(*operation.params, **options)))
 
 
 def _rename_custom_gates(operation: Any) -> Any:
@@ -189,4 +208,9 @@ class GateConverter:
                 raise
         if gates and has_rotation(gates):
             return self._convert_whole_gate(operation) or gates
+        has_exported_name = self._are_names_unique and _EXPORTED_NAME.fullmatch(operation.name)
+        if gates and has_exported_name and operation.num_qubits <= 2:
+            whole_gate = self._convert_whole_gate(operation)
+            if whole_gate and _is_exported_library_gate(operation):
+                return whole_gate
         return gates
