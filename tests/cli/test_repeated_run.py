@@ -158,6 +158,15 @@ def test_a_cluster_that_rejects_indices_repeats_estimates_with_the_tightest_prec
     client.estimate.assert_called_once_with("new", precision=2)
 
 
+def test_a_new_cluster_that_rejects_indices_repeats_estimates(tmp_path, monkeypatch):
+    row = {"parameters": {}, "estimate": {"state": "completed", "precision": 2}}
+    monkeypatch.setattr(Results, "from_file", lambda _: Mock(sweep_id="same", configurations=[row]))
+    client = Mock(request=Mock(side_effect=InvalidInputError("unknown key 'indices'")))
+    client.get_results.return_value.configurations = [row | {"estimate": None}]
+    _repeat_requested_estimates(client, create_sweep(), "same", tmp_path)
+    client.estimate.assert_called_once_with("same", precision=2)
+
+
 def test_a_new_cluster_repeats_the_directorys_estimates(tmp_path):
     sweep_file, output = tmp_path / "sweep.toml", tmp_path / "output"
     sweep_file.write_text(SWEEP.replace("2000", "100"))

@@ -122,12 +122,19 @@ def _request_estimates(
     """Request each configuration's estimate with its entry of `precisions`, unless that is None."""
     from qpunet.analysis.rows import group_by
 
-    for indices in group_by(range(len(precisions)), precisions.__getitem__):
-        if precision := precisions[indices[0]]:
-            for start in range(0, len(indices), _MAX_INDICES_PER_REQUEST):
-                part = indices[start : start + _MAX_INDICES_PER_REQUEST]
-                body = {"precision": precision, "indices": part}
-                client.request("POST", f"/v1/sweeps/{sweep_id}/estimate", json=body)
+    try:
+        for indices in group_by(range(len(precisions)), precisions.__getitem__):
+            if precision := precisions[indices[0]]:
+                for start in range(0, len(indices), _MAX_INDICES_PER_REQUEST):
+                    part = indices[start : start + _MAX_INDICES_PER_REQUEST]
+                    body = {"precision": precision, "indices": part}
+                    client.request("POST", f"/v1/sweeps/{sweep_id}/estimate", json=body)
+    except InvalidInputError as error:  # A cluster of 0.3.0 or earlier rejects the key.
+        if "indices" not in str(error):
+            raise
+        precision = min(filter(None, precisions))
+        print_message(f"This cluster cannot select estimates, so all get precision {precision:g}")
+        client.estimate(sweep_id, precision=precision)
 
 
 def _refresh_cancelled_estimates(client: qpunet.Client, saved: qpunet.Results) -> qpunet.Results:
@@ -171,16 +178,7 @@ def _repeat_requested_estimates(
     if len(former.configurations) != len(sweep) or not all(are_equal):
         print_message(f"The estimates in {output} are not repeated, because the sweep has changed")
     elif len(distinct_precisions) > 1 or "cancelled" in states:
-        try:
-            _request_estimates(client, sweep_id, precisions)
-        except InvalidInputError as error:  # A cluster of 0.3.0 or earlier rejects the key.
-            if "indices" not in str(error):
-                raise
-            precision = min(distinct_precisions)
-            print_message(
-                f"This cluster cannot select estimates, so all get precision {precision:g}"
-            )
-            client.estimate(sweep_id, precision=precision)
+        _request_estimates(client, sweep_id, precisions)
     else:  # With new samples, other configurations may need an estimate too.
         client.estimate(sweep_id, precision=distinct_precisions.pop())
 
