@@ -267,3 +267,29 @@ def test_table_shows_users_text_literally():
 def test_few_errors_are_distinguished_as_by_the_exact_test(counts):
     points = [Point(n / 10**6, *compute_confidence_interval(n, 10**6)) for n in counts]
     assert are_distinguishable(*points) == (stats.binomtest(counts[0], sum(counts)).pvalue < 0.05)
+
+
+def test_refused_uncut_row_does_not_hide_the_completed_reference():
+    sweep = build_sweep({"case": [{"network.qpu_count": 1}, {}]}, uncut_reference=True)
+    results = build_results(sweep, ["too few qubits", (50,), (5,)])
+    (group,) = results.compare()["groups"]
+    assert (group["references"], group["unmatched_uncut"]) == ([2], [0])
+    assert "#0 refused: too few qubits" in str(results)
+
+
+@pytest.mark.parametrize(("qpu_counts", "expected"), [([1, 2], [0, 1]), ([2], [2, 2])])
+def test_reference_has_the_override_of_its_cut_or_none(qpu_counts, expected):
+    overrides = [[{"qpus": [0], "t2": t2}] for t2 in (0.01, 100)]
+    axes = {"network.qpu_count": qpu_counts, "qpu.override": overrides}
+    sweep = Sweep(circuit=SURFACE_CODE, sweep=axes, uncut_reference=True)
+    entries = build_results(sweep, [(50,)] * len(sweep)).compare()["configurations"]
+    assert [entry["reference"] for entry in entries if not entry["is_uncut"]] == expected
+
+
+def test_uncut_row_that_matches_no_cut_is_listed_with_its_values():
+    sweep = build_sweep({"case": [{"network.qpu_count": 1, "qpu.t2": 7}, {}]})
+    results = build_results(sweep, [(5,), (50,)])
+    assert re.search(r"uncut +0 ", str(results))
+    assert "#0 is the reference of no cut, with t2=7 s." in str(results)
+    (group,) = results.compare()["groups"]
+    assert (group["ranking"], group["references"]) == ([1], [])

@@ -4,6 +4,7 @@ Rows are ranked within a group, which has one engine, one circuit and one set of
 row on one QPU is an uncut reference if its circuit is also cut, and is then outside every ranking.
 """
 
+from collections import defaultdict
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -33,7 +34,8 @@ _OPTION_PREFIXES = (
 )
 _CUT_PREFIXES = (*_OPTION_PREFIXES, "network.")
 _CIRCUIT_PREFIXES = ("circuit", ENGINE_KEY)
-REFERENCE_IGNORED_PREFIXES = (*PLANNING_PREFIXES, "network.", "link.", "qpu.override")
+REFERENCE_IGNORED_PREFIXES = (*PLANNING_PREFIXES, "network.", "link.")
+_OVERRIDE_KEY = "qpu.override"
 _COUNT_KEYS = ("requested_shots", "committed_shots", "discards", "errors")
 
 
@@ -75,6 +77,54 @@ def _find_references(rows: Sequence[Row]) -> set[Row]:
         if len(uncut) < len(group):
             references.update(uncut)
     return references
+
+
+def _match_references(cuts: Sequence[Row], uncut_rows: Sequence[Row]) -> dict[Row, Row | None]:
+    """Return each cut's uncut row: one with its own `qpu.override`, or else one without any.
+
+    A refused or failed row is chosen only if there is no other.
+    """
+
+    def is_unsuccessful(row: Row) -> bool:
+        return any(result["state"] in ("refused", "failed") for result in row.results)
+
+    ignored_keys = _list_keys([*cuts, *uncut_rows], (*REFERENCE_IGNORED_PREFIXES, _OVERRIDE_KEY))
+    rows_by_settings: dict[Hashable, Row] = {}
+    for row in sorted(uncut_rows, key=is_unsuccessful):
+        override = row.settings[_OVERRIDE_KEY] if row.parameters.get(_OVERRIDE_KEY) else None
+        rows_by_settings.setdefault((row.identify_settings(ignored_keys), override), row)
+    references = {}
+    for cut in cuts:
+        settings = cut.identify_settings(ignored_keys)
+        keys = (settings, cut.settings.get(_OVERRIDE_KEY)), (settings, None)
+        candidates = [rows_by_settings[key] for key in keys if key in rows_by_settings]
+        references[cut] = min(candidates, key=is_unsuccessful, default=None)
+    return references
+
+
+def _assign_unmatched_rows(
+    rows: Sequence[Row], first_cuts: Sequence[Row], free_keys: Sequence[str]
+) -> dict[Row, Row]:
+    """Return, for each of the uncut `rows`, the first cut of the group whose table lists it.
+
+    That group has the row's settings, or else its circuit.
+    """
+    all_rows, assignments = [*first_cuts, *rows], dict[Row, Row]()
+    all_keys, cuts = {*_list_keys(all_rows, ("",))}, set(first_cuts)
+    group_keys = all_keys.difference(free_keys, _list_keys(all_rows, ("network.",)))
+    for keys in (group_keys, {*_list_circuit_keys(all_rows)}) if rows else ():
+        for first, *others in _group_cuts(all_rows, [*all_keys - keys]):
+            if first in cuts:
+                assignments |= {r: assignments.get(r, first) for r in others if r not in cuts}
+    return assignments
+
+
+def _describe_unmatched_row(row: Row, cut: Row) -> str:
+    """Name the values of the uncut `row` that differ from those of `cut` and affect one QPU."""
+    keys = list_varying_keys([row, cut])
+    keys = [key for key in keys if not key.startswith(REFERENCE_IGNORED_PREFIXES)]
+    values = describe_parameters(row.parameters, keys)
+    return "the reference of no cut" + (f", with {values}" if values else "")
 
 
 def _group_cuts(cuts: Sequence[Row], free_keys: Sequence[str]) -> list[list[Row]]:
@@ -161,16 +211,23 @@ class _Comparer:
 
     def build_section(self, rows: Sequence[Row]) -> Document:
         cuts = [row for row in rows if row not in self.references]
-        ignored = _list_keys(rows, REFERENCE_IGNORED_PREFIXES)
-        by_settings = {r.identify_settings(ignored): r for r in rows[::-1] if r in self.references}
-        references = {row: by_settings.get(row.identify_settings(ignored)) for row in cuts}
+        references = _match_references(cuts, [row for row in rows if row in self.references])
         originals: dict[Hashable, Row] = {row.identity.experiment: row for row in rows[::-1]}
         groups = _group_cuts(cuts, self.free_keys)
         group_keys = [key for key in self.varying_keys if key not in self.free_keys]
         excluded_rows = _find_excluded_rows(groups, self.free_keys)
+        unmatched = self.references.difference(references.values())
+        first_cuts = _assign_unmatched_rows(
+            [row for row in rows if row in unmatched], [g[0] for g in groups], self.free_keys
+        )
+        notes, unmatched_indices = {}, defaultdict(list)
+        for row in filter(first_cuts.__contains__, rows):
+            notes[row] = _describe_unmatched_row(row, first_cuts[row])
+            unmatched_indices[first_cuts[row]].append(row.index)
         return {
             "configurations": [
                 self._build_entry(row, references.get(row), originals[row.identity.experiment])
+                | {"unmatched_note": notes.get(row)}
                 for row in rows
             ],
             "groups": [
@@ -178,6 +235,7 @@ class _Comparer:
                     "label": describe_parameters(group[0].parameters, group_keys),
                     **rank_group(group, self.estimate_hint, excluded_rows[group[0]]),
                     "references": sorted({r.index for row in group if (r := references[row])}),
+                    "unmatched_uncut": unmatched_indices[group[0]],
                 }
                 for group in groups
             ],
@@ -229,7 +287,9 @@ def compare_rows(
         "axes": build_axes([*cuts, *combined_cuts], varying_keys),
         "fixed_label": _describe_fixed_values(cuts[0].parameters, varying_keys),
         "reference_keys": [key for key in varying_keys if key not in cut_keys],
-        "reference_label": _describe_fixed_values(cuts[0].parameters, [*varying_keys, *cut_keys]),
+        "reference_label": _describe_fixed_values(
+            cuts[0].parameters, [*varying_keys, *cut_keys, _OVERRIDE_KEY]
+        ),
         "has_comparable_cuts": has_comparable_cuts,
         "notes": _list_notes(rows, combination),
         **comparer.build_section(rows),

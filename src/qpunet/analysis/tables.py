@@ -88,7 +88,7 @@ def _format_ranks(group: Document) -> dict[int | str, str]:
         for index, rank in zip(group["ranking"], group["ranks"], strict=True)
         if len(group["ranking"]) > 1
     }
-    return ranks | dict.fromkeys(group["references"], "uncut")
+    return ranks | dict.fromkeys([*group["references"], *group["unmatched_uncut"]], "uncut")
 
 
 def _format_value(entry: Document, key: str) -> str:
@@ -143,12 +143,16 @@ def _build_unranked_group(entries: Collection[Document]) -> Document:
         "label": "",
         "unranked": [entry["index"] for entry in entries if not entry["is_uncut"]],
         "references": [entry["index"] for entry in entries if entry["is_uncut"]],
+        "unmatched_uncut": [],
     }
 
 
 def _list_group_notes(
     entries: Sequence[Document], results: Mapping[int | str, Result], changes: Sequence[Document]
 ) -> Iterator[Text]:
+    for entry in entries:
+        if entry["unmatched_note"]:
+            yield Text(make_printable(f"#{entry['index']} is {entry['unmatched_note']}."))
     entries = [entry for entry in entries if not entry["is_combined"]]
     for entry in entries:
         if others := [f"#{index}" for index in entry["indices"] if index != entry["index"]]:
@@ -183,6 +187,7 @@ def _build_groups(
         changes[change["after"]].append(change)
     for group in groups:
         indices = [*group["ranking"], *group["unranked"], *group["references"]]
+        indices += group["unmatched_uncut"]
         ranks = _format_ranks(group)
         rows = [
             {

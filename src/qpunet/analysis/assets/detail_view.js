@@ -51,7 +51,7 @@ function createDetailCharts(result, fixed, suffix) {
 function createDetailView({ comparison, getRow, onSelect }, result, position) {
   const [row, { reason }, suffix] = [getRow(result.index), result, position ? "-z" : ""];
   const label = [row.label, row.is_uncut && describeValues(row, comparison.reference_keys)].filter(Boolean).join(", ");
-  const fixedLabel = row.is_uncut ? comparison.reference_label : comparison.fixed_label;
+  const fixedLabel = row.is_uncut ? (row.unmatched_note ?? comparison.reference_label) : comparison.fixed_label;
   const pooledRuns = row.indices.filter((index) => index !== result.index).map((index) => createButton(`#${index}`, () => onSelect(index)));
   const formatValue = (value) => (Array.isArray(value) ? JSON.stringify(value).slice(0, 200) : `${value ?? MISSING}`);
   const parameters = Object.entries(result.parameters).map(([key, value]) => [key, formatValue(value)]);

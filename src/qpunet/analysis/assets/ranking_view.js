@@ -16,6 +16,7 @@ function listNotes(row, group) {
   const notes = [
     ...row.sources.flatMap(listSourceNotes),
     !row.is_combined && row.indices.length > 1 && `pooled with #${row.indices.slice(1).join(", #")}`,
+    row.unmatched_note,
     row.same_plan_as != null && `same plan as #${row.same_plan_as}`,
     ...row.planChanges.map((change) => change.note),
     row.rank && group.tied_with_best.includes(row.index) && `not distinguishable from #${group.ranking[0]}`,
@@ -70,7 +71,7 @@ function listRankingColumns(keys, referenceKeys) {
   ];
 }
 
-/** Returns the rows of `group` that pass the filters, in the table's order, and then their references. */
+/** Returns the rows of `group` that pass the filters, in the table's order, and then their references and the unmatched uncut rows. */
 function listGroupRows({ getRow, isRanked, planChanges }, group, isVisible) {
   const indices = [...group.ranking, ...group.unranked];
   const cuts = indices
@@ -78,6 +79,7 @@ function listGroupRows({ getRow, isRanked, planChanges }, group, isVisible) {
     .filter(([row]) => isVisible(row));
   if (!isRanked) cuts.sort(([a], [b]) => parseInt(a.index) - parseInt(b.index));
   const references = listDistinct(cuts.map(([row]) => row.reference)).filter((index) => index != null);
+  if (cuts.length) references.push(...group.unmatched_uncut);
   return [...cuts, ...references.map((index) => [getRow(index)])].map(([row, rank], position) => {
     const changes = (planChanges.get(row.index) ?? []).filter((change) => indices.includes(change.before));
     return { ...row, group, position, rank, planChanges: changes };

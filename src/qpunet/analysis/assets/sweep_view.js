@@ -37,7 +37,7 @@ function createGroupCharts({ comparison, metrics, getRow, isRanked, onSelect }, 
   const hasOtherGroups = tableRows.some((row) => row.group !== currentGroup);
   const scopes = [["", currentGroup.label], ["all", "all rows that pass the filters"]];
   const [scope, scopeControl] = createChoice("scope", "Rows in the charts below", hasOtherGroups ? scopes : []);
-  const shown = tableRows.filter((row) => scope || row.group === currentGroup);
+  const shown = tableRows.filter((row) => !row.unmatched_note && (scope || row.group === currentGroup));
   const groups = listDistinct(shown.map((row) => row.group));
   const [ranked, references] = [false, true].map((isUncut) => listDistinct(shown.filter((row) => row.is_uncut === isUncut).map((row) => getRow(row.index))));
   const fixed = [groups.length === 1 && groups[0].label, comparison.fixed_label].filter(Boolean).join(", ");
