@@ -236,9 +236,6 @@ def test_a_rejected_plan_is_also_replaced_in_a_cancelled_configuration(ledger):
     assert all(map(ledger.state.is_being_replaced, keys))
 
 
-@pytest.mark.xfail(
-    reason="a replacement deletes the open audits", strict=True, raises=AssertionError
-)
 def test_a_refutation_during_another_replacement_outlasts_a_cancellation(ledger):
     key, audited = ledger.start_configuration(), ledger.start_configuration("audited")
     for other in (key, audited):
@@ -247,6 +244,19 @@ def test_a_refutation_during_another_replacement_outlasts_a_cancellation(ledger)
     commit_batch(ledger, audited, 0, None)
     ledger.apply(CancelSweep(key.sweep_id))
     assert ledger.state.is_being_replaced(key)
+
+
+def test_a_refutation_finds_counts_whose_replacement_was_cancelled(ledger):
+    key, audited = ledger.start_configuration(), ledger.start_configuration("audited")
+    for other in (key, audited):
+        commit_batch(ledger, other, 0, "faulty", errors=0)
+    ledger.apply(RecomputeConfiguration(key, "another decoder version"))
+    ledger.apply(CancelSweep(key.sweep_id))
+    assert not ledger.state.is_being_replaced(key)
+    commit_batch(ledger, audited, 0, None)
+    assert "has refuted" in read_row(ledger.state, key).status.reason
+    assert run_replacement(ledger, key) == [("cancelled", 100, 1)]
+    assert not ledger.state.get_audits(format_row_key(key))
 
 
 def test_no_figure_covers_a_run_before_its_audit(ledger):

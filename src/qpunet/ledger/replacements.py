@@ -65,10 +65,16 @@ def recompute_configuration(
         return
     previous = state.replacements.get(format_row_key(original_key))
     if previous and previous.key != key and not previous.keeps_counts:
+        if is_refuted and not previous.is_refuted:
+            _freeze_original(state, status, reason)
+            refuted = replace(previous, reason=reason, is_refuted=True)
+            state.replacements[format_row_key(key)] = refuted
         return
     reuse.withdraw_plan(state, key, plan)
     reuse.mark_disputed(state, plan.reuse_key)
-    del state.audits[format_row_key(key)]
+    # Counts that may outlast their replacement keep their audits, so that a refutation finds them.
+    if is_refuted or key.is_replacement or not status.committed_shots:
+        del state.audits[format_row_key(key)]
     if status.state == "failed":
         return
     if not status.committed_shots:
@@ -224,6 +230,7 @@ def _adopt_results(
     key = status.key
     row_key, source_row_key = format_row_key(key), format_row_key(source.key)
     sampling.drop_held_batches(state, status)
+    del state.audits[row_key]
     plan = state.plans[row_key] = state.plans[source_row_key]
     state.totals[row_key] = state.totals[source_row_key]
     state.prefix_totals[row_key] = state.prefix_totals.get(source_row_key)
