@@ -112,7 +112,6 @@ def test_a_new_editable_installation_does_not_name_the_former_code(tmp_path):
     assert get_decoder_versions()["plugin:mine"] == MISSING_VERSION
 
 
-@pytest.mark.xfail(reason="the digest covers only one top-level package", strict=True)
 def test_a_version_covers_a_second_top_level_module(tmp_path):
     install_plugin(tmp_path, "first", 1, "mine", "first_plugin")
     (tmp_path / "first_plugin.py").write_text("import first_core\n")
@@ -121,3 +120,37 @@ def test_a_version_covers_a_second_top_level_module(tmp_path):
         (tmp_path / "first_core.py").write_text(f"VALUE = {value}\n")
         versions.add(get_decoder_versions()["plugin:mine"])
     assert len(versions) == 2
+
+
+@pytest.mark.parametrize(
+    ("source", "name", "is_installed", "is_covered"),
+    [
+        ("open('settings.json')", "edited_plugin/settings.json", False, True),
+        ("open('decoder.log', 'a')", "edited_plugin/decoder.log", False, False),
+        ("import numpy; numpy.save('table.npy', 0)", "edited_plugin/table.npy", False, False),
+        ("print(__file__)", "edited_plugin/results.csv", False, False),
+        ("print(__file__)", "edited_plugin/weights_5.npy", True, True),
+        ("from . import core", "edited_plugin/core.abi3.so", False, True),
+        ("from .linked import core", "../common/core.py", False, True),
+        ("import sibling.core", "sibling/core.py", True, True),
+        ("import sibling.core", "sibling/core.py", False, False),
+    ],
+)
+@pytest.mark.parametrize("size", [1, 1 << 20])
+def test_a_version_covers_a_plugins_inputs_but_not_its_outputs(
+    tmp_path, monkeypatch, source, name, is_installed, is_covered, size
+):
+    site = tmp_path / "site-packages"
+    for directory in (site / "edited_plugin", site / "sibling", tmp_path / "common"):
+        directory.mkdir(parents=True)
+    for link in (site / "edited_plugin" / "linked", tmp_path / "common" / "cycle"):
+        link.symlink_to(tmp_path / "common")
+    (site / "edited_plugin" / "__init__.py").write_text(source)
+    install_plugin(site, "first", 1, "mine", "edited_plugin")
+    (site / "first.dist-info" / "RECORD").write_text(f"{name},,\n" * is_installed)
+    monkeypatch.syspath_prepend(site)
+    versions = set()
+    for value in range(2):
+        (site / name).write_text("#" * (size + value))
+        versions.add(get_decoder_versions()["plugin:mine"])
+    assert len(versions) == 1 + is_covered

@@ -1,5 +1,6 @@
 """The decoders that a machine may lack: those of extras, and plug-ins."""
 
+import csv
 import functools
 import hashlib
 import os
@@ -88,15 +89,29 @@ def _has_new_import_hook(distribution: Distribution) -> bool:
     return not hooks <= _STARTUP_IMPORT_HOOKS
 
 
+@functools.lru_cache(maxsize=1024)
+def _hash_large_file(path: Path, _stat_key: tuple[int, ...]) -> bytes:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").digest()
+
+
+def _read_fingerprint(path: Path) -> bytes:
+    """Return a file's content, or its cached digest if it is too large to read for each batch."""
+    if (stat := path.stat()).st_size < 1 << 20:
+        return path.read_bytes()
+    return _hash_large_file(path, (stat.st_ino, stat.st_size, stat.st_ctime_ns))
+
+
 def _read_plugin(distribution_name: str | None, plugin_name: str) -> Installation:
     for distribution in distributions(name=distribution_name):
         for point in distribution.entry_points.select(group=ENTRY_POINT_GROUP, name=plugin_name):
             if _has_new_import_hook(distribution):
                 return Installation(MISSING_VERSION)
-            paths = list_plugin_sources(point.value)
+            rows = csv.reader((distribution.read_text("RECORD") or "").splitlines())
+            paths = list_plugin_sources(point.value, [row[0] for row in rows if row])
             change_times_ns = tuple(path.stat().st_mtime_ns for path in paths)
             digest = hashlib.sha256(
-                b"\0".join([point.value.encode(), *map(Path.read_bytes, paths)])
+                b"\0".join([point.value.encode(), *map(_read_fingerprint, paths)])
             )
             version = f"{distribution.version or 'unknown'}+{digest.hexdigest()[:12]}"
             return Installation(version, change_times_ns)
