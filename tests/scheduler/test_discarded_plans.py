@@ -14,6 +14,7 @@ from qpunet.ledger.state import format_row_key
 from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.scheduler.gateway import Gateway
 from qpunet.scheduler.protocol import Assignment
+from qpunet.scheduler.searches import label_search_result
 from qpunet.scheduler.session_lease import SessionLease
 from qpunet.spec.batches import LinkStatistics, Tally
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -163,10 +164,15 @@ async def test_a_hosts_copy_of_an_unaudited_plan_keeps_its_planner(ledger, is_re
     assert (order.serialized_plan, copy.planner_id) == expected
 
 
-@pytest.mark.xfail(
-    reason="a search result does not name its machine", strict=True, raises=AssertionError
-)
 @run_async
 async def test_a_hosts_plan_from_a_shared_search_result_is_audited(ledger):
     order, plan = await plan_on_host(ledger, {"search": b"from a worker"}, search_key="search")
     assert order.search_result is None or plan.is_from_worker
+
+
+@pytest.mark.parametrize("is_from_worker", [False, True])
+@run_async
+async def test_a_host_plans_only_from_a_hosts_search_result(ledger, is_from_worker):
+    results = {"search": label_search_result(b"host:content", is_from_worker)}
+    order, _ = await plan_on_host(ledger, results, search_key="search")
+    assert order.search_result == (None if is_from_worker else b"host:content")

@@ -9,6 +9,19 @@ from qpunet.spec.plans import ConfigurationKey
 MAX_SEARCH_RESULT_BYTES = 4 << 20
 _CACHE_BYTES = 32 << 20
 _PLAN_SOURCE_COUNT = 1 << 15
+_HOST_PREFIX, _WORKER_PREFIX = b"host:", b"worker:"
+
+
+def label_search_result(content: bytes, is_from_worker: bool) -> bytes:
+    """Return `content` with the kind of its machine, as the caches and the leader hold it."""
+    return (_WORKER_PREFIX if is_from_worker else _HOST_PREFIX) + content
+
+
+def get_usable_search_result(labelled: bytes, is_worker: bool) -> bytes | None:
+    """Invert `label_search_result`. A host gets no worker's result: no audit covers its plan."""
+    if labelled.startswith(_HOST_PREFIX):
+        return labelled.removeprefix(_HOST_PREFIX)
+    return labelled.removeprefix(_WORKER_PREFIX) if is_worker else None
 
 
 def create_search_cache() -> cachetools.LRUCache[str, bytes]:

@@ -42,7 +42,11 @@ from qpunet.scheduler.lease_builder import build_source
 from qpunet.scheduler.protocol import SHOTS_PER_RUN, Assignment, LeaseUsage, ShotCost
 from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_worker_plan
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
-from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
+from qpunet.scheduler.searches import (
+    MAX_SEARCH_RESULT_BYTES,
+    get_usable_search_result,
+    label_search_result,
+)
 from qpunet.scheduler.traits import find_plan_source, get_decoder_name
 from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -252,6 +256,7 @@ class SessionLease:
         if self._plan_source is None and assignment.plan_source:
             self._load_plan_source(assignment.plan_source)
         member = self._members[key] = _Member(build_source(state, key), None, ())
+        labelled = self._gateway.search_results.get(assignment.search_key or "")
         self._send_order(
             PlanLease(
                 assignment.lease_id,
@@ -259,7 +264,7 @@ class SessionLease:
                 member.source,
                 assignment.is_urgent,
                 assignment.thread_count,
-                self._gateway.search_results.get(assignment.search_key or ""),
+                labelled and get_usable_search_result(labelled, self.session.is_worker),
                 self._plan_source.serialized_plan if self._plan_source else None,
             )
         )
@@ -330,7 +335,8 @@ class SessionLease:
                 return
         elif isinstance(report, reports.SearchFinished):
             if self._search_key and len(report.content) <= MAX_SEARCH_RESULT_BYTES:
-                self._gateway.share_search_result(self._search_key, report.content)
+                labelled = label_search_result(report.content, self.session.is_worker)
+                self._gateway.share_search_result(self._search_key, labelled)
             self._search_key = None
             return
         elif isinstance(report, reports.PlanFound) and is_plan:
