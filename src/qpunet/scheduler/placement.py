@@ -6,6 +6,7 @@ inspects only the machine's own families and each user's foreground, never the o
 """
 
 import math
+import random
 from collections import defaultdict
 from collections.abc import Iterable
 from itertools import islice
@@ -86,6 +87,7 @@ class Placement:
         self._queue = queue
         self._searches = searches
         self._is_reusable = is_reusable
+        self._random = random.Random(0)
         self._starters: list[UserQueue] | None = None
 
     @property
@@ -209,7 +211,9 @@ class Placement:
                 del sweep.waiting[family]
                 sweep.user.invalidate_sweep(sweep)
             elif (skipped_count := skipped_count + 1) == _MAX_SKIPPED_FAMILY_COUNT:
-                for skipped in list(islice(sweep.waiting, skipped_count)):
+                # With a fixed step, machines that take turns could each keep seeing the same part.
+                step = self._random.randint(skipped_count - 1, skipped_count)
+                for skipped in list(islice(sweep.waiting, step)):
                     sweep.waiting.move_to_end(skipped)
                 break
         return None
@@ -291,7 +295,7 @@ class Placement:
                 return task
             if background.waiting:  # This machine cannot run it, which must not block the others.
                 break
-        for sweep in user.sample_waiting_sweeps() if background else ():
+        for sweep in user.sample_waiting_sweeps(machine.name) if background else ():
             if sweep not in sweeps and (task := self.start_family(machine, sweep)):
                 return task
         for sweep in user.list_oldest() if copy_ratio < _MIN_COPY_RATIO else ():

@@ -153,7 +153,7 @@ class UserQueue:
         self._foreground: dict[SweepQueue, None] = {}
         self._is_foreground_stale = False
         self._shares = FairShare()
-        self._waiting_offset = 0
+        self._waiting_offsets: dict[str, int] = {}
 
     @property
     def sweep_count(self) -> int:
@@ -226,12 +226,13 @@ class UserQueue:
         sweeps = (sweep for sweep in self._waiting_by_size if sweep not in self._foreground)
         return next(sweeps, None)
 
-    def sample_waiting_sweeps(self) -> list[SweepQueue]:
-        """Return a bounded number of the sweeps that have a waiting configuration, in turn."""
+    def sample_waiting_sweeps(self, machine_name: str) -> list[SweepQueue]:
+        """Return the next few sweeps with a waiting configuration. Each machine sees them all."""
         self.update_indices()
-        start = self._waiting_offset if self._waiting_offset < len(self._waiting_by_size) else 0
-        self._waiting_offset = start + _WAITING_SAMPLE_SIZE
-        return list(self._waiting_by_size[start : self._waiting_offset])
+        offset = self._waiting_offsets.get(machine_name, 0)
+        start = offset if offset < len(self._waiting_by_size) else 0
+        end = self._waiting_offsets[machine_name] = start + _WAITING_SAMPLE_SIZE
+        return list(self._waiting_by_size[start:end])
 
     def get_rank(self, sweep: SweepQueue) -> tuple[bool, float]:
         """Return a sort key: of this user's sweeps, the one with the lowest is served first."""
