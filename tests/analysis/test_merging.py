@@ -5,6 +5,7 @@ import pytest
 from scipy import stats
 
 from qpunet import Results, Sweep
+from qpunet.analysis.rows import build_row
 from qpunet.spec.results import build_configuration_result
 from tests.support.results import SURFACE_CODE, build_estimate, build_plan, build_results
 
@@ -270,3 +271,20 @@ def test_row_of_both_bases_has_their_decoder_version():
     for result in results.configurations:
         result["decoder_version"] = "1"
     assert results.to_dataframe()["decoder_version"].tolist() == ["1"] * 3
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+@pytest.mark.parametrize(
+    "cause", ["another machine has refuted a worker's batch", "a host cannot use a worker's plan"]
+)
+def test_refuted_counts_are_neither_pooled_nor_compared(tmp_path, cause, seed):
+    refuted = run_once({"errors": 1, "shots": 9000}, seed=seed)
+    refuted.configurations[0].update(state="cancelled", reason=f"cancelled by ada; {cause}")
+    correct = run_once({"errors": 15, "shots": 1000})
+    for merged in (refuted.merge(correct), correct.merge(refuted.merge(refuted))):
+        assert list_counts(merged) == [(15, 1000)]
+    assert "rate" not in build_row(refuted.configurations[0]).points
+    assert not refuted.to_task_stats()
+    for results in (refuted, refuted.merge(run_once({"errors": 2}, decoder="bposd"))):
+        results.compare()
+        results.write_files(tmp_path / str(len(results.configurations)))

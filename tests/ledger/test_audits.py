@@ -7,6 +7,7 @@ from qpunet.ledger.entries import (
     CancelSweep,
     CommitEstimateRun,
     CommitResults,
+    EndConfiguration,
     RecomputeConfiguration,
     RefuteBatch,
     RequestEstimates,
@@ -257,6 +258,27 @@ def test_a_refutation_finds_counts_whose_replacement_was_cancelled(ledger):
     assert "has refuted" in read_row(ledger.state, key).status.reason
     assert run_replacement(ledger, key) == [("cancelled", 100, 1)]
     assert not ledger.state.get_audits(format_row_key(key))
+
+
+def test_refuted_counts_of_a_failed_configuration_have_a_reason(ledger):
+    key, audited = ledger.start_configuration(), ledger.start_configuration("audited")
+    for other in (key, audited):
+        commit_batch(ledger, other, 0, "faulty", errors=0)
+    ledger.apply(EndConfiguration(key, "failed", "a node has crashed"))
+    commit_batch(ledger, audited, 0, None)
+    status = ledger.state.get_status(key)
+    assert status.state == "failed"
+    assert status.reason == "a node has crashed; another machine has refuted a worker's batch"
+
+
+def test_a_rejected_plan_without_an_alternative_is_refused(ledger):
+    commit_batch(ledger, key := ledger.start_configuration(), 0, "worker")
+    ledger.apply(RecomputeConfiguration(key, "a wrong cut", needs_host_plan=True))
+    replacement = ledger.state.replacements[format_row_key(key)]
+    ledger.apply(EndConfiguration(replacement.key, "refused", "no plan meets max_ebits"))
+    status = ledger.state.get_status(key)
+    assert (status.state, status.committed_shots) == ("refused", 100)
+    assert "max_ebits" in status.reason
 
 
 def test_no_figure_covers_a_run_before_its_audit(ledger):

@@ -26,7 +26,7 @@ from qpunet.spec.aliases import Document
 from qpunet.spec.batches import Tally, combine_digests
 from qpunet.spec.estimates import CONFLICT
 from qpunet.spec.results import build_accuracy, build_sweep_results
-from qpunet.spec.states import FINAL_STATES
+from qpunet.spec.states import FINAL_STATES, has_refuted_counts
 
 _BATCH_SIZE_KEYS = ("batch_size", "stream_batch_size")
 _ESTIMATE_FIGURE_KEYS = tuple(
@@ -185,7 +185,8 @@ def _choose_estimate(runs: Sequence[Result], merged: Result) -> Document | None:
 
 
 def _merge_runs(runs: Sequence[Result], labels: Iterable[str]) -> Document:
-    """Pool the longest run of each stream, and keep one estimate and every label."""
+    """Pool the longest unrefuted run of each stream, and keep one estimate and every label."""
+    runs = [run for run in runs if not has_refuted_counts(run["reason"])] or runs
     by_progress = sorted(runs, key=_measure_progress)
     longest = {_identify_stream(run): run for run in by_progress}
     counted = _list_independent_runs(longest)

@@ -18,6 +18,7 @@ from qpunet.analysis.identity import (
 from qpunet.spec.aliases import Document
 from qpunet.spec.estimates import find_count_conflict
 from qpunet.spec.rates import compute_confidence_interval
+from qpunet.spec.states import has_refuted_counts
 
 COST_METRICS = ("ebits_per_shot", "mean_duration_s")
 LABEL_SEPARATOR = " | "
@@ -136,6 +137,8 @@ def find_estimate_conflict(result: Result, estimated: Point) -> str | None:
 
 
 def _read_points(result: Result) -> dict[str, Point]:
+    if has_refuted_counts(result["reason"]):
+        return {}
     sampled, estimated = read_rate(result), read_rate(get_own_estimate(result))
     if estimated and find_estimate_conflict(result, estimated):
         estimated = None

@@ -10,8 +10,7 @@ from qpunet.ledger.model import Attestation, ConfigurationKey, EstimateStatus, P
 from qpunet.ledger.replacements import recompute_configuration
 from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.ledger.statuses import require_status
-
-_REFUTED = "another machine has refuted a worker's batch"
+from qpunet.spec.states import REFUTED_BATCH_REASON
 
 
 def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool, is_shared: bool) -> None:
@@ -61,7 +60,7 @@ def refute_batch(state: LedgerState, entry: RefuteBatch) -> Outcome:
     for key in _list_holders(state, entry.key):
         has_other_digest = state.get_recorded_digest(key, index) not in (None, entry.shot_digest)
         if has_other_digest and require_status(state, key).get_shot_count(index) == shot_count:
-            recompute_configuration(state, key, _REFUTED, is_refuted=True)
+            recompute_configuration(state, key, REFUTED_BATCH_REASON, is_refuted=True)
     return APPLIED
 
 
@@ -149,7 +148,7 @@ def _list_batch_holders(state: LedgerState, entry: CommitBatch) -> list[Configur
 
 def _recompute_refuted(state: LedgerState, keys: list[ConfigurationKey]) -> None:
     for key in keys:
-        recompute_configuration(state, key, _REFUTED, is_refuted=True)
+        recompute_configuration(state, key, REFUTED_BATCH_REASON, is_refuted=True)
 
 
 def _void_peer_audits(state: LedgerState, worker_id: str) -> None:

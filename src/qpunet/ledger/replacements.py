@@ -23,6 +23,7 @@ from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
 from qpunet.ledger.statuses import add_blob_references, require_status, store_status, update_status
 from qpunet.spec.batches import Tally
 from qpunet.spec.estimates import CONFLICT, find_count_conflict
+from qpunet.spec.states import has_refuted_counts
 
 
 def describe_recomputation(cause: str) -> str:
@@ -75,7 +76,9 @@ def recompute_configuration(
     # Counts that may outlast their replacement keep their audits, so that a refutation finds them.
     if is_refuted or key.is_replacement or not status.committed_shots:
         del state.audits[format_row_key(key)]
-    if status.state == "failed":
+    if status.state in ("failed", "refused"):
+        if is_refuted and status.committed_shots and not has_refuted_counts(status.reason):
+            update_status(state, replace(status, reason=f"{status.reason}; {reason}"))
         return
     if not status.committed_shots:
         sampling.discard_plan(state, key)
@@ -221,7 +224,8 @@ def _settle_counts(state: LedgerState, key: ConfigurationKey, replacement: Repla
         _adopt_results(state, status, new_status)
     elif not new_status.is_active:
         reason = f"{replacement.reason}, and the shots cannot run again: {new_status.reason}"
-        sampling.finish_configuration(state, key, "failed", reason)
+        is_refused = new_status.state == "refused" and replacement.needs_host_plan
+        sampling.finish_configuration(state, key, "refused" if is_refused else "failed", reason)
 
 
 def _adopt_results(

@@ -33,6 +33,7 @@ from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
 from qpunet.scheduler.work import Work
 from qpunet.spec.plans import ConfigurationKey, Phase
+from qpunet.spec.states import REJECTED_PLAN_REASON
 
 _logger = logging.getLogger(__name__)
 
@@ -175,7 +176,7 @@ class Dispatcher:
         if state == "obsolete":
             entry = RecomputeConfiguration(key, reason, request_id=request_id)
         elif may_blame_plan and has_unaudited_plan(self._host.state, key):
-            reason = "a host cannot use a worker's plan"
+            reason = REJECTED_PLAN_REASON
             entry = RecomputeConfiguration(key, reason, needs_host_plan=True, request_id=request_id)
         elif phase == "sample":
             entry = EndConfiguration(key, state, reason)

@@ -5,6 +5,14 @@ from collections.abc import Iterable
 ACTIVE_STATES = ("queued", "running")
 FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled"})
 
+REFUTED_BATCH_REASON = "another machine has refuted a worker's batch"
+REJECTED_PLAN_REASON = "a host cannot use a worker's plan"
+
+
+def has_refuted_counts(reason: str | None) -> bool:
+    """Return whether a configuration's `reason` says that its counts are wrong."""
+    return any(cause in (reason or "") for cause in (REFUTED_BATCH_REASON, REJECTED_PLAN_REASON))
+
 
 def get_sweep_state(configuration_states: Iterable[str], *, has_active_estimate: bool) -> str:
     """Return a sweep's state, which is final only once its estimates have ended too.
