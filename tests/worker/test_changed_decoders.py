@@ -1,11 +1,17 @@
 """Work continues, with one version, after a plug-in's files change under running machines."""
 
 import shutil
+from itertools import count
 
 import pytest
 
 from qpunet.deployment import launcher
+from qpunet.leases.reports import ExecutorInfo
+from qpunet.spec.optional_decoders import get_decoder_versions
+from qpunet.worker import decoder_changes
+from qpunet.worker.lease_runner import LeaseResources
 from tests.support.cluster import RunningCluster, create_sweep, wait_until
+from tests.support.ledger_cluster import run_async
 
 SHOT_COUNT, ENDLESS_SHOTS = 4096, 500_000_000
 PLUGIN_SOURCE = """
@@ -103,3 +109,27 @@ def test_new_sweeps_follow_an_edit_and_its_rollback(client, submit_sweep, plugin
         assert wait_for_counts(client, sweep_id) == expected
         versions.append(client.get_results(sweep_id)["configurations"][0]["decoder_version"])
     assert versions[0] == versions[2] != versions[1]
+
+
+@pytest.mark.parametrize("is_repaired", [False, True])
+@run_async
+async def test_an_incomplete_plugin_is_adopted_only_after_a_timeout(
+    plugin, monkeypatch, is_repaired
+):
+    monkeypatch.setattr(decoder_changes, "_POLL_INTERVAL_S", 0.001)
+    monkeypatch.setattr(decoder_changes, "_IMPORT_TIMEOUT_S", 600 * is_repaired, raising=False)
+    monkeypatch.syspath_prepend(plugin.package.parent)
+    info = ExecutorInfo("host", "host", 1, 1, 1 << 30, decoder_versions=get_decoder_versions())
+    resources = LeaseResources(info, None, None, None, None)
+    (plugin.package / "__init__.py").write_text("from .core import Decoder\n")
+    read_installation, read_indices = resources.installation_readers["plugin:mine"], count()
+    incomplete_version = read_installation().version
+
+    def read_during_copy():
+        if next(read_indices) == 4 and is_repaired:
+            (plugin.package / "core.py").write_text(PLUGIN_SOURCE.format(prediction=0))
+        return read_installation()
+
+    resources.installation_readers["plugin:mine"] = read_during_copy
+    adopted = await decoder_changes.wait_for_decoder_change(resources)
+    assert (adopted.info.decoder_versions["plugin:mine"] != incomplete_version) == is_repaired
