@@ -375,12 +375,45 @@ def test_an_audit_leaves_a_host_only_if_an_optional_decoder_blocks_there(
     assert cluster.list_completed_errors(sweep_id) == ([0, 0] if decoder else [])
 
 
-@pytest.mark.xfail(reason="an endless loop uses CPU time as a slow decoder does", strict=True)
 def test_an_audit_leaves_a_host_on_which_a_plugin_spins(ledger):
     cluster, _ = start_host_audit(ledger, "plugin:spinning")
     cluster.connect_machine("b:1")
     block_host(cluster, 600, cpu_fraction=1)
     assert cluster.leases["b:1"]
+
+
+def test_an_audit_stays_on_a_host_that_decodes_slowly(ledger):
+    cluster, _ = start_host_audit(ledger, "plugin:slow")
+    cluster.connect_machine("b:1")
+    for second in range(1200):
+        cluster.now += 1
+        for lease in cluster.leases["host"][:]:
+            decoded_shots = ((lease.keys[0], 1 + second // 300),)
+            cluster.send_events("host", LeaseUsage(lease.lease_id, second, 1, (), decoded_shots))
+    assert not cluster.leases["b:1"]
+
+
+@pytest.mark.parametrize("planner_indices", [[], [0], [0, 2]])
+def test_a_planner_audits_only_once_its_plan_is_verified(ledger, planner_indices):
+    cluster = Cluster(ledger, [])
+    key = cluster.submit_sweep(shots=300, max_errors=50)
+    plan = replace(create_plan(key).plan, planner_id="a:1", is_from_worker=True)
+    ledger.apply(CommitPlan(key, plan))
+    results = [(index, "a:1", False) for index in planner_indices] + [(0, "b:1", True)]
+    results = results * bool(planner_indices) + [(1, "b:1", False)]
+    for index, worker_id, is_audit in results:
+        batch = attest_result(
+            create_batch(key, index), plan, worker_id, is_audit, is_unverified=True
+        )
+        ledger.apply(CommitResults([], [batch]))
+        cluster.scheduler.remove_host("host")
+        cluster.send_events("host")
+    work = cluster.scheduler.queue.works[key]
+    work.traits = work.traits._replace(decoder="plugin:blocking")
+    work.sweep.blocked_decoders.add(("host/0", "plugin:blocking"))
+    for name in ("a:1", "host"):
+        cluster.connect_machine(name)
+    assert any(lease.is_audit for lease in cluster.leases["a:1"]) == bool(planner_indices)
 
 
 def test_a_blocked_audit_never_moves_to_the_audited_hostname(ledger):

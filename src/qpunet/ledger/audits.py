@@ -98,6 +98,12 @@ def close_audit(state: LedgerState, audits_key: str, worker_id: str) -> None:
     state.audits[audits_key] = {key: audits[key] for key in audits if key != worker_id} or None
 
 
+def has_audit_passed(audit: Audit, open_audits: dict[str, Audit]) -> bool:
+    """Return whether `audit` has passed. Without `max_prefix_length`, another can replace it."""
+    current = open_audits.get(audit.recorded.worker_id or "")
+    return current is None or (bool(audit.max_prefix_length) and current.index != audit.index)
+
+
 def find_audited_worker(state: LedgerState, audits_key: str, index: int) -> str | None:
     """Return the worker whose open audit is of the result `index`, if there is one."""
     audits = state.get_audits(audits_key)

@@ -26,6 +26,9 @@ _HOST_AUDIT_INTERVAL_S = 60.0
 _MIN_BLOCKED_S, _BLOCKED_FACTOR = 120.0, 10
 """An audit is blocked after this time, and this multiple of its CPU time and the workers' time."""
 
+_MIN_SPINNING_S, _SPINNING_FACTOR = 480.0, 100
+"""So is one that decodes no shot for this time, and this multiple of the workers' time."""
+
 
 def _get_hostname(worker_id: str | None) -> str | None:
     return worker_id and worker_id.partition(":")[0]
@@ -46,7 +49,15 @@ def _is_lease_blocked(lease: ActiveLease, now: float) -> bool:
     seconds = lease.cpu_seconds + lease.works[0].max_worker_seconds
     timeout_s = max(_MIN_BLOCKED_S, _BLOCKED_FACTOR * seconds)
     is_running_audit = lease.assignment.is_audit and lease.running_count > 0
-    return is_running_audit and now > lease.started_at + timeout_s
+    return is_running_audit and (now > lease.started_at + timeout_s or _is_spinning(lease, now))
+
+
+def _is_spinning(lease: ActiveLease, now: float) -> bool:
+    """An audit may begin with a search. An estimate's run reports no decoded shots."""
+    work = lease.works[0]
+    timeout_s = _SPINNING_FACTOR * work.max_worker_seconds
+    timeout_s += _BLOCKED_FACTOR * work.sweep.estimate_compile_seconds(has_search=True)
+    return now > max(lease.started_at, lease.decoded_at) + max(_MIN_SPINNING_S, timeout_s)
 
 
 def _detect_blocked_decoder(machine: Machine, work: Work, now: float) -> bool:
@@ -127,7 +138,8 @@ class AuditQueue:
         """
         table = self._machines
         party_ids = {x.worker_id for x in (audit.recorded, *audit.challenges)}
-        if work.planner_id and audit is self._audits[work][0] and not audit.challenges:
+        first_id = (work.first_audit or self._audits[work][0]).recorded.worker_id
+        if work.planner_id and audit.recorded.worker_id == first_id and not audit.challenges:
             party_ids.add(work.planner_id)  # The oldest audit also verifies the plan.
         hostnames = set(map(_get_hostname, party_ids))
         machines = [*islice(work.machines, _SAMPLE_SIZE), *table.sample_machines(_SAMPLE_SIZE)]

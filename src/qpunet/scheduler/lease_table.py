@@ -135,7 +135,8 @@ class LeaseTable:
                     work.batch_seconds = max(work.batch_seconds, seconds)
         if len(lease.assignment.indices) == 1:  # A lease of several has only short batches.
             _project_end(lease, usage, now)
-        lease.decoded_shots = usage.decoded_shots
+        if lease.decoded_shots != usage.decoded_shots:
+            lease.decoded_shots, lease.decoded_at = usage.decoded_shots, now
         (self.decoding.add if usage.decoded_shots else self.decoding.discard)(lease)
         self._set_running_count(lease, min(usage.running_count, lease.running_count))
         self._charge_lease(lease)

@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Iterator
 
 from qpunet.errors import UnavailableError
-from qpunet.ledger.audits import has_unaudited_plan
+from qpunet.ledger.audits import has_audit_passed, has_unaudited_plan
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Phase
 from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.scheduler.protocol import SHOTS_PER_RUN
@@ -164,12 +164,14 @@ class LedgerFeed:
         totals = self._state.get_packed_totals(work.key) if status.max_errors else None
         error_count = totals.tally.errors if totals else 0
         work.batch_limit = get_batch_limit(status, error_count)
+        audits = self._state.get_audits(format_row_key(work.key))
+        work.first_audit = work.first_audit or next(iter(audits.values()), None)
+        if work.first_audit and has_audit_passed(work.first_audit, audits):
+            work.planner_id = None
         if status.is_complete(error_count):
             work.batch_limit = status.prefix_length
-            audits = self._state.get_audits(format_row_key(work.key))
             self._scheduler.set_audits(work, list(audits.values()))
         elif status.max_errors:
-            audits = self._state.get_audits(format_row_key(work.key))
             self._scheduler.set_audits(work, [x for x in audits.values() if x.max_prefix_length])
         work.set_committed(status.prefix_length, status.later_batches)
 

@@ -69,6 +69,7 @@ class ActiveLease:
         is_adopted: it began under another leader, and its first usage is not charged again.
         decoding_start: when its current batches first had `decoded_shots`, and their sum then.
         projected_end: when they will end, at their rate of decoding since then.
+        decoded_at: when `decoded_shots` last changed.
     """
 
     assignment: Assignment
@@ -94,6 +95,7 @@ class ActiveLease:
     decoded_shots: tuple[tuple[ConfigurationKey, int], ...] = ()
     decoding_start: tuple[float, int] = (0.0, 0)
     projected_end: float = -math.inf
+    decoded_at: float = -math.inf
 
     @property
     def load(self) -> float:

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
+from qpunet.ledger.model import Audit
 from qpunet.spec.plans import ConfigurationKey, Phase
 
 if TYPE_CHECKING:
@@ -89,7 +90,8 @@ class Work:
     Attributes:
         request_index: the ledger index at which its phase was requested.
         has_worker_plan: its plan is from a worker, so a host's verdict only discards that.
-        planner_id: the ID of that worker.
+        planner_id: the ID of that worker, until an audit has verified the plan.
+        first_audit: its oldest audit, which verifies the plan.
         batch_size: 0 until the plan is committed.
         batch_limit: batches from this index on are not leased.
         batch_seconds: the estimated CPU time of a batch that runs alone.
@@ -112,6 +114,7 @@ class Work:
     has_ended: bool = False
     has_worker_plan: bool = False
     planner_id: str | None = None
+    first_audit: Audit | None = None
     batch_size: int = 0
     batch_limit: int = 0
     batch_seconds: float = 0.0
