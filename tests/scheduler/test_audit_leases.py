@@ -416,6 +416,21 @@ def test_a_planner_audits_only_once_its_plan_is_verified(ledger, planner_indices
     assert any(lease.is_audit for lease in cluster.leases["a:1"]) == bool(planner_indices)
 
 
+@pytest.mark.xfail(reason="one lease audits both", strict=True, raises=AssertionError)
+def test_two_workers_audit_each_others_plan_and_first_batch(ledger):
+    cluster = Cluster(ledger, [])
+    key = cluster.submit_sweep(shots=100)
+    plan = replace(create_plan(key).plan, planner_id="a:1", is_from_worker=True)
+    ledger.apply(CommitPlan(key, plan))
+    ledger.apply(CommitResults([], [attest_result(create_batch(key, 0), plan, "b:1", False)]))
+    work = cluster.scheduler.queue.works[key]
+    work.traits = work.traits._replace(decoder="plugin:blocking")
+    for name in ("a:1", "b:1"):
+        cluster.connect_machine(name)
+    block_host(cluster, 600)
+    assert any(lease.is_audit for lease in cluster.leases["a:1"] + cluster.leases["b:1"])
+
+
 def test_a_blocked_audit_never_moves_to_the_audited_hostname(ledger):
     cluster, sweep_id = start_host_audit(ledger, "plugin:blocking")
     cluster.connect_machine("a:2")
