@@ -10,4 +10,4 @@ the same search, and a batch.
 **Test.** `tests/scheduler/test_discarded_plans.py`: `test_a_hosts_plan_from_a_shared_search_result_is_audited` and
 `test_a_host_plans_only_from_a_hosts_search_result`.
 
-**Cost.** Each computing host repeats a search that a worker ran first, on one thread. That was not timed.
+**Cost.** A host repeats a search that a worker ran first, on one thread, and its result replaces the worker's. That was not timed.

@@ -234,7 +234,7 @@ class Dispatcher:
             raise UnavailableError(f"the leader does not have the previous update of {host}")
         stream.next_number, stream.updated_at = stream.next_number + 1, now
         for search_key, content in update.search_results.items():
-            if search_key not in scheduler.searches.results:
+            if scheduler.searches.needs_result(search_key, content):
                 scheduler.add_search_result(search_key, content)
                 for name in set(sorted(term.streams)[:_SEARCH_COPY_COUNT]) - {host}:
                     scheduler.grants[name].search_results[search_key] = content

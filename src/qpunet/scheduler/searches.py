@@ -46,6 +46,12 @@ class SearchTable:
         key, plan_key = work.traits.search_key, work.traits.plan_key
         return key is not None and key not in self.results and plan_key not in self.plan_sources
 
+    def needs_result(self, key: str, labelled: bytes) -> bool:
+        """Return whether `labelled` is the first result of the search `key`, or a host's first."""
+        if (stored := self.results.get(key)) is None:
+            return True
+        return labelled.startswith(_HOST_PREFIX) and not stored.startswith(_HOST_PREFIX)
+
     def defer_work(self, work: Work) -> bool:
         """Return whether `work` must wait for a running search, which then resumes its family."""
         entry = self._running.get(work.traits.search_key or "")
