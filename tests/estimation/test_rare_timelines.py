@@ -282,3 +282,18 @@ def test_color_code_with_minor_retries_is_not_refused(tmp_path):
     }
     text = generate_circuit_text("color_code:memory_x", 5, 5, 1e-5)
     assert create_estimator(compile_text(text, sections), tmp_path).execute_run(1, 0).rate > 0
+
+
+def test_wait_on_a_longer_branch_of_a_logical_path_is_found(tmp_path):
+    """Qubit 0 flips the observable. Branches of 4 and 20 qubits lead from it to the boundary."""
+    waiting, data = format_qubits(5, 25), format_qubits(25)
+    lines = [f"I[barrier] 25 26 {waiting}", "CX 26 25", f"I[delay=1ms] {waiting}", f"RX {waiting}"]
+    lines += [f"I[barrier] 25 {waiting}", "RX 0 1 2 3 4", f"Z_ERROR(1e-5) {data}", f"MX {data}"]
+    checks = [(0, 1, 5), *((qubit, qubit + 1) for qubit in range(1, 24) if qubit != 4)]
+    lines += ["DETECTOR " + " ".join(f"rec[{qubit - 25}]" for qubit in check) for check in checks]
+    lines += ["OBSERVABLE_INCLUDE(0) rec[-25]"]
+    sections = build_late_code(25, 1e-4, 0, 0)[1] | {"plan": {}}
+    layer = {"link": {"success_probability": 1 - 1e-6}}
+    compiled = compile_plan_file("\n".join(lines), {"placement": [0] * 26 + [1]}, sections, layer)
+    expected_rate = 1e-6 * binom.sf(10, 20, -math.expm1(-10) / 2)
+    check_estimate(create_estimator(compiled, tmp_path), expected_rate)

@@ -11,6 +11,7 @@ from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.error_model.graphs import label_components, list_edge_ends
 from qpunet.errors import RefusalError
 from qpunet.estimation.fault_model import FaultModel
+from qpunet.estimation.path_graph import find_logical_faults
 from qpunet.estimation.random_numbers import compute_log, resample_indices
 from qpunet.estimation.sampler import Sampler
 from qpunet.estimation.shots import draw_shots
@@ -130,8 +131,8 @@ def _compute_log_gain(increases: Array, exponent: float) -> float:
 def _find_unbounded_faults(sampler: Sampler) -> Array:
     """Return a mask of the faults whose effect the bounds of planted paths do not show.
 
-    These are hyperedges and their neighbours, and codes with an observable but without planted
-    paths. Any other fault that shares a detector with a planted path belongs to the code of that.
+    These are hyperedges and their neighbours, and codes or branches of logical paths that have no
+    planted path. Any other fault that shares a detector with a planted path belongs to its code.
     """
     model = sampler.model
     nodes = model.list_bits(0, model.detector_stop)
@@ -141,7 +142,8 @@ def _find_unbounded_faults(sampler: Sampler) -> Array:
     is_outside[path_faults] = is_outside[rows[is_path_node]] = False
     components = label_components(nodes.select(np.flatnonzero(is_outside)), model.detector_stop)
     observables = model.list_bits(model.observable_start, 64 * len(model.base_row))
-    is_unbounded: Array = (is_outside & (observables.sizes > 0)) | _find_hyperedges(model)
+    is_logical = (observables.sizes > 0) | find_logical_faults(model)
+    is_unbounded: Array = (is_outside & is_logical) | _find_hyperedges(model)
     labels = components[nodes.elements]
     is_unbounded[rows[np.isin(labels, labels[is_unbounded[rows]])]] = True
     return is_unbounded

@@ -88,6 +88,14 @@ def build_path_graph(model: FaultModel) -> PathGraph:
     )
 
 
+def find_logical_faults(model: FaultModel) -> Array:
+    """Return a mask of the faults that act as an edge of some observable's `LogicalGraph`."""
+    is_logical = np.zeros(len(model.intensities), bool)
+    for edges, _ in _iterate_observable_edges(model):
+        is_logical[edges.faults.elements] = True
+    return is_logical
+
+
 def measure_fault_paths(model: FaultModel, scale: float) -> Array:
     """Return shape (2, fault_count), with infinity for a fault that is on no logical path.
 
