@@ -68,3 +68,17 @@ def test_client_works_without_a_usable_state_directory(tmp_path):
     machines = Machines(tmp_path, [])
     (tmp_path / "user-state").touch()
     assert machines.call_on_machine("user", list_sweeps, tmp_path / "first" / "client.toml") == []
+
+
+@pytest.mark.parametrize("has_used_former_file", [True, False])
+def test_restore_is_recorded_for_the_former_client_file_too(tmp_path, caplog, has_used_former_file):
+    machines, former_file = Machines(tmp_path, []), tmp_path / "first" / "client.toml"
+    if has_used_former_file:
+        list_sweeps(former_file)
+    machines.stop_host("first")
+    machines.restore_cluster(7430)
+    list_sweeps(tmp_path / "restored" / "client.toml")
+    assert ("restored from a backup" in caplog.text) == has_used_former_file
+    machines.stop_host("restored")
+    machines.start_host("first")
+    assert_refuses_new_client(former_file, "has replaced this one")
