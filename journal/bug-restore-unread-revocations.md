@@ -9,6 +9,7 @@ names none.
 **Fix.** Such a restore reads all of the user's records. Tokens are random, so those of unrelated clusters match nothing.
 
 **Cost.** A user who is revoked in a trial restore is also revoked in later restores without `--keep-authority` on that machine.
+[A later fix](bug-trial-revocation-repeated.md) limits that to earlier backups.
 
 **Test.** `tests/deployment/test_outdated_restore_inputs.py`:
 `test_plain_restore_repeats_every_recorded_revocation`.

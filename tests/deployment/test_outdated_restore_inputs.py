@@ -3,6 +3,7 @@
 import fcntl
 import re
 import shutil
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -35,10 +36,10 @@ def list_user_names(host):
         return {user.name for user in read_final_state(database).list_users()}
 
 
-def write_source_file(backup, data_directory):
+def write_source_file(backup, data_directory, **fields):
     certificate = list_identities(data_directory)[0].credentials.ca_path.read_text()
     source = {"data_directory": str(data_directory), "ca_certificate": certificate}
-    write_document(backup / "source.json", source)
+    write_document(backup / "source.json", source | fields)
 
 
 def test_restore_retires_a_host_that_joined_after_the_backup(tmp_path, monkeypatch):
@@ -71,6 +72,34 @@ def test_plain_restore_repeats_every_recorded_revocation(tmp_path, has_source_fi
     record_revocations(host.credentials.ca_path.read_text(), frozenset({hash_token(name)}))
     restored_host = operator.create_member(operator.restore_backup(backup, None))
     assert list_user_names(restored_host) == {"admin"}
+
+
+def test_backup_taken_after_a_revocation_in_a_trial_restore_keeps_the_user(tmp_path, caplog):
+    operator = Operator(tmp_path, 0)
+    [backup], [name] = operator.backups, operator.revoked_names
+    shutil.rmtree(operator.directories.pop())
+    production, trial = (
+        operator.create_member(operator.restore_backup(backup, None)) for _ in range(2)
+    )
+    record_revocations(trial.credentials.ca_path.read_text(), frozenset({hash_token(name)}))
+    run_cluster_command("up", production.data_directory, "--cores=0")
+    run_cluster_command("backup", production.data_directory, "--output", tmp_path / "later")
+    launcher.stop_local_cluster(production.data_directory)
+    host = operator.create_member(operator.restore_backup(tmp_path / "later", None))
+    assert list_user_names(host) == {"admin", name}
+    assert f"User {name} stays valid" in caplog.text
+
+
+def test_backup_from_a_fast_clock_keeps_the_revocations_of_its_first_restore(tmp_path, caplog):
+    operator = Operator(tmp_path, 0)
+    [backup], [original], [name] = operator.backups, operator.directories, operator.revoked_names
+    write_source_file(backup, original, created_at=time.time() + 86400)
+    shutil.rmtree(original)
+    host = operator.create_member(operator.restore_backup(backup, None))
+    record_revocations(host.credentials.ca_path.read_text(), frozenset({hash_token(name)}))
+    host = operator.create_member(operator.restore_backup(backup, None))
+    assert list_user_names(host) == {"admin"}
+    assert f"User {name} is revoked" in caplog.text
 
 
 def test_original_join_file_restores_the_backup_of_a_lost_restore(tmp_path):

@@ -7,6 +7,7 @@ A backup has the layout of a host's ledger directory: `replica.sqlite` and `blob
 import asyncio
 import logging
 import os
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
@@ -33,6 +34,7 @@ from qpunet.deployment.replaced_authorities import (
     read_all_recorded_revocations,
     read_authorities,
     read_recorded_revocations,
+    record_first_restore,
     record_replacement,
     record_unretired_source,
     require_complete_lineage,
@@ -92,12 +94,14 @@ class _Source(msgspec.Struct, frozen=True):
 
     Attributes:
         original_certificate: the last authority of its lineage, if it has predecessors.
+        created_at: the Unix time at which the backup began, or 0 if it is unknown.
     """
 
     data_directory: str
     ca_certificate: str
     original_certificate: str | None = None
-    version: int = 2
+    created_at: float = 0.0
+    version: int = 3
 
     @classmethod
     def from_host(cls, host: HostIdentity) -> "_Source":
@@ -171,7 +175,8 @@ async def write_backup(rpc: RpcEndpoint, host: HostIdentity, target: Path) -> Po
         return state.position
 
     with create_directory_atomically(target) as directory:
-        write_document(directory / _SOURCE_FILE_NAME, _Source.from_host(host))
+        description = replace(_Source.from_host(host), created_at=time.time())
+        write_document(directory / _SOURCE_FILE_NAME, description)
         return await run_first(copy_ledger(directory), _retain_blobs(rpc, source))
 
 
@@ -344,6 +349,33 @@ def _read_revoked_tokens(former: DataDirectory, temporary_directory: Path) -> se
     return tokens
 
 
+def _select_other_revocations(
+    state: LedgerState, source: _Source | None, excluded_tokens: set[str]
+) -> set[str]:
+    """Return the tokens to revoke because of other clusters' records, and name their users.
+
+    Only a copy of a cluster shares its tokens. If the backup is later than all revocations of a
+    copy, that copy ran beside the backup's cluster and did not replace it.
+    """
+    backup_time = 0.0
+    if source and source.created_at:  # The clock of the backup's machine may be ahead.
+        first_restore_time = record_first_restore(msgspec.json.encode(source).decode())
+        backup_time = min(source.created_at, first_restore_time)
+    tokens = read_all_recorded_revocations(backup_time)
+    if source and source.original_certificate:
+        tokens |= read_recorded_revocations(source.original_certificate)
+    recorded_tokens = read_all_recorded_revocations() - excluded_tokens
+    for user in state.list_users():
+        if user.token_hash in recorded_tokens:
+            outcome = (
+                "is revoked, as in another copy of this cluster on this machine"
+                if user.token_hash in tokens
+                else "stays valid, as in the backup, though another copy of this cluster revoked it"
+            )
+            _logger.warning("User %s %s", user.name, outcome)
+    return tokens - excluded_tokens
+
+
 def _repeat_revocations(
     directory: Path,
     state: LedgerState,
@@ -357,14 +389,14 @@ def _repeat_revocations(
     tokens.update(*map(read_recorded_revocations, certificates))
     # Every restore without `join_file` starts a separate lineage, and revokes this token there.
     replaced_tokens = {u.token_hash for u in state.list_users() if u.name == ADMINISTRATOR_NAME}
-    if join_file is None:  # Tokens are random, so those of unrelated clusters match nothing.
-        tokens |= read_all_recorded_revocations() - replaced_tokens
     for former in formers:
         revoked_tokens = _read_revoked_tokens(former, directory / "former")
         with suppress(OSError):
             if (lineage := _read_lineage(former)) and lineage.isdisjoint(certificates):
                 revoked_tokens -= replaced_tokens
         tokens |= revoked_tokens
+    if join_file is None:
+        tokens |= _select_other_revocations(state, source, tokens | replaced_tokens)
     if entries := list_token_revocations(state, tokens):
         append_bootstrap_record(directory / DATABASE_NAME, entries)
     return list_revoked_tokens(state) | tokens

@@ -11,6 +11,7 @@ so no change to a data directory bypasses it.
 replaced/
   <certificate hash>           the directories that replaced that cluster
   <certificate hash>.revoked   the token hashes that it or a restore of it has revoked
+  <source.json hash>.restored  its modification time is that of the backup's first restore
   <original's hash>.<predecessor count>-<key ID>   the directories of a registered cluster
   <original's hash>.<key ID>.unretired   a backup's cluster, whose hosts may still run
   <original's hash>.<key ID>.reported    a refusal has named the record of that cluster
@@ -137,10 +138,22 @@ def read_recorded_revocations(ca_certificate: str) -> set[str]:
     return set()
 
 
-def read_all_recorded_revocations() -> set[str]:
-    """Return the token hashes that `record_revocations` has stored for any cluster."""
+def record_first_restore(backup_description: str) -> float:
+    """Return the Unix time of the first call with `backup_description`, or 0 if it is unknown."""
     with suppress(OSError, RuntimeError):
-        records = _get_record_directory().glob("*.revoked")
+        marker = _get_record_path(backup_description).with_suffix(".restored")
+        if not marker.exists():
+            create_private_directory(marker.parent)
+            write_durably(marker, b"")
+        return marker.stat().st_mtime
+    return 0.0
+
+
+def read_all_recorded_revocations(modified_since: float = 0.0) -> set[str]:
+    """Return the token hashes of each cluster that revoked one since Unix time `modified_since`."""
+    with suppress(OSError, RuntimeError):
+        paths = _get_record_directory().glob("*.revoked")
+        records = (path for path in paths if path.stat().st_mtime >= modified_since)
         return {token_hash for record in records for token_hash in _read_token_hashes(record)}
     return set()
 
