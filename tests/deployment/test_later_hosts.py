@@ -2,13 +2,16 @@
 
 import asyncio
 import shutil
+import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from qpunet import Client
+from qpunet import Client, QpunetError
 from qpunet.deployment import launcher
 from qpunet.deployment.administration import back_up_cluster
 from qpunet.deployment.backup import restore_backup
+from qpunet.deployment.machine import DataDirectory
 from qpunet.network.identity import JoinFile, read_document
 from tests.deployment.test_data_directory import (
     ADDRESS,
@@ -95,3 +98,53 @@ def test_restore_at_a_new_address_remembers_the_members_that_a_former_host_named
     message = run_cluster_command("up", tmp_path / "second", "--cores=0", expected_code=1)
     assert "has replaced the one in" in message
     machines.wait_until_retired("second")
+
+
+def test_later_host_finds_a_restore_at_the_former_address_of_its_own_name(tmp_path):
+    def list_seed_ports(name):
+        return {seed.port for seed in read_document(tmp_path / name / "join.json", JoinFile).seeds}
+
+    machines, join_file = Machines(tmp_path, ["second"]), tmp_path / "second" / "join.json"
+    run_cluster_command("leave", tmp_path / "first")
+    wait_until(lambda: read_document(join_file, JoinFile).join_secret)
+    launcher.create_member(tmp_path / "successor", ADDRESS, 7440, "first", join_file)
+    machines.start_host("successor")
+    for name in ("second", "successor"):
+        wait_until(lambda name=name: list_seed_ports(name) == {7421, 7431, 7441})
+    machines.stop_host("second")  # The remaining host cannot lead.
+    machines.restore_cluster(7420)
+    machines.wait_until_retired("successor")
+
+
+def test_host_that_starts_after_the_restore_never_opens_its_client_port(tmp_path):
+    def has_ended_with_closed_port():
+        with socket.socket() as connection:
+            assert connection.connect_ex((ADDRESS, 7430)) != 0
+        return start.done()
+
+    machines = Machines(tmp_path, ["second"])
+    run_cluster_command("leave", tmp_path / "first")
+    machines.stop_host("second")
+    machines.restore_cluster(7420)
+    with ThreadPoolExecutor() as pool:
+        start = pool.submit(machines.start_host, "second")
+        wait_until(has_ended_with_closed_port)
+    with pytest.raises(QpunetError, match="has replaced the one in"):
+        start.result()
+
+
+def test_start_lets_a_retired_host_stop_by_itself(tmp_path, monkeypatch):
+    """Until the host stops, restored hosts fetch its revocations."""
+
+    def record_and_stop_watchdog(path):
+        watchdog_pids.append(DataDirectory(path).get_watchdog_pid())
+        DataDirectory(path).stop_watchdog()
+
+    machines, watchdog_pids = Machines(tmp_path, ["second"]), []
+    machines.stop_host("first")
+    machines.stop_host("second")
+    machines.restore_cluster(7420)
+    monkeypatch.setattr(launcher, "stop_local_cluster", record_and_stop_watchdog)
+    with pytest.raises(QpunetError, match="has replaced the one in"):
+        machines.start_host("second")
+    assert watchdog_pids == [None]

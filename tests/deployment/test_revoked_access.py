@@ -101,6 +101,21 @@ def test_host_with_a_members_name_is_refused_and_can_join_with_another(tmp_path)
     assert {host["host"] for host in hosts} == {"h7420", "second", "third"}
 
 
+def test_host_with_the_last_members_name_is_refused_and_can_leave(tmp_path):
+    first, removed, refused = (tmp_path / name for name in ("first", "removed", "refused"))
+    start_member(first, 7420)
+    start_member(removed, 7430, first / "join.json")
+    wait_until(lambda: "h7430" in (first / "join.json").read_text())
+    run_cluster_command("leave", removed)
+    options = first / "join.json", "--address", ADDRESS, "--port", 7440, "--name", "h7420"
+    message = run_cluster_command("join", refused, *options, "--cores=0", expected_code=1)
+    assert "is already a member" in message
+    assert not launcher.is_local_cluster_running(refused)
+    run_cluster_command("leave", refused)
+    with Client(first / "client.toml") as client:
+        assert [host["host"] for host in client.get_cluster_status()["hosts"]] == ["h7420"]
+
+
 def test_joined_host_shows_the_status_to_its_directory_without_a_quorum(tmp_path):
     first, second = tmp_path / "first", tmp_path / "second"
     start_member(first, 7420)

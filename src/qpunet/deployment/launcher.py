@@ -45,6 +45,7 @@ _READY_TIMEOUT_S = 120
 _KERNEL_TIMEOUT_S = 1800
 _OPERATOR_TIMEOUT_S = 5
 _WARNING_DELAY_S = 10
+_RETIREMENT_TIMEOUT_S = 30
 _NO_ANSWER = "it does not answer"
 _REVOKED = "its certificate is revoked"
 
@@ -337,6 +338,13 @@ def _get_unready_reasons(
     return {name: reason for name, reason in reasons.items() if reason}
 
 
+def _wait_for_retired_hosts(directory: DataDirectory) -> None:
+    """Let the hosts stop by themselves: until then, restored hosts fetch their revocations."""
+    deadline = time.monotonic() + _RETIREMENT_TIMEOUT_S
+    while directory.get_watchdog_pid() and time.monotonic() < deadline:
+        time.sleep(_POLL_INTERVAL_S)
+
+
 def _wait_until_ready(
     directory: DataDirectory, settings: MachineSettings, client: ClientSettings
 ) -> str | None:
@@ -346,7 +354,9 @@ def _wait_until_ready(
     started_at = phase_started_at = time.monotonic()
     last_timeout, has_warned = 0.0, False
     while reasons := _get_unready_reasons(settings, context):
-        directory.require_not_retired()
+        if directory.retirement_marker.exists():
+            _wait_for_retired_hosts(directory)
+            directory.require_not_retired()
         directory.raise_recent_failure()
         if directory.get_watchdog_pid() is None:
             raise QpunetError(f"the cluster in {directory.path} was stopped while it started")

@@ -10,7 +10,7 @@ import logging
 import os
 import signal
 import ssl
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
 from typing import Any
 
@@ -44,11 +44,21 @@ class SuccessorMonitor:
         self._host.register(RETIRE, self._retire_directory)
         self._host.register(LIST_REVOKED_TOKENS, self._serve_revoked_tokens)
 
-    async def serve_until_retired(self, serve_clients: Coroutine[Any, Any, None]) -> None:
-        """Run `serve_clients` until the retirement. Then retire the other members, and stop."""
-        probes = [self._probe_members(), self._probe_removed_hosts()] if self._uses_tls else []
+    async def serve_until_retired(
+        self, serve_clients: Callable[[], Coroutine[Any, Any, None]]
+    ) -> None:
+        """Run `serve_clients` until the retirement. Then retire the other members, and stop.
+
+        It never starts if a restored host already answers at a known address.
+        """
+        loops = [serve_clients]
+        if self._uses_tls:
+            loops += [self._probe_members, self._probe_removed_hosts]
+            members = self._host.state.members.values()
+            peers = [member for member in members if member.name != self._identity.name]
+            await self._probe_hosts(peers + await self._list_removed_hosts())
         async with asyncio.TaskGroup() as group:
-            tasks = list(map(group.create_task, [serve_clients, *probes]))
+            tasks = [] if self._retired.is_set() else [group.create_task(run()) for run in loops]
             await self._retired.wait()
             for task in tasks:
                 task.cancel()
@@ -75,18 +85,22 @@ class SuccessorMonitor:
 
     async def _probe_members(self) -> None:
         while True:
-            await asyncio.gather(*map(self._probe_client_port, self._host.untrusted_peers))
+            await self._probe_hosts(self._host.untrusted_peers)
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
     async def _probe_removed_hosts(self) -> None:
         """Client files may still list a removed host, whose address no member calls."""
         while True:
             await asyncio.sleep(_REMOVED_HOST_INTERVAL_S)
-            if self._host.is_leader:
-                seeds, _ = await asyncio.to_thread(read_join_request, self._identity)
-                current = {(m.address, m.port) for m in self._host.state.members.values()}
-                removed = (seed for seed in seeds if (seed.address, seed.port) not in current)
-                await asyncio.gather(*map(self._probe_client_port, removed))
+            await self._probe_hosts(await self._list_removed_hosts())
+
+    async def _list_removed_hosts(self) -> list[Member]:
+        seeds, _ = await asyncio.to_thread(read_join_request, self._identity)
+        current = {(member.address, member.port) for member in self._host.state.members.values()}
+        return [seed for seed in seeds if (seed.address, seed.port) not in current]
+
+    async def _probe_hosts(self, peers: Iterable[Member]) -> None:
+        await asyncio.gather(*map(self._probe_client_port, peers))
 
     async def _probe_client_port(self, peer: Member) -> None:
         """Retire the directory if a restored host serves clients at the address of `peer`."""

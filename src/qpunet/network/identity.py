@@ -65,8 +65,8 @@ class JoinFile(msgspec.Struct, frozen=True):
     version: int = _JOIN_FILE_VERSION
 
     def add_seeds(self, members: Iterable[Member]) -> "JoinFile":
-        """Return a copy in which `members` are seeds, instead of any with their names."""
-        seeds = {member.name: member for member in [*self.seeds, *members]}
+        """Return a copy where `members` are seeds. A reused name keeps its former address too."""
+        seeds = {(seed.name, seed.address, seed.port): seed for seed in [*self.seeds, *members]}
         return msgspec.structs.replace(self, seeds=list(seeds.values()))
 
 

@@ -238,12 +238,21 @@ class RpcEndpoint:
         return connection
 
     async def call(
-        self, peer: Member, method: Method[Request, Response], request: Request, timeout: float
+        self,
+        peer: Member,
+        method: Method[Request, Response],
+        request: Request,
+        timeout: float,
+        *,
+        is_remote: bool = False,
     ) -> Response:
-        """Call `method` on `peer` once. Every failure raises `UnavailableError`."""
+        """Call `method` on `peer` once. Every failure raises `UnavailableError`.
+
+        With `is_remote`, `peer` is another host even if it has this host's name.
+        """
         try:
             async with asyncio.timeout(timeout):
-                if self._listener and peer.name == self._identity.name:
+                if self._listener and peer.name == self._identity.name and not is_remote:
                     response: Response = await self._invoke_handler(method.name, request)
                     return response
                 connection = await self._get_connection(peer)

@@ -54,7 +54,7 @@ class Enrollment:
                 with suppress(UnavailableError):
                     seed = seeds[seed_index % len(seeds)]
                     outcome = await driver.rpc.call(
-                        seed, messages.CHANGE_MEMBER, change, TRANSFER_TIMEOUT_S
+                        seed, messages.CHANGE_MEMBER, change, TRANSFER_TIMEOUT_S, is_remote=True
                     )
                     driver.join_refusal = outcome.reason
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
@@ -102,11 +102,11 @@ class Enrollment:
 
     async def record_seeds(self) -> None:
         """Keep the join file's list of hosts current."""
-        known_names = {seed.name for seed in self._identity.seeds}
+        known_hosts = {(seed.name, seed.address, seed.port) for seed in self._identity.seeds}
         while True:
             await asyncio.sleep(LEADER_TIMEOUT_S)
-            current = self._replica.state.members
-            if members := [member for name, member in current.items() if name not in known_names]:
-                known_names.update(member.name for member in members)
+            current = {(m.name, m.address, m.port): m for m in self._replica.state.members.values()}
+            if members := [member for key, member in current.items() if key not in known_hosts]:
+                known_hosts.update(current)
                 with suppress(QpunetError, OSError):  # The operator may have removed the file.
                     await asyncio.to_thread(update_seeds, self._identity, members)

@@ -52,7 +52,9 @@ def read_join_request(identity: HostIdentity) -> tuple[list[Member], MemberChang
         join_file = read_document(identity.data_directory / JOIN_FILE_NAME, JoinFile)
         seeds, secret = seeds + join_file.seeds, join_file.join_secret
     others = dict.fromkeys(
-        Member(seed.name, seed.address, seed.port) for seed in seeds if seed.name != identity.name
+        Member(seed.name, seed.address, seed.port)
+        for seed in seeds
+        if (seed.address, seed.port) != (identity.address, identity.port)
     )
     return list(others), MemberChange("join", identity.member, join_secret=secret)
 

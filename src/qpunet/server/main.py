@@ -39,7 +39,7 @@ async def _run_agent(directory: DataDirectory, name: str) -> None:
             tasks.create_task(retirement.export_revocations(agent.host, agent.identity))
             if not agent.settings.is_standalone:
                 tasks.create_task(monitor_join_refusals(agent))
-            await successor_monitor.serve_until_retired(serve_http(agent))
+            await successor_monitor.serve_until_retired(lambda: serve_http(agent))
 
     retirement.require_not_retired(directory.path)
     agent = Agent(directory, name)
