@@ -72,7 +72,8 @@ class Barriers:
             self._patch_lease_runner()
 
     def _block_compilation(self, event, arguments):
-        if event == "open" and str(arguments[0]).endswith("/manifest.json"):
+        is_write = event == "open" and arguments[2] & os.O_CREAT  # A replay reads the manifest.
+        if is_write and str(arguments[0]).endswith("/manifest.json"):
             while not self.compilation.try_pass():
                 time.sleep(0.05)
 
