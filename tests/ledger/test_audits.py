@@ -554,3 +554,27 @@ def test_a_worker_that_drops_a_plugins_few_errors_fails_its_audit(ledger):
         commit_batch(ledger, key, index, "faulty", errors=0, is_plugin=True)
     run_audits(ledger, key, None, errors=20, is_plugin=True)
     assert get_counts(ledger, key) != ("completed", 1000, 0)
+
+
+def start_worker_plan(ledger, name, shots=200, **plan_options):
+    ledger.apply(sweep := create_sweep(name, shots=shots))
+    entry = create_plan(key := get_key(sweep), **plan_options)
+    plan = replace(entry.plan, serialized_plan=name.encode(), planner_id="faulty")
+    ledger.apply(replace(entry, plan=replace(plan, is_from_worker=True)))
+    return key
+
+
+@pytest.mark.xfail(reason="only an audited batch or run does", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("is_replay", [False, True])
+def test_a_rejected_plan_or_a_replay_refutes_its_worker(ledger, is_replay):
+    commit_batch(ledger, key := start_worker_plan(ledger, "refuted"), 0, "faulty")
+    rejection = RecomputeConfiguration(key, "a wrong cut", needs_host_plan=True)
+    ledger.apply(RefuteBatch(key, 0, "another digest") if is_replay else rejection)
+    assert "faulty" in ledger.state.refuted_workers.rows
+
+
+@pytest.mark.xfail(reason="only a new batch 0 opens it", strict=True, raises=AssertionError)
+def test_a_workers_plan_with_only_reused_batches_has_an_audit(ledger):
+    commit_batch(ledger, ledger.start_configuration(shots=100, reuse_key="shared"), 0, None)
+    key = start_worker_plan(ledger, "reusing", shots=100, reuse_key="shared")
+    assert ledger.state.get_status(key).state == "running"

@@ -475,3 +475,13 @@ async def test_a_host_without_disk_space_returns_an_audit_before_it_writes_progr
     session.queue_order.assert_not_called()
     failure, end = (call.args[0] for call in session.queue_event.call_args_list)
     assert (failure.cause, end) == ("transient", LeaseEnded(1))
+
+
+@pytest.mark.xfail(reason="a machine must not confirm itself", strict=True, raises=AssertionError)
+def test_a_blocked_audit_ends_although_all_workers_have_one_hostname(ledger):
+    cluster, sweep_id = start_host_audit(ledger, "plugin:blocking")
+    cluster.connect_machine("a:2")
+    block_host(cluster, 3600)
+    for name in ("a:1", "a:2"):
+        cluster.finish_leases(name)
+    assert cluster.state.get_sweep(sweep_id).state != "running"

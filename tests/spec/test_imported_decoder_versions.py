@@ -154,3 +154,16 @@ def test_a_version_covers_a_plugins_inputs_but_not_its_outputs(
         (site / name).write_text("#" * (size + value))
         versions.add(get_decoder_versions()["plugin:mine"])
     assert len(versions) == 1 + is_covered
+
+
+@pytest.mark.xfail(reason="a version covers one distribution", strict=True, raises=AssertionError)
+def test_a_version_covers_an_imported_distribution(tmp_path, monkeypatch):
+    (site := tmp_path / "site-packages").mkdir()
+    install_plugin(site, "first", 1, "mine", "first_plugin")
+    (site / "first_plugin.py").write_text("import second_core\n")
+    monkeypatch.syspath_prepend(site)
+    versions = set()
+    for version in (1, 10):
+        install_plugin(site, "second", version, f"unused{version}", "second_core")
+        versions.add(get_decoder_versions()["plugin:mine"])
+    assert len(versions) == 2
