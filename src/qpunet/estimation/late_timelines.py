@@ -49,6 +49,8 @@ _MAX_UNSAMPLED_SHARE = 0.01
 """Timelines that cannot be sampled need no stratum if they have at most this share of the rate."""
 _BOUND_FAILURE_COUNT, _BOUND_SHOT_COUNT = 16, 4096
 _SMALL_PATH_GAIN = 3.0
+_MAX_BOUNDED_INCREASE = 0.01
+"""Planted paths have no detours, which are not negligible along faults that gain more intensity."""
 _SATURATED_INTENSITY = 2.0
 _FINAL_SEARCH_STEP_COUNT, _MEDIAN_DRAW = 3, 0.7
 _PARTICLE_WORK, _MAX_PARTICLE_COUNT = 1 << 20, 1024
@@ -131,8 +133,8 @@ def _compute_log_gain(increases: Array, exponent: float) -> float:
 def _find_unbounded_faults(sampler: Sampler) -> Array:
     """Return a mask of the faults whose effect the bounds of planted paths do not show.
 
-    These are hyperedges and their neighbours, and codes or branches of logical paths that have no
-    planted path. Any other fault that shares a detector with a planted path belongs to its code.
+    These are the hyperedges, each edge of an observable's graph that is on no planted path, and
+    the faults that are connected to them without a detector of a planted path.
     """
     model = sampler.model
     nodes = model.list_bits(0, model.detector_stop)
@@ -146,6 +148,8 @@ def _find_unbounded_faults(sampler: Sampler) -> Array:
     is_unbounded: Array = (is_outside & is_logical) | _find_hyperedges(model)
     labels = components[nodes.elements]
     is_unbounded[rows[np.isin(labels, labels[is_unbounded[rows]])]] = True
+    is_logical[path_faults] = False
+    is_unbounded |= is_logical
     return is_unbounded
 
 
@@ -199,8 +203,11 @@ def compute_minor_probability(sampler: Sampler, test: LatenessTest, rate: float)
             added = np.maximum(added, values.max(axis=1))
     intensities = means.copy()
     intensities[waits.faults] += added
-    probability = _MAX_UNSAMPLED_SHARE * rate / _bound_failure_rate(sampler, intensities)
-    if not planter.has_paths or _find_unbounded_faults(sampler)[waits.faults].any():
+    failure_rate = _bound_failure_rate(sampler, intensities)
+    probability = _MAX_UNSAMPLED_SHARE * rate / failure_rate
+    # Sampled failures take precedence, because the bounds lack the paths that are not planted.
+    is_measured = failure_rate > _BOUND_FAILURE_COUNT / _BOUND_SHOT_COUNT
+    if is_measured or not planter.has_paths or _find_unbounded_faults(sampler)[waits.faults].any():
         return probability
     usual_bounds, bounds = map(planter.compute_path_bounds, (means, intensities))
     ratios = usual_bounds[bounds > 0] / bounds[bounds > 0]
@@ -237,6 +244,7 @@ def _measure_shifted_increases(
     min_bounds = _MIN_SHIFTED_GAIN * planter.compute_path_bounds(means)
     min_failure_rate = _MIN_SHIFTED_GAIN * min_probability / NEGLIGIBLE_SHARE
     is_unbounded = _find_unbounded_faults(sampler) if planter.has_paths else True
+    max_bounded_intensities = np.where(is_unbounded, means, means + _MAX_BOUNDED_INCREASE)
     lane_count = LANE_COUNT if kind == LevelKind.SCALED else 4 * _get_particle_count(sampler)
     for key in range(lane_count // LANE_COUNT):
         draws = timeline_sampler.sample_draws(sampler.generator, LANE_COUNT)
@@ -262,7 +270,7 @@ def _measure_shifted_increases(
             lane = _find_worst_lane(added, means[waits.faults])
             intensities = means.copy()
             intensities[waits.faults] += added[:, lane]
-            faults = np.flatnonzero(is_unbounded & (intensities > means))
+            faults = np.flatnonzero(intensities > max_bounded_intensities)
             log_gain = _compute_log_gain(intensities[faults] / means[faults] - 1, exponent)
             if not (
                 (
