@@ -556,7 +556,7 @@ def test_a_worker_that_drops_a_plugins_few_errors_fails_its_audit(ledger):
     assert get_counts(ledger, key) != ("completed", 1000, 0)
 
 
-def start_worker_plan(ledger, name, shots=200, **plan_options):
+def start_faulty_plan(ledger, name, shots=200, **plan_options):
     ledger.apply(sweep := create_sweep(name, shots=shots))
     entry = create_plan(key := get_key(sweep), **plan_options)
     plan = replace(entry.plan, serialized_plan=name.encode(), planner_id="faulty")
@@ -567,7 +567,7 @@ def start_worker_plan(ledger, name, shots=200, **plan_options):
 @pytest.mark.xfail(reason="only an audited batch or run does", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("is_replay", [False, True])
 def test_a_rejected_plan_or_a_replay_refutes_its_worker(ledger, is_replay):
-    commit_batch(ledger, key := start_worker_plan(ledger, "refuted"), 0, "faulty")
+    commit_batch(ledger, key := start_faulty_plan(ledger, "refuted"), 0, "faulty")
     rejection = RecomputeConfiguration(key, "a wrong cut", needs_host_plan=True)
     ledger.apply(RefuteBatch(key, 0, "another digest") if is_replay else rejection)
     assert "faulty" in ledger.state.refuted_workers.rows
@@ -576,5 +576,5 @@ def test_a_rejected_plan_or_a_replay_refutes_its_worker(ledger, is_replay):
 @pytest.mark.xfail(reason="only a new batch 0 opens it", strict=True, raises=AssertionError)
 def test_a_workers_plan_with_only_reused_batches_has_an_audit(ledger):
     commit_batch(ledger, ledger.start_configuration(shots=100, reuse_key="shared"), 0, None)
-    key = start_worker_plan(ledger, "reusing", shots=100, reuse_key="shared")
+    key = start_faulty_plan(ledger, "reusing", shots=100, reuse_key="shared")
     assert ledger.state.get_status(key).state == "running"
