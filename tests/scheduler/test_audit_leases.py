@@ -485,3 +485,20 @@ def test_a_blocked_audit_ends_although_all_workers_have_one_hostname(ledger):
     for name in ("a:1", "a:2"):
         cluster.finish_leases(name)
     assert cluster.state.get_sweep(sweep_id).state != "running"
+
+
+@pytest.mark.parametrize("has_other_model", [False, True])
+@pytest.mark.parametrize("has_decoder", [False, True])
+def test_a_host_with_the_optional_decoder_rejects_a_plan(ledger, has_decoder, has_other_model):
+    cluster, _ = start_host_audit(ledger, "tesseract")
+    lease = cluster.leases["host"].pop()
+    work = cluster.scheduler.queue.works[lease.keys[0]]
+    work.has_worker_plan = True
+    if has_decoder:
+        [host] = cluster.scheduler._machines.standby_hosts
+        host.decoders = frozenset(["tesseract"])
+    failure = MemberFailed(
+        lease.lease_id, work.key, "unsupported", "another digest", has_other_model=has_other_model
+    )
+    cluster.send_events("host", failure, LeaseEnded(lease.lease_id))
+    assert (work in cluster.scheduler.verdicts) == has_decoder

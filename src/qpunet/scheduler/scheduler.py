@@ -348,8 +348,11 @@ class Scheduler:
                     work.traits.stop_sharing(),
                     replace(failure, cause="transient"),
                 )
-            elif work.has_worker_plan and not (machine.is_worker or work.traits.decoder):
-                failure = replace(failure, cause="failed")
+            elif work.has_worker_plan and not machine.is_worker:
+                decoder = work.traits.decoder
+                may_be_obsolete = work.phase == "estimate" and failure.has_other_model
+                if not decoder or (decoder in machine.decoders and not may_be_obsolete):
+                    failure = replace(failure, cause="failed")
         may_blame_plan = work.has_worker_plan and not (
             failure.has_programs or failure.required_memory_bytes
         )
