@@ -14,3 +14,4 @@ instead of 9.44 s, and its predicted rate is 3% higher.
 
 A distance-15 code on 16 QPUs has 10,625 steps instead of 8,178, and misses its target of four for each pair. That check is now a test of
 its own, with the same bound, and expected to fail. Allowing up to 3/8 of a pair's time after a measurement's own queue saved only 1% of the steps.
+A qubit whose partner is measured early can now wait one pair's time longer, since that measurement no longer waits with it.

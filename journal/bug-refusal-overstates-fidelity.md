@@ -8,3 +8,5 @@
 **Fix.** The figure comes from the engine's own recurrence. The reason lists each number of rounds that was tried.
 
 **Test.** `test_refusal_gives_a_fidelity_that_pairs_reach`.
+
+A reviewing tester found that a link's own fidelity was still advised for swapped pairs. That reason now says that they need a lower budget.

@@ -8,3 +8,5 @@
 purification do.
 
 **Test.** `test_swap_with_a_cutoff_below_one_attempt_needs_simultaneous_pairs`, against the closed form.
+
+**Still open** for purified or unequal hops: `test_purified_or_unequal_hops_run_with_a_cutoff_below_one_attempt`. Not attempted.

@@ -115,12 +115,18 @@ def test_borrowing_brings_a_surface_code_near_the_bound_of_its_busiest_qpu():
     assert 1 < ratios[1] < min(1.3, 0.93 * ratios[0])
 
 
-@pytest.mark.xfail(reason="only blocks that delay measurements reach this target", strict=True)
-def test_surface_code_has_under_four_steps_for_each_pair():
+@pytest.mark.parametrize(
+    "max_step_count",
+    [
+        4.4,
+        pytest.param(4, marks=pytest.mark.xfail(reason="it needs late measurements", strict=True)),
+    ],
+)
+def test_surface_code_has_few_steps_for_each_pair(max_step_count):
     text = generate_circuit_text("surface_code:rotated_memory_x", 15, 15, 0)
     plan = {"partition": "tiles", "remote_gate": "gate", "packing": "none"}
     evaluation = compile_text(text, {"network": {"qpu_count": 16}, "plan": plan}).plan.evaluation
-    assert len(evaluation.schedule.clocks) < 4 * len(evaluation.request_pairs)
+    assert len(evaluation.schedule.clocks) < max_step_count * len(evaluation.request_pairs)
 
 
 def test_serialized_plan_purifies_only_the_links_that_it_names():

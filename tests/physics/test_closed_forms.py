@@ -8,6 +8,7 @@ import pytest
 
 from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.errors import RefusalError
 from qpunet.spec.batches import INFIDELITY_SCALE
 from tests.support.distributions import assert_rate, assert_same_rates, sample_measurements
 from tests.support.timelines import (
@@ -558,3 +559,18 @@ def test_fixed_pair_times_that_differ_by_the_cutoff_never_expire(rate_hz):
     qpu = {"two_qubit_gate_time": 0, "measurement_time": 0}
     batch = simulate_cut("CX 0 1", [0, 2], network={"topology": "line"}, link=link, qpu=qpu)
     assert batch.get_mean("link_expired_count") == 0
+
+
+@pytest.mark.xfail(reason="such hops lose their phase", raises=RefusalError, strict=True)
+@pytest.mark.parametrize(
+    "link",
+    [
+        {"purification_rounds": 1, "cutoff": 1e-4},
+        {"override": [{"qpus": [1, 2], "attempt_time": 2e-3}]},
+    ],
+)
+def test_purified_or_unequal_hops_run_with_a_cutoff_below_one_attempt(link):
+    link = {"success_probability": 0.999, "attempt_time": 1e-3, "cutoff": 1e-6} | link
+    qpu = {"two_qubit_gate_time": 200e-6, "measurement_time": 500e-6}
+    batch = simulate_choi_circuit(2, network={"topology": "line"}, link=link, qpu=qpu)
+    assert batch.get_mean("link_attempt_count") < 8

@@ -5,11 +5,14 @@ import pytest
 import stim
 
 from qpunet.circuit import model
+from qpunet.compiler.evaluation import change_options
+from qpunet.compiler.schedule import ScheduleOptions
 from tests.physics.test_longest_path import (
     DURATIONS_S,
     PROTOCOL_S,
     TWO_QUBIT_S,
     assert_longest_path,
+    compute_mean_end_times,
     evaluate_text,
     get_end_times,
 )
@@ -82,3 +85,30 @@ def test_random_circuit_resets_its_qubits_just_in_time(seed):
     partition = [0, 0, 0, 0, 0, 1, 1 + seed % 2]
     pair_time_s = generator.choice([0.001, 0.004, 0.02])
     assert_just_in_time(generate_circuit(generator, len(partition)), partition, pair_time_s)
+
+
+@pytest.mark.parametrize("measurement", ["M", "MR"])
+@pytest.mark.parametrize("gap", ["10us", "10ms", "30ms"])
+def test_long_preparation_is_in_time_for_prefetched_pairs(measurement, gap):
+    ends_s = []
+    for delay_s in (0, 1):
+        text = f"M 0 1;REPEAT 200 {{;CZ 0 1;I[delay={gap}] 0 1;}};{measurement} 1"
+        text += f";R 2;I[delay={delay_s}s] 2;CX 1 2;M 1 2"
+        link = {"success_probability": 1, "attempt_time": 0.02}
+        evaluation = evaluate_text(text.replace(";", "\n"), [0, 1, 1], link)
+        evaluation = change_options(evaluation, ScheduleOptions(prefetch=True))
+        ends_s.append(get_end_times(evaluation, model.MEASURE)[-1])
+    assert ends_s[1] < ends_s[0] + 0.02 + PROTOCOL_S
+    assert ends_s[1] - get_end_times(evaluation, model.RESET)[-1] < 1 + 3 * (0.02 + PROTOCOL_S)
+
+
+def test_unused_remote_gate_does_not_hold_back_a_preparation():
+    text = "REPEAT 1000 {;M 0;};RX 1;R 2 3;CZ 1 2;CZ 2 3;CX 0 1;MX 1".replace(";", "\n")
+    assert compute_mean_end_times(text, [0, 0, 0, 1], {}, {}, model.RESET)[0] > 0.4
+
+
+def test_preparation_after_a_remote_gate_runs_just_in_time():
+    text = f"CZ 2 3;M 3;{CHAIN};RX 4;CZ 4 2;CZ 2 1;CZ 4 2;M 0 1 2;MX 4".replace(";", "\n")
+    arguments = (text, [0, 1, 0, 1, 0], {}, {})
+    [reset_s] = compute_mean_end_times(*arguments, model.RESET)
+    assert compute_mean_end_times(*arguments)[-1] - reset_s < 3 * (0.02 + PROTOCOL_S)

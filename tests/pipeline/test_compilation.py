@@ -170,3 +170,9 @@ def test_budget_of_ebits_is_also_tried_with_the_shortest_plans():
     ]
     compiled = compile_text(text, sections, {"budget": {"max_ebits": ebits}})
     assert compiled.summary["ebits_per_shot"] <= ebits
+
+
+def test_refusal_says_that_swapped_pairs_are_worse_than_their_links():
+    sections = {"network": {"qpu_count": 3, "topology": "line"}, "plan": {"partition": [0, 2]}}
+    with pytest.raises(RefusalError, match="further if pairs are swapped"):
+        compile_text("CX 0 1", sections, {"budget": {"min_pair_fidelity": 0.98}})

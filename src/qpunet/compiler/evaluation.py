@@ -202,7 +202,9 @@ def evaluate_routing(
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
     pair_routes = measure_routes(protocols, hardware)
-    graph, pools, schedule = schedule_circuit(protocols, pair_routes, hardware, cache_directory)
+    graph, pools, schedule = schedule_circuit(
+        protocols, pair_routes, hardware, options.prefetch, cache_directory
+    )
     pairs = graph.tasks["pair"][schedule.request_tasks]
     routes = order_routes(protocols, pairs, hardware)._replace(
         pair_times=pair_routes.pair_times[pairs], pair_deviations=pair_routes.pair_deviations[pairs]
@@ -215,7 +217,11 @@ def evaluate_routing(
 
 
 def change_options(evaluation: Evaluation, options: ScheduleOptions) -> Evaluation:
-    """Return what `evaluate_routing` gives for other `options`, without scheduling again."""
+    """Return what `evaluate_routing` gives for other `options`, if possible without scheduling."""
+    if evaluation.schedule.has_long_preparation:
+        return evaluate_routing(
+            evaluation.circuit, evaluation.routing, evaluation.hardware, options
+        )
     problem = replace(evaluation.pilot.problem, prefetch=options.prefetch)
     waiting, pilot = _simulate_waits(evaluation.protocols, evaluation.graph, problem)
     return replace(evaluation, waiting=waiting, pilot=pilot)

@@ -111,6 +111,6 @@ def check_links(routes: Routes, hardware: Hardware) -> None:
         if not is_purified and link["fidelity"] < hardware.min_pair_fidelity:
             raise RefusalError(
                 f"budget.min_pair_fidelity = {hardware.min_pair_fidelity:g}, but a fresh pair on "
-                f"link {qpus} has fidelity {link['fidelity']:g}; lower the budget to that, or "
-                "raise link.fidelity or link.purification_rounds"
+                f"link {qpus} has fidelity {link['fidelity']:g}; lower the budget to that "
+                "(further if pairs are swapped), or raise link.fidelity or link.purification_rounds"
             )

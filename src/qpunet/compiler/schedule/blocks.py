@@ -8,8 +8,8 @@ after the delays of all earlier blocks, it would miss one by more than the toler
 therefore do not add up.
 
 A preparation is a task without `is_exact` and `has_deadline`, on qubits that have had nothing but
-preparations since their reset or the start. It stays pending until its qubits are used. If it is
-too long to start then, it starts from an earlier clock.
+preparations and fresh remote tasks since their reset or the start. It stays pending until its
+qubits are used. If it is too long to start then, it starts from an earlier clock.
 """
 
 import math
@@ -26,6 +26,8 @@ from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel, leaf_kernel
 from qpunet.kernels.sorting import sort_by_key
 
+_LONG_PREPARATION_FACTOR = 8.0
+"""A preparation of over this many tolerances, or one pair's time, allows for prefetched pairs."""
 _MAX_PREPARATION_DELAY = 1 / 8
 """A preparation that starts before a pair has arrived waits for it. It rather starts afterwards if
 that delays its use by at most this share of the standard deviation of the pair's time."""
@@ -68,26 +70,51 @@ def _find_previous_request(builder: ClockBuilder, clock: int, first_clock: int) 
     return first_clock
 
 
+@inline_int64_kernel
+def _extend_path(builder: ClockBuilder) -> None:
+    schedule, times, state = builder.schedule, builder.clock_times, builder.state[0]
+    last, row = builder.path[state.path_length - 1], builder.path[state.path_length]
+    clock, row.deviation, row.overlap = last.clock, last.deviation, last.overlap
+    earlier, offset = clocks.find_latest_input(builder, clock)
+    if schedule.clocks[clock].request >= 0:
+        pair = builder.graph.tasks[schedule.request_tasks[schedule.clocks[clock].request]].pair
+        pair_time = builder.pair_times[pair]
+        row.deviation = max(row.deviation, builder.pair_deviations[pair])
+        if times[clock] - times[earlier] - offset > 2 * pair_time:
+            previous = _find_previous_request(builder, clock, earlier)
+            if times[previous] > times[earlier] + offset:
+                earlier, offset = previous, state.protocol_time
+        else:
+            row.overlap += min((pair_time + offset) / 2, pair_time)
+    row.clock, row.gap = earlier, last.gap + offset
+    state.path_length += 1
+
+
 @int64_kernel
-def _find_earlier_clock(builder: ClockBuilder, clock: int, limit: float) -> tuple[int, int, float]:
+def _find_earlier_clock(
+    builder: ClockBuilder, clock: int, limit: float, max_overlap: float
+) -> tuple[int, int, float]:
     """Go back from `clock` through what it waits for, to a clock that can be read by `limit`.
 
-    Returns that clock, the time between the two if pairs took none, and the largest standard
-    deviation among those pairs.
+    Returns the `clock`, `gap` and `deviation` of its `PATH` row.
     """
     keep_code_compact()
-    schedule, times, gap, deviation = builder.schedule, builder.clock_times, 0, 0.0
-    while clock > 0 and times[clock] + clocks.get_min_offset(builder, clock) > limit:
-        earlier, offset = clocks.find_latest_input(builder, clock)
-        if schedule.clocks[clock].request >= 0:
-            pair = builder.graph.tasks[schedule.request_tasks[schedule.clocks[clock].request]].pair
-            deviation = max(deviation, builder.pair_deviations[pair])
-            if times[clock] - times[earlier] - offset > 2 * builder.pair_times[pair]:
-                previous = _find_previous_request(builder, clock, earlier)
-                if times[previous] > times[earlier] + offset:
-                    earlier, offset = previous, builder.state[0].protocol_time
-        clock, gap = earlier, gap + offset
-    return clock, gap, deviation
+    path, state = builder.path, builder.state[0]
+    if path[0].clock != clock:
+        path[0].clock, state.path_length = clock, 1
+    start, index, stop = 0, state.path_length - 1, state.path_length
+    while start < stop:
+        row = path[index]
+        time = builder.clock_times[row.clock] + clocks.get_min_offset(builder, row.clock)
+        if row.clock == 0 or time + min(row.overlap, max_overlap) <= limit:
+            stop = index
+        else:
+            start = index + 1
+        if start == state.path_length:
+            _extend_path(builder)
+            stop = state.path_length
+        index = (start + stop) // 2
+    return path[start].clock, path[start].gap, path[start].deviation
 
 
 @int64_kernel
@@ -147,7 +174,10 @@ def _try_preparing(builder: ClockBuilder, block: Array, duration: int, user: int
     if limit < last_limit - builder.state[0].tolerance:
         clocks.discard_inputs(builder)
         return False
-    clock, gap, _ = _find_earlier_clock(builder, use_clock, limit)
+    is_long = duration > _LONG_PREPARATION_FACTOR * builder.state[0].tolerance
+    builder.state[0].has_long_preparation |= is_long
+    max_overlap = float(duration * (is_long and builder.state[0].prefetch))
+    clock, gap, _ = _find_earlier_clock(builder, use_clock, limit, max_overlap)
     offset, max_offset = gap + use_offset - duration, limit - builder.clock_times[clock]
     if offset > max_offset + 1:  # Only multiples of a duration keep the clock tick long.
         offset = int(max_offset // protocol_time) * protocol_time if protocol_time else 0
@@ -218,7 +248,7 @@ def _place_with_preparations(builder: ClockBuilder, task: int, start: int) -> No
             duration = max(duration, builder.progress[row.before].preparation_time)
     clock, offset = _find_use(builder, task)
     limit = builder.clock_times[clock] + offset - duration
-    deviation = _find_earlier_clock(builder, clock, limit)[2] if duration else 0.0
+    deviation = _find_earlier_clock(builder, clock, limit, 0.0)[2] if duration else 0.0
     if not _try_placing(builder, block, deviation * _MAX_PREPARATION_DELAY):
         _place_preparations(builder, task, start)
         _try_placing(builder, builder.block[collect_block(builder, task, start)], 0.0)
@@ -355,9 +385,17 @@ def _assign_clocks(builder: ClockBuilder, order: Array, request_order: RequestOr
 
 @kernel
 def _find_preparations(
-    graph: TaskGraph, rough_times: Array, protocol_time: int, progress: Array
+    graph: TaskGraph,
+    rough_times: Array,
+    is_fresh: Array,
+    is_early: Array,
+    protocol_time: int,
+    progress: Array,
 ) -> None:
-    """Fill in `is_preparation`, `preparation_time`, `use_time` and `lead`."""
+    """Fill in `is_preparation`, `preparation_time`, `use_time` and `lead`.
+
+    A task that follows a fresh remote one is a preparation only if it `is_early` for its use.
+    """
     tasks, successor_counts = graph.tasks, np.zeros(len(graph.tasks), np.int32)
     for task, row in enumerate(tasks):
         own = progress[task]
@@ -365,7 +403,9 @@ def _find_preparations(
         for dependency in graph.dependencies[get_rows(graph, task)]:
             before = progress[dependency.before]
             successor_counts[dependency.before] += 1
-            own.is_preparation &= before.is_preparation or not dependency.has_state
+            is_fresh_pair = is_fresh[dependency.before] and tasks[dependency.before].pair >= 0
+            is_unused = before.is_preparation or (is_fresh_pair and is_early[task])
+            own.is_preparation &= is_unused or not dependency.has_state
             if before.is_preparation:
                 own.preparation_time = max(own.preparation_time, before.preparation_time)
         own.preparation_time += row.durations[0]
@@ -422,6 +462,7 @@ def assign_clocks(
     pair_times: Array,
     pair_deviations: Array,
     times: tuple[int, int, int],
+    prefetch: bool,
 ) -> tuple[Schedule, float]:
     """Return the schedule of `graph`, and the rough total time for which it stores qubits' states.
 
@@ -443,7 +484,7 @@ def assign_clocks(
     )
     schedule.task_times["clock"], schedule.clocks[0] = PENDING, (0, -1, -1)
     builder = ClockBuilder(
-        np.array([(1, 0, *times[:2])], clocks.STATE),
+        np.array([(1, 0, *times[:2], 1, prefetch, False)], clocks.STATE),
         graph,
         schedule,
         np.zeros(task_count, clocks.PROGRESS),
@@ -455,11 +496,17 @@ def assign_clocks(
         np.empty(len(graph.dependencies), np.int64),
         np.empty(3 * task_count, np.int32),
         np.empty(task_count, np.int32),
+        np.zeros(len(schedule.clocks), clocks.PATH),
     )
+    is_fresh, is_used = find_fresh_tasks(graph.tasks, graph.dependencies)
+    is_early = np.ones(task_count, bool)
+    for _ in range(2):  # The first pass finds the latest starts.
+        builder.progress[:] = 0
+        _find_preparations(graph, order.rough_times, is_fresh, is_early, times[1], builder.progress)
+        keys = _rank_tasks(graph, order, pair_times, builder.progress)
+        slack_times = builder.progress["latest_start"] - order.rough_times
+        is_early = slack_times > 2 * _LONG_PREPARATION_FACTOR * times[0]
     builder.progress["first_release"] = -1
-    _find_preparations(graph, order.rough_times, times[1], builder.progress)
-    keys = _rank_tasks(graph, order, pair_times, builder.progress)
-    _, is_used = find_fresh_tasks(graph.tasks, graph.dependencies)
     task_order = sort_by_key(keys, 2 * request_count + 1)[0]
     _assign_clocks(builder, task_order, order)
     clocks.postpone_tasks(builder, is_used)
@@ -468,5 +515,6 @@ def assign_clocks(
     schedule = schedule._replace(
         clocks=schedule.clocks[: state["clock_count"]].copy(),
         inputs=schedule.inputs[: state["input_count"]].copy(),
+        has_long_preparation=bool(state["has_long_preparation"]),
     )
     return schedule, math.fsum(starts[rows["after"]] - starts[rows["before"]])

@@ -30,8 +30,17 @@ INPUT = np.dtype([*TIME.descr, ("has_state", "?")], align=True)
 PENDING = -1
 """The clock of a task that has no time yet."""
 STATE = np.dtype(
-    [(name, "i8") for name in ("clock_count", "input_count", "tolerance", "protocol_time")]
+    [
+        *((name, "i8") for name in ("clock_count", "input_count", "tolerance", "protocol_time")),
+        ("path_length", "i8"),
+        ("prefetch", "?"),
+        ("has_long_preparation", "?"),
+    ],
+    align=True,
 )
+PATH = np.dtype([("clock", "i8"), ("gap", "i8"), ("deviation", "f8"), ("overlap", "f8")])
+"""A clock that a later one waits for. Between the two are `gap` picoseconds and some pairs, whose
+largest standard deviation is `deviation`. Prefetching saves `overlap` of their time."""
 PROGRESS = np.dtype(
     [
         *((name, "i8") for name in ("depth", "preparation_time", "lead", "ready_offset")),
@@ -68,6 +77,7 @@ class Schedule(NamedTuple):
         clocks: `CLOCK` rows, from clock 0.
         inputs: `INPUT` rows.
         resolution: the picoseconds of which every input's offset is a multiple.
+        has_long_preparation: if not, the schedule is the same with and without prefetching.
     """
 
     task_times: Array
@@ -76,6 +86,7 @@ class Schedule(NamedTuple):
     clocks: Array
     inputs: Array
     resolution: int
+    has_long_preparation: bool = False
 
 
 class ClockBuilder(NamedTuple):
@@ -87,6 +98,7 @@ class ClockBuilder(NamedTuple):
         last_reads, previous_reads: the inputs that read each clock, as linked lists, latest first.
         shifts: by dependency, the least time from its first task's clock to its second task's.
         block: room for three nested blocks.
+        path: `PATH` rows, from the last clock that a search went back from.
     """
 
     state: Array
@@ -101,6 +113,7 @@ class ClockBuilder(NamedTuple):
     shifts: Array
     block: Array
     stack: Array
+    path: Array
 
 
 @inline_int64_kernel

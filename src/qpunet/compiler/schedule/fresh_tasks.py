@@ -82,8 +82,8 @@ def compute_earliest_starts(
             variances[task] += pair_deviations[pair] ** 2
             earliest_start = start - FRESH_MARGIN * np.sqrt(variances[task])
             is_movable = earliest_start > rough_times[task]
+            earliest_starts[task] = earliest_start if is_movable else 0.0
             if is_movable and is_used[task]:
-                earliest_starts[task] = earliest_start
                 for entry in entries:
                     next_starts[route_qpus[entry]] = start
                 previous = paths[reference_tasks[task]].previous_request
@@ -100,4 +100,17 @@ def compute_earliest_starts(
             if latest_time < latest_times[row.before]:
                 latest_times[row.before], variances[row.before] = latest_time, variances[task]
                 reference_tasks[row.before] = reference_tasks[task]
+    # An unused request starts only as late as the used preparations that precede it.
+    follow_times = np.zeros(len(graph.tasks))
+    for row in graph.dependencies:
+        before, after = row.before, row.after
+        is_preparation = is_used[before] and is_fresh[before] and graph.tasks[before].pair < 0
+        time = latest_times[before] if is_preparation else follow_times[before]
+        if row.has_state and not is_used[after] and time > follow_times[after]:
+            follow_times[after] = time
+            if time < earliest_starts[after] or graph.tasks[after].pair < 0:
+                reference_tasks[after] = reference_tasks[before]
+    for task, time in enumerate(follow_times):
+        if not is_used[task]:
+            earliest_starts[task] = min(earliest_starts[task], time) * (time > rough_times[task])
     return earliest_starts, reference_tasks

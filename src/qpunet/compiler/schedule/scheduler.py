@@ -46,22 +46,27 @@ def _choose_resolution(routes: Routes, hardware: Hardware) -> int:
 
 
 def _schedule_tasks(
-    graph: TaskGraph, routes: Routes, pools: Pools, limits: tuple[int, int, int]
+    graph: TaskGraph, routes: Routes, pools: Pools, limits: tuple[int, int, int], prefetch: bool
 ) -> dict[str, Array]:
     """Return the arrays of a `Schedule`. `limits` is the `times` of `assign_clocks`."""
     orders = order_requests(graph, routes, pools)
     pair_times, deviations = routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS
-    candidates = [assign_clocks(graph, order, pair_times, deviations, limits) for order in orders]
+    candidates = [
+        assign_clocks(graph, order, pair_times, deviations, limits, prefetch) for order in orders
+    ]
     schedule, _ = min(candidates, key=lambda candidate: candidate[1])
     arrays = group_steps(schedule, graph.tasks, routes)._asdict()
     del arrays["resolution"]
-    return arrays
+    return arrays | {
+        "has_long_preparation": np.array([any(x.has_long_preparation for x, _ in candidates)])
+    }
 
 
 def schedule_circuit(
     distributed: DistributedCircuit,
     routes: Routes,
     hardware: Hardware,
+    prefetch: bool,
     cache_directory: Path | None = None,
 ) -> tuple[TaskGraph, Pools, Schedule]:
     """Return a deadlock-free schedule of a circuit, whose `routes` are in the order of pairs."""
@@ -78,6 +83,9 @@ def schedule_circuit(
     task_graph = graph._replace(
         operation_tasks=graph.operation_tasks[:0], operation_offsets=graph.operation_offsets[:0]
     )
-    arrays = call_cached(cache_directory, _schedule_tasks, task_graph, routes, pools, limits)
+    arrays = call_cached(
+        cache_directory, _schedule_tasks, task_graph, routes, pools, limits, prefetch
+    )
     arrays["inputs"] = arrays["inputs"].view(INPUT)  # Files drop the flag `align`; Numba reads it.
-    return graph, pools, Schedule(**arrays, resolution=limits[2])
+    is_long = bool(arrays.pop("has_long_preparation")[0])
+    return graph, pools, Schedule(**arrays, resolution=limits[2], has_long_preparation=is_long)
