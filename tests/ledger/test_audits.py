@@ -578,3 +578,20 @@ def test_a_workers_plan_with_only_reused_batches_has_an_audit(ledger):
     commit_batch(ledger, ledger.start_configuration(shots=100, reuse_key="shared"), 0, None)
     key = start_faulty_plan(ledger, "reusing", shots=100, reuse_key="shared")
     assert ledger.state.get_status(key).state == "running"
+
+
+@pytest.mark.xfail(reason="only equal plans are replaced", strict=True, raises=AssertionError)
+def test_a_rejected_cut_is_replaced_in_a_cancelled_configuration_with_another_seed(ledger):
+    keys = []
+    for stream_key, cut in enumerate([b"rejected", b"rejected", b"other"]):
+        ledger.apply(sweep := create_sweep(str(stream_key)))
+        keys.append(key := get_key(sweep))
+        entry = create_plan(key)
+        plan = replace(entry.plan, serialized_plan=cut, stream_key=stream_key, planner_id="worker")
+        ledger.apply(replace(entry, plan=plan))
+        commit_batch(ledger, key, 0, "worker", errors=0)
+    for key in keys[1:]:
+        ledger.apply(CancelSweep(key.sweep_id))
+    ledger.apply(RecomputeConfiguration(keys[0], "a wrong cut", needs_host_plan=True))
+    assert list(map(ledger.state.is_being_replaced, keys)) == [True, True, False]
+    assert run_replacement(ledger, keys[1]) == [("cancelled", 100, 1)]

@@ -502,3 +502,26 @@ def test_a_host_with_the_optional_decoder_rejects_a_plan(ledger, has_decoder, ha
     )
     cluster.send_events("host", failure, LeaseEnded(lease.lease_id))
     assert (work in cluster.scheduler.verdicts) == has_decoder
+
+
+@pytest.mark.xfail(reason="the audit repeats the search", strict=True, raises=AssertionError)
+def test_a_host_without_memory_for_the_search_completes_a_departed_workers_plan(ledger):
+    cluster = Cluster(ledger, [])
+    key = cluster.submit_sweep(shots=100)
+    plan = replace(create_plan(key).plan, planner_id="departed", is_from_worker=True)
+    ledger.apply(CommitPlan(key, plan))
+    ledger.apply(create_batch(key, 0))
+    cluster.send_events("host")
+    [lease] = cluster.leases["host"]
+    cluster.leases["host"].clear()
+    failure = MemberFailed(
+        lease.lease_id,
+        key,
+        "unsupported",
+        "exceeds the memory limit",
+        required_memory_bytes=2 << 30,
+    )
+    cluster.send_events("host", failure, LeaseEnded(lease.lease_id))
+    block_host(cluster, 600)
+    cluster.finish_leases("host")
+    assert cluster.state.get_status(key).state == "completed"

@@ -9,7 +9,14 @@ from msgspec.structs import replace
 
 from qpunet.leases.orders import CancelLease
 from qpunet.leases.reports import BatchFinished, ExecutorInfo, RunFinished
-from qpunet.ledger.entries import CommitPlan, CommitResults, RecomputeConfiguration, RefuteBatch
+from qpunet.ledger.entries import (
+    CancelSweep,
+    CommitPlan,
+    CommitResults,
+    EndConfiguration,
+    RecomputeConfiguration,
+    RefuteBatch,
+)
 from qpunet.ledger.state import format_row_key
 from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.scheduler.gateway import Gateway
@@ -19,6 +26,7 @@ from qpunet.scheduler.session_lease import SessionLease
 from qpunet.spec.batches import LinkStatistics, Tally
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
+from qpunet.spec.states import REJECTED_PLAN_REASON
 from tests.support.ledger_cluster import run_async
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 
@@ -176,3 +184,22 @@ async def test_a_host_plans_only_from_a_hosts_search_result(ledger, is_from_work
     results = {"search": label_search_result(b"host:content", is_from_worker)}
     order, _ = await plan_on_host(ledger, results, search_key="search")
     assert order.search_result == (None if is_from_worker else b"host:content")
+
+
+@pytest.mark.xfail(reason="only refuted workers are checked", strict=True, raises=AssertionError)
+@pytest.mark.parametrize("source_state", ["running", "cancelled", "refused"])
+@run_async
+async def test_a_host_does_not_copy_a_rejected_plan(ledger, source_state):
+    ledger.apply(sweep := create_sweep("source", shots=200))
+    plan = replace(create_plan(None).plan, is_from_worker=True, planner_id="worker")
+    ledger.apply(CommitPlan(key := get_key(sweep), plan))
+    ledger.apply(create_batch(key, 0))
+    ledger.apply(RecomputeConfiguration(key, REJECTED_PLAN_REASON, needs_host_plan=True))
+    if source_state == "cancelled":
+        ledger.apply(CancelSweep(key.sweep_id))
+    elif source_state == "refused":
+        hidden_key = ledger.state.replacements[format_row_key(key)].key
+        ledger.apply(EndConfiguration(hidden_key, "refused", "no plan meets max_ebits"))
+    order, copy = await plan_on_host(ledger, plan_source=key)
+    assert ledger.state.get_status(key).state == source_state
+    assert (order.serialized_plan, copy.planner_id) == (None, None)

@@ -51,3 +51,17 @@ def test_the_memory_of_a_replay_does_not_grow_with_its_frames(tmp_path):
         finally:
             tracemalloc.stop()
     assert peak_bytes[1] < 1.5 * peak_bytes[0]
+
+
+@pytest.mark.xfail(reason="a replay holds all samples", strict=True, raises=AssertionError)
+def test_a_replay_needs_less_memory_than_its_measurements(tmp_path, monkeypatch):
+    monkeypatch.setattr(subprocess_operations, "_REPLAY_RANGE_BYTES", 1)
+    stream_key, shot_count = compile_programs(tmp_path, 0.001), 1 << 19
+    run_task(SampleTask(str(tmp_path), stream_key, 0, 1, "measurements"))  # Loads the kernels.
+    tracemalloc.start()
+    try:
+        samples = run_task(SampleTask(str(tmp_path), stream_key, 0, shot_count, "measurements"))
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < shot_count * samples.bit_count / 8
