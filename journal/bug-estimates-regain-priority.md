@@ -13,3 +13,6 @@ estimates filled the one core of the test's cluster. Earlier guesses, a transfer
 
 **Cost.** None. The trace also showed waits of up to 8.9 s without any change of leader: the probe is an endless sweep, uses idle
 cores, and then leaves the core to users who are behind. Other users' results were committed throughout.
+
+**Still open.** In three runs of 110 s on an idle machine, alternating with 0.3.0, the worst pauses took 5.9, 2.9 and 3.7 s, against 5.3, 6.0 and
+5.3 s. The slow run was not traced.
