@@ -580,7 +580,6 @@ def test_a_workers_plan_with_only_reused_batches_has_an_audit(ledger):
     assert ledger.state.get_status(key).state == "running"
 
 
-@pytest.mark.xfail(reason="only equal plans are replaced", strict=True, raises=AssertionError)
 def test_a_rejected_cut_is_replaced_in_a_cancelled_configuration_with_another_seed(ledger):
     keys = []
     for stream_key, cut in enumerate([b"rejected", b"rejected", b"other"]):

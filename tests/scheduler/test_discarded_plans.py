@@ -186,7 +186,6 @@ async def test_a_host_plans_only_from_a_hosts_search_result(ledger, is_from_work
     assert order.search_result == (None if is_from_worker else b"host:content")
 
 
-@pytest.mark.xfail(reason="only refuted workers are checked", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("source_state", ["running", "cancelled", "refused"])
 @run_async
 async def test_a_host_does_not_copy_a_rejected_plan(ledger, source_state):

@@ -17,6 +17,7 @@ from qpunet.ledger.model import (
     ConfigurationKey,
     ConfigurationStatus,
     EstimateStatus,
+    Plan,
     Replacement,
 )
 from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
@@ -31,6 +32,21 @@ def describe_recomputation(cause: str) -> str:
     return f"{cause}; all shots are running again, and will replace these counts"
 
 
+def has_refuted_results(state: LedgerState, key: ConfigurationKey) -> bool:
+    """Return whether `key` still has a rejected plan or a refuted batch."""
+    replacement = state.replacements.get(format_row_key(key))
+    if replacement and replacement.is_refuted:
+        return True
+    return has_refuted_counts(require_status(state, key).reason)
+
+
+def _has_cut(state: LedgerState, key: ConfigurationKey, plan: Plan) -> bool:
+    """Return whether `key` has the planner and the cut of `plan`, with any seed or decoder."""
+    if (other := state.get_plan(key)) is None:
+        return False
+    return other.planner_id == plan.planner_id and other.serialized_plan == plan.serialized_plan
+
+
 def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Outcome:
     """Apply `entry`."""
     key, phase = entry.key, state.get_phase(entry.key)
@@ -40,7 +56,8 @@ def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Ou
     if phase == "sample" or has_wrong_counts:
         is_wrong = entry.needs_host_plan
         ended_keys = state.unaudited_keys.get(plan.planner_id or "") if is_wrong else None
-        for holder in sorted({key, *(x for x in ended_keys or () if state.get_plan(x) == plan)}):
+        holders = (x for x in ended_keys or () if _has_cut(state, x, plan))
+        for holder in sorted({key, *holders}):
             recompute_configuration(
                 state, holder, entry.reason, is_refuted=is_wrong, needs_host_plan=is_wrong
             )

@@ -32,6 +32,7 @@ from qpunet.ledger.entries import (
 )
 from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.model import Position
+from qpunet.ledger.replacements import has_refuted_results
 from qpunet.ledger.reuse import can_complete, renew_reuse_key
 from qpunet.ledger.state import format_row_key
 from qpunet.ledger.upgrades import describe_other_engine
@@ -231,9 +232,10 @@ class SessionLease:
                 await self._gateway.host.append(CommitPlan(key, renew_reuse_key(state, plan)))
 
     def _load_plan_source(self, key: ConfigurationKey) -> Plan | None:
-        """Use and return the plan of `key`, unless a refuted worker compiled it."""
+        """Use and return the plan of `key`, unless it, a batch of it or its worker is refuted."""
         state = self._gateway.host.state
-        if (plan := state.get_plan(key)) and plan.planner_id not in state.refuted_workers.rows:
+        plan, refuted_ids = state.get_plan(key), state.refuted_workers.rows
+        if plan and plan.planner_id not in refuted_ids and not has_refuted_results(state, key):
             self._plan_source = plan
             self._source_planner_id = plan.planner_id if has_unaudited_plan(state, key) else None
         return self._plan_source
