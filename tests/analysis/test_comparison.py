@@ -293,3 +293,13 @@ def test_uncut_row_that_matches_no_cut_is_listed_with_its_values():
     assert "#0 is the reference of no cut, with t2=7 s." in str(results)
     (group,) = results.compare()["groups"]
     assert (group["ranking"], group["references"]) == ([1], [])
+
+
+@pytest.mark.xfail(reason="overrides are compared with their QPU indices")
+def test_reference_matches_an_equal_override_of_all_qpus():
+    cases = [
+        {"network.qpu_count": count, "qpu.override": [{"qpus": [*range(count)], "t2": 0.1}]}
+        for count in (1, 2)
+    ]
+    results = build_results(Sweep(circuit=SURFACE_CODE, sweep={"case": cases}), [(5,), (50,)])
+    assert results.compare()["configurations"][1]["reference"] == 0

@@ -9,6 +9,7 @@ from qiskit.quantum_info import Operator, random_clifford
 
 from qpunet import Sweep
 from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.circuit.noise_model import add_noise
 
 
 def build_sweep(circuit, qpu_count=1, **options):
@@ -111,3 +112,10 @@ def test_other_defined_gate_keeps_its_body(name):
     definition = f"gate {name} a, b {{ U(pi/2, 0, pi) b; CX a, b; U(pi/2, 0, pi) b; }}"
     text = convert_qasm(f"OPENQASM 2.0; {definition} qreg q[2]; {name} q[0], q[1];")
     assert stim.Circuit(text) == stim.Circuit("H 1\nCX 0 1\nH 1")
+
+
+@pytest.mark.xfail(reason="Qiskit defines iswap_dg by its body")
+def test_inverse_of_iswap_has_one_channel():
+    circuit = QuantumCircuit(2)
+    circuit.iswap(0, 1)
+    assert add_noise(convert_circuit_object(circuit.inverse()), 0.001).count("DEPOLARIZE") == 1

@@ -255,3 +255,12 @@ def test_unterminated_qasm_comment_is_refused(comment):
     with pytest.raises(InvalidInputError, match=r"line 4.*no closing"):
         convert_qasm(template.format(comment))
     assert convert_qasm(template.format("// " + comment)) == "H 0\nX 0\n"
+
+
+@pytest.mark.xfail(reason="comments are also found in annotations")
+def test_annotation_does_not_open_a_comment():
+    text = 'OPENQASM 3;\ninclude "stdgates.inc";\nqubit q;\n@source runs/*.json\nh q;\n/**/ z q;'
+    try:
+        assert convert_qasm(text) == "H 0\nZ 0\n"
+    except InvalidInputError as error:
+        assert "line 4" in str(error)

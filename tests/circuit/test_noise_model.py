@@ -128,3 +128,13 @@ def test_si1000_depolarizes_a_two_qubit_product_like_a_pair_measurement():
         DEPOLARIZE2(0.01) 2 3
         DEPOLARIZE1(0.01) 4 5 6
     """)
+
+
+@pytest.mark.xfail(reason="alternation moves the ends of blocks")
+def test_si1000_block_ends_a_layer_with_barriers_and_alternation():
+    text = str(stim.Circuit.generated("repetition_code:memory", distance=3, rounds=3))
+    actual, expected = (
+        stim.Circuit(alternate_with_noise(source, 0.002, "si1000")).flattened()
+        for source in (text.replace("TICK", "I[barrier] 0 1 2 3 4"), text)
+    )
+    assert actual.detector_error_model().approx_equals(expected.detector_error_model(), atol=1e-12)

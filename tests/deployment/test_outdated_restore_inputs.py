@@ -1,5 +1,6 @@
 """Restores and joins whose backup or join file predates a join, a revocation or another restore."""
 
+import asyncio
 import fcntl
 import re
 import shutil
@@ -9,9 +10,15 @@ from pathlib import Path
 
 import pytest
 
+from qpunet import Client
 from qpunet.deployment import launcher, replaced_authorities
+from qpunet.deployment.backup import restore_backup
 from qpunet.deployment.bootstrap import read_final_state
-from qpunet.deployment.replaced_authorities import record_revocations
+from qpunet.deployment.replaced_authorities import (
+    read_all_recorded_revocations,
+    read_recorded_revocations,
+    record_revocations,
+)
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.ledger.database import Database
 from qpunet.ledger.model import hash_token
@@ -179,3 +186,43 @@ def test_join_file_of_a_replaced_restore_is_refused_as_replaced(tmp_path):
     with pytest.raises(QpunetError, match="run `qpunet cluster join` with its") as refusal:
         operator.create_member(operator.allocate_path(), operator.saved_files[1])
     assert f"at {operator.latest_directory} has replaced" in str(refusal.value)
+
+
+def test_restore_revokes_a_worker_file_that_another_copy_revoked(tmp_path):
+    former, copy, restored = (tmp_path / name for name in ("former", "copy", "restored"))
+    start_member(former, 7420)
+    with Client(former / "client.toml") as client:
+        client.create_worker_file(tmp_path / "worker.toml")
+        [row] = client.list_worker_files()
+    run_cluster_command("backup", former, "--output", tmp_path / "earlier")
+    asyncio.run(restore_backup(tmp_path / "earlier", copy))
+    start_member(copy, 7430)
+    with Client(copy / "client.toml") as client:
+        client.revoke_worker_file(row["id"])
+    wait_until(lambda: any(key.startswith(row["id"]) for key in read_all_recorded_revocations()))
+    run_cluster_command("backup", former, "--output", tmp_path / "later")
+    asyncio.run(restore_backup(tmp_path / "later", restored))
+    start_member(restored, 7440)
+    with Client(restored / "client.toml") as client:
+        states = [file["state"] for file in client.list_worker_files()]
+    assert "valid" not in states
+
+
+@pytest.mark.xfail(reason="the second trial records the revocation again")
+def test_second_trial_does_not_renew_the_first_trials_revocation(tmp_path):
+    operator = Operator(tmp_path, 0)
+    [backup], [name] = operator.backups, operator.revoked_names
+    shutil.rmtree(operator.directories.pop())
+    production, trial = (
+        operator.create_member(operator.restore_backup(backup, None)) for _ in range(2)
+    )
+    record_revocations(trial.credentials.ca_path.read_text(), frozenset({hash_token(name)}))
+    run_cluster_command("up", production.data_directory, "--cores=0")
+    run_cluster_command("backup", production.data_directory, "--output", tmp_path / "later")
+    launcher.stop_local_cluster(production.data_directory)
+    second_trial = operator.create_member(operator.restore_backup(backup, None))
+    run_cluster_command("up", second_trial.data_directory, "--cores=0")
+    wait_until(lambda: read_recorded_revocations(second_trial.credentials.ca_path.read_text()))
+    launcher.stop_local_cluster(second_trial.data_directory)
+    host = operator.create_member(operator.restore_backup(tmp_path / "later", None))
+    assert list_user_names(host) == {"admin", name}

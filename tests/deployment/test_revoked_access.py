@@ -207,3 +207,17 @@ def test_second_restore_repeats_the_revocations_of_the_first(tmp_path):
 def test_the_join_file_that_a_removed_host_keeps_holds_no_signing_key(tmp_path):
     with RunningCluster(tmp_path):
         assert "PRIVATE KEY" not in (tmp_path / "join.json").read_text()
+
+
+def test_host_at_the_only_seeds_address_adopts_a_newer_join_file(tmp_path, monkeypatch):
+    first, second, successor = (tmp_path / name for name in ("first", "second", "successor"))
+    start_member(first, 7420)
+    shutil.copy(first / "join.json", tmp_path)
+    start_member(second, 7430, first / "join.json")
+    run_cluster_command("leave", first)
+    launcher.create_member(successor, ADDRESS, 7420, "successor", tmp_path / "join.json")
+    with monkeypatch.context() as patch, pytest.raises(QpunetError, match="is not ready"):
+        patch.setattr(launcher, "_READY_TIMEOUT_S", 15)
+        launcher.start_local_cluster(successor, IDLE_SIZE, detach=True)
+    launcher.create_member(successor, ADDRESS, 7420, "successor", second / "join.json")
+    launcher.start_local_cluster(successor, IDLE_SIZE, detach=True)

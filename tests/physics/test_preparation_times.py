@@ -16,6 +16,7 @@ from tests.physics.test_longest_path import (
     evaluate_text,
     get_end_times,
 )
+from tests.support.simulation import compile_plan_file
 
 
 def compute_latest_reset_ends(text, partition, pair_time_s):
@@ -112,3 +113,27 @@ def test_preparation_after_a_remote_gate_runs_just_in_time():
     arguments = (text, [0, 1, 0, 1, 0], {}, {})
     [reset_s] = compute_mean_end_times(*arguments, model.RESET)
     assert compute_mean_end_times(*arguments)[-1] - reset_s < 3 * (0.02 + PROTOCOL_S)
+
+
+@pytest.mark.xfail(reason="rough times miss the real time of these pairs", raises=AssertionError)
+@pytest.mark.parametrize(
+    ("gate", "prefetch", "sections"),
+    [
+        ("", True, {"link": {"cutoff": 1e-3}}),
+        ("CZ 2 3", True, {}),
+        ("", False, {"network": {"comm_qubits": 1}}),
+    ],
+)
+def test_long_preparation_ends_near_its_use(gate, prefetch, sections):
+    text = (
+        f"M 0 1;REPEAT 600 {{;CZ 0 1;H 0 1;}};MR 1;R 3 2;{gate};I[delay=4s] 2;CX 1 2;CZ 1 3;M 3 2"
+    )
+    plan = {"placement": [0, 1, 1, 2], "schedule": {"prefetch": prefetch}}
+    layers = ({"network": {"qpu_count": 3}}, sections)
+    evaluation = compile_plan_file(text.replace(";", "\n"), plan, *layers).plan.evaluation
+    shots = range(evaluation.pilot.traced_clocks.shape[1])
+    resets_s, measurements_s = (
+        np.mean([get_end_times(evaluation, kind, shot) for shot in shots], axis=0)
+        for kind in (model.RESET, model.MEASURE)
+    )
+    assert resets_s[-1] + 4 == pytest.approx(measurements_s[2], abs=0.3)

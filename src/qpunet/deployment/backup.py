@@ -365,6 +365,7 @@ def _select_other_revocations(
     if source and source.original_certificate:
         tokens |= read_recorded_revocations(source.original_certificate)
     recorded_tokens = read_all_recorded_revocations() - excluded_tokens
+    tokens |= recorded_tokens - {user.token_hash for user in state.list_users()}  # Worker files.
     for user in state.list_users():
         if user.token_hash in recorded_tokens:
             outcome = (

@@ -48,9 +48,9 @@ class Enrollment:
         first_index = random.getrandbits(32)
         for seed_index in itertools.count(first_index):
             seeds, change = await asyncio.to_thread(read_join_request, self._identity)
-            if not seeds or driver.replica.is_intact:
+            if driver.replica.is_intact:
                 return
-            if driver.leader is None:
+            if seeds and driver.leader is None:
                 with suppress(UnavailableError):
                     seed = seeds[seed_index % len(seeds)]
                     outcome = await driver.rpc.call(
