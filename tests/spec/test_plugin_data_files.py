@@ -39,7 +39,6 @@ def count_versions(path):
     return len(versions)
 
 
-@mark_known_bug("a name that writes no file counts as a write")
 @pytest.mark.parametrize(
     "source",
     [
@@ -79,9 +78,7 @@ def test_a_version_omits_the_data_file_of_an_unused_script(package_directory):
     assert count_versions(package_directory / "results.csv") == 1
 
 
-@pytest.mark.parametrize(
-    "location", [pytest.param("same", marks=mark_known_bug("hook names have the version")), "other"]
-)
+@pytest.mark.parametrize("location", ["same", "other"])
 @pytest.mark.parametrize("has_finder", [False, True])
 def test_a_new_editable_version_needs_a_restart_only_in_another_location(
     site_directory, has_finder, location

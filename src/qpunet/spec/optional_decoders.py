@@ -31,8 +31,14 @@ ENTRY_POINT_GROUP = "qpunet.decoders"
 MISSING_VERSION = "uninstalled"
 """The version of a decoder that has been removed or moved under a running machine."""
 
+
+def _read_import_hook(path: Path) -> bytes:
+    """Return the content of `path` without setuptools' finder names, which contain the version."""
+    return re.sub(rb"__editable__[\w.+!-]+[._]finder\b", b"", path.read_bytes())
+
+
 _STARTUP_IMPORT_HOOKS = {
-    (path.name, path.read_bytes())
+    _read_import_hook(path)
     for directory in sys.path
     for pattern in ("*.pth", "__editable__*.py")
     for path in Path(directory).glob(pattern)
@@ -85,7 +91,7 @@ def _has_new_import_hook(distribution: Distribution) -> bool:
     """Return whether an editable installation has a location that this process does not search."""
     record = distribution.read_text("RECORD") or ""
     names = re.findall(r"(?m)^([^/,\n]+\.pth|__editable__[^/,\n]+\.py),", record)
-    hooks = {(name, Path(str(distribution.locate_file(name))).read_bytes()) for name in names}
+    hooks = {_read_import_hook(Path(str(distribution.locate_file(name)))) for name in names}
     return not hooks <= _STARTUP_IMPORT_HOOKS
 
 

@@ -33,6 +33,9 @@ _WRITING_NAMES = re.compile(
 _WRITING_MODE = re.compile(r"(?i)(open|file)\(.*'([wax][bt+]*|r[bt]?\+[bt]?)'")
 """With either, a file that the code names may be its output, such as a log or a cache."""
 
+_READ_ONLY_NAMES = frozenset({"cache", "cached_property", "dumps", "lru_cache"})
+"""They match `_WRITING_NAMES`, but by themselves write no file that the code names."""
+
 
 class _Source(NamedTuple):
     """What a Python file contains, without its comments. `imports` are top-level names."""
@@ -55,11 +58,14 @@ def _parse_source(source: bytes) -> _Source:
             names += [alias.name for alias in node.names]
         elif isinstance(node, ast.ImportFrom) and node.module and not node.level:
             names.append(node.module)
+        elif isinstance(node, ast.Expr) and isinstance(node.value, ast.Constant):
+            node.value.value = ""  # A docstring writes no file.
+    code_words = set(re.findall(r"\w+", code := ast.unparse(tree))) - _READ_ONLY_NAMES
     return _Source(
         words,
         frozenset(name.partition(".")[0] for name in names) - _KNOWN_LIBRARIES,
         any(map(_DYNAMIC_NAMES.fullmatch, words)),
-        any(map(_WRITING_NAMES.fullmatch, words)) or bool(_WRITING_MODE.search(text)),
+        any(map(_WRITING_NAMES.fullmatch, code_words)) or bool(_WRITING_MODE.search(code)),
     )
 
 
