@@ -1,8 +1,10 @@
 """A restore retires the hosts that neither its backup nor its join file lists."""
 
 import asyncio
+import json
 import shutil
 import socket
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,6 +14,7 @@ from qpunet.deployment import launcher
 from qpunet.deployment.administration import back_up_cluster
 from qpunet.deployment.backup import restore_backup
 from qpunet.deployment.machine import DataDirectory
+from qpunet.ledger.model import hash_token
 from qpunet.network.identity import JoinFile, read_document
 from tests.deployment.test_data_directory import (
     ADDRESS,
@@ -19,7 +22,8 @@ from tests.deployment.test_data_directory import (
     run_cluster_command,
     stop_clusters,  # noqa: F401
 )
-from tests.support.cluster import create_sweep, wait_until
+from tests.deployment.test_revoked_access import read_join_file
+from tests.support.cluster import create_sweep, run_command, wait_until
 
 
 class Machines:
@@ -148,3 +152,56 @@ def test_start_lets_a_retired_host_stop_by_itself(tmp_path, monkeypatch):
     with pytest.raises(QpunetError, match="has replaced the one in"):
         machines.start_host("second")
     assert watchdog_pids == [None]
+
+
+def create_backup_with_user(root):
+    """Return running machines, and the token hash of a user whom their backup holds."""
+    machines = Machines(root, ["second"])
+    process = run_command("--config", root / "first" / "client.toml", "user", "add", "alice")
+    shutil.rmtree(root / "backup")
+    run_cluster_command("backup", root / "first", "--output", root / "backup")
+    (root / "backup" / "source.json").unlink()
+    return machines, hash_token(tomllib.loads(process.stdout)["token"])
+
+
+def wait_until_revoked(root):
+    def is_revoked():
+        process = run_command("--config", root / "restored" / "client.toml", "user", "list")
+        assert process.returncode == 0, process.stderr
+        return "alice" not in process.stdout
+
+    wait_until(is_revoked, 15)
+
+
+@pytest.mark.xfail(reason="fetched revocations are kept only in memory")
+def test_revocation_fetched_without_a_quorum_survives_a_restart(tmp_path):
+    machines, _ = create_backup_with_user(tmp_path)
+    run_command("--config", tmp_path / "first" / "client.toml", "user", "revoke", "alice")
+    wait_until(lambda: read_join_file(tmp_path / "second")["revoked_tokens"])
+    machines.stop_host("second")
+    machines.stop_host("first")
+    machines.restore_cluster(7420)
+    for name, port in ("third", 7440), ("fourth", 7450):
+        machines.create_host(name, port, tmp_path / "restored" / "join.json")
+    machines.stop_host("third")
+    machines.stop_host("fourth")
+    with pytest.raises(QpunetError, match="has replaced the one in"):
+        machines.start_host("second")
+    machines.stop_host("restored")
+    with ThreadPoolExecutor() as pool:
+        for name in ("restored", "third", "fourth"):
+            pool.submit(run_cluster_command, "up", tmp_path / name, "--cores=0")
+    wait_until_revoked(tmp_path)
+
+
+@pytest.mark.xfail(reason="a former host reports only its checkpoint")
+def test_former_host_reports_a_revocation_after_its_checkpoint(tmp_path):
+    machines, token_hash = create_backup_with_user(tmp_path)
+    machines.stop_host("second")
+    machines.stop_host("first")
+    join_file = read_join_file(tmp_path / "second") | {"revoked_tokens": [token_hash]}
+    (tmp_path / "second" / "join.json").write_text(json.dumps(join_file))
+    machines.restore_cluster(7420)
+    with pytest.raises(QpunetError, match="has replaced the one in"):
+        machines.start_host("second")
+    wait_until_revoked(tmp_path)

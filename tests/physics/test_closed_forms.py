@@ -574,3 +574,12 @@ def test_purified_or_unequal_hops_run_with_a_cutoff_below_one_attempt(link):
     qpu = {"two_qubit_gate_time": 200e-6, "measurement_time": 500e-6}
     batch = simulate_choi_circuit(2, network={"topology": "line"}, link=link, qpu=qpu)
     assert batch.get_mean("link_attempt_count") < 8
+
+
+@pytest.mark.xfail(reason="float32 rounds an odd time above 2^23 ticks up", raises=AssertionError)
+def test_fixed_pair_time_of_many_ticks_that_equals_the_cutoff_never_expires():
+    link = {"success_probability": 1, "attempt_time": 1 / 57683, "cutoff": 5 / 57683}
+    link |= {"override": [{"qpus": [1, 2], "attempt_time": 5 / 57683}], "max_parallel_attempts": 1}
+    qpu = {"two_qubit_gate_time": 0, "measurement_time": 0}
+    batch = simulate_cut("CX 0 1", [0, 2], network={"topology": "line"}, link=link, qpu=qpu)
+    assert batch.get_mean("link_expired_count") == 0

@@ -137,3 +137,24 @@ def test_long_preparation_ends_near_its_use(gate, prefetch, sections):
         for kind in (model.RESET, model.MEASURE)
     )
     assert resets_s[-1] + 4 == pytest.approx(measurements_s[2], abs=0.3)
+
+
+@pytest.mark.xfail(reason="the reset is timed with another long task", raises=AssertionError)
+@pytest.mark.parametrize(
+    ("text", "partition"),
+    [
+        (
+            "SWAP 2 0;I[delay=500ms] 5;CX 0 3;I[delay=5ms] 1;REPEAT 20 {;CZ 4 3;};MR 4;M 1;RX 1;"
+            "CZ 1 5;CZ 1 4;MX 1",
+            [0, 0, 1, 0, 0, 0],
+        ),
+        (
+            "R 2 3;I[delay=2s] 1;I[delay=500ms] 2;REPEAT 20 {;CZ 0 1;};RX 2;CZ 0 2;MX 2",
+            [1, 0, 2, 0],
+        ),
+    ],
+)
+def test_reset_beside_a_long_preparation_runs_just_in_time(text, partition):
+    arguments = (text.replace(";", "\n"), partition, {}, {})
+    reset_s = compute_mean_end_times(*arguments, model.RESET)[-1]
+    assert compute_mean_end_times(*arguments)[-1] - reset_s < 3 * (0.02 + PROTOCOL_S)

@@ -37,7 +37,7 @@ _STANDARD_GATES = get_standard_gate_name_mapping()
 _STANDARD_CLASSES = {gate.base_class for gate in _STANDARD_GATES.values()}
 _EXPORTED_NAME = re.compile(
     r"(c?unitary|sxdg|dcx|ecr|iswap|r(?:xx|yy|zz|zx)|xx_(?:plus|minus)_yy|cu[13]|c[a-z13]+(?=_o0))"
-    r"(?:_o0|_[0-9]+)*+"
+    r"(?>(?:_o0|_[0-9]+)*)"
 )
 """The names under which Qiskit's exporters define library gates that an include file lacks."""
 _MAX_MATRIX_OPERATION_COUNT = 10_000
