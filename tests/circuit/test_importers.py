@@ -257,10 +257,23 @@ def test_unterminated_qasm_comment_is_refused(comment):
     assert convert_qasm(template.format("// " + comment)) == "H 0\nX 0\n"
 
 
-@pytest.mark.xfail(reason="comments are also found in annotations")
-def test_annotation_does_not_open_a_comment():
-    text = 'OPENQASM 3;\ninclude "stdgates.inc";\nqubit q;\n@source runs/*.json\nh q;\n/**/ z q;'
-    try:
-        assert convert_qasm(text) == "H 0\nZ 0\n"
-    except InvalidInputError as error:
-        assert "line 4" in str(error)
+@pytest.mark.parametrize(
+    "line",
+    [
+        "@source runs/*.json",
+        "@source.file/* /**/ /*",
+        '@source qubit[99999999] $7; include "qelib1.inc";',
+        "#pragma braket verbatim runs/*.json",
+        "#pragma braket verbatim /* a */ /* b",
+        "// @source\n/* #pragma\nx q; */",
+        "qubit a_pragma; qubit pragma_b; /*\nx q; */",
+    ],
+)
+def test_annotation_or_pragma_does_not_open_a_comment(line):
+    assert convert_qasm(f"OPENQASM 3;\nqubit q;\n{line}\nh q;\n/**/ z q;") == "H 0\nZ 0\n"
+
+
+@pytest.mark.parametrize("comment", ["// text", "/* text */", "/* text"])
+def test_noise_pragma_may_end_in_a_comment(comment):
+    text = f"qubit q;\n#pragma braket noise bit_flip(1/4) /**/ q {comment}\nh q; /**/"
+    assert convert_qasm(text) == "X_ERROR(0.25) 0\nH 0\n"

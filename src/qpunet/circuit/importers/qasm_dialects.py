@@ -93,7 +93,9 @@ QUANTINUUM_GATES: _Constructors = _STANDARD_GATES | {
 }
 
 _BRAKET_PRAGMA = re.compile(rb"#pragma[ \t]+braket[ \t]+(\w+)[ \t]*((\w*).*)")
-_APPLIED_NAME = re.compile(rb"(?:^|[;{}@)\]]|\belse\b)\s*+(?=(\w++)(?:\s*+\(|\s++[^=\[]))")
+_APPLIED_NAME = re.compile(
+    rb"(?:^|@[\w.]+\n|[;{}@)\]]|\belse\b)\s*+(?=(\w++)(?:\s*+\(|\s++[^=\[]))"
+)
 
 
 def list_implied_gates(constructors: _Constructors, code: bytes) -> list[Any]:

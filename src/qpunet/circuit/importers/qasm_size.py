@@ -13,6 +13,12 @@ from qpunet.errors import InvalidInputError
 _NAME = rb"[\w\x80-\xff]++"
 _INTEGER = rb"\s*+(-?[0-9]{1,30})\s*+"
 _COMMENT = re.compile(rb"/(?:/.*|\*(?s:.*?)(?:\*/|(?P<end_of_file>\Z)))")
+_COMMENT_OR_DIRECTIVE = re.compile(
+    _COMMENT.pattern
+    + rb"|@(?P<annotation>[A-Za-z_\x80-\xff][\w.\x80-\xff]*).*"
+    + rb"|pragma(?<![\w\x80-\xff]pragma)(?![\w\x80-\xff])(?P<pragma>.*)"
+)
+"""An annotation or a pragma ends with its line, also if it contains `/*`."""
 _GATE_DEFINITION = re.compile(rb"gate(?<!\wgate)\s+(%b)[^{};]*+\{([^{}]*+)" % _NAME)
 _REGISTERS = (
     re.compile(rb"reg(?<=\b[qc]reg)\s+(?P<name>%b)\s*\[\s*(?P<size>[0-9]{1,30})" % _NAME),
@@ -81,7 +87,14 @@ def _check_broadcasts(code: bytes, register_sizes: dict[bytes, int]) -> None:
 
 
 def _remove_comment(comment: re.Match[bytes]) -> bytes:
-    """Return whitespace with the line breaks of `comment`, which must be terminated."""
+    """Return whitespace with the line breaks of `comment`, which must be terminated.
+
+    An annotation loses its payload, which has no effect, and a pragma loses its comments.
+    """
+    if comment["annotation"]:
+        return b"@" + comment["annotation"]
+    if comment["pragma"] is not None:
+        return b"pragma" + _COMMENT.sub(b" ", comment["pragma"])
     if comment["end_of_file"] is not None:
         line = comment.string.count(b"\n", 0, comment.start()) + 1
         raise build_line_error(comment.string, line, "the comment '/*' has no closing '*/'")
@@ -91,7 +104,7 @@ def _remove_comment(comment: re.Match[bytes]) -> bytes:
 def check_program_size(text: bytes) -> bytes:
     """Return `text` without comments, or raise `InvalidInputError` if it is empty or too large."""
     limits.check_limit(text.count(b";"), limits.MAX_IMPORTED_OPERATION_COUNT, "statements")
-    code = _COMMENT.sub(_remove_comment, text)
+    code = _COMMENT_OR_DIRECTIVE.sub(_remove_comment, text)
     if not code or code.isspace():
         raise InvalidInputError("the OpenQASM program has no statements")
     _check_broadcasts(code, _measure_registers(code))
