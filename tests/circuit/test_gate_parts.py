@@ -114,8 +114,54 @@ def test_other_defined_gate_keeps_its_body(name):
     assert stim.Circuit(text) == stim.Circuit("H 1\nCX 0 1\nH 1")
 
 
-@pytest.mark.xfail(reason="Qiskit defines iswap_dg by its body")
-def test_inverse_of_iswap_has_one_channel():
+@pytest.mark.parametrize("is_annotated", [False, True])
+@pytest.mark.parametrize(("count", "expected"), [(1, "ISWAP_DAG"), (2, "ISWAP"), (3, "ISWAP_DAG")])
+def test_inverse_of_iswap_has_one_channel(count, expected, is_annotated):
     circuit = QuantumCircuit(2)
     circuit.iswap(0, 1)
-    assert add_noise(convert_circuit_object(circuit.inverse()), 0.001).count("DEPOLARIZE") == 1
+    for index in range(count):
+        circuit = circuit.inverse(annotated=is_annotated and index == count - 1)
+    assert add_noise(convert_circuit_object(circuit), 0.001).splitlines() == [
+        f"{expected} 0 1",
+        "DEPOLARIZE2(0.001) 0 1",
+    ]
+
+
+def test_custom_object_named_like_the_inverse_of_iswap_keeps_its_body():
+    body, circuit = QuantumCircuit(2, name="iswap_dg"), QuantumCircuit(2)
+    body.sdg([0, 1])
+    body.cz(0, 1)
+    body.swap(0, 1)
+    circuit.append(body.to_gate(), [0, 1])
+    assert convert_circuit(circuit) == stim.Circuit("S_DAG 0 1\nCZ 0 1\nSWAP 0 1")
+
+
+@pytest.mark.parametrize(
+    "gate",
+    [
+        library.iSwapGate(),
+        library.ECRGate(),
+        library.DCXGate(),
+        library.RZXGate(np.pi / 2),
+        library.CYGate(ctrl_state=0),
+    ],
+)
+def test_inverse_of_an_exported_library_gate_is_converted_like_its_object(gate):
+    circuit = QuantumCircuit(2)
+    circuit.append(gate, [1, 0])
+    expected = convert_circuit(circuit.inverse())
+    assert add_noise(str(expected), 0.001).count("DEPOLARIZE") == 1
+    loaded = qasm2.loads(qasm2.dumps(circuit), custom_instructions=qasm2.LEGACY_CUSTOM_INSTRUCTIONS)
+    header, _, call = qasm3.dumps(circuit).rstrip().rpartition("\n")
+    for text in (
+        qasm2.dumps(circuit.inverse()),
+        qasm3.dumps(circuit.inverse()),
+        qasm2.dumps(loaded.inverse()),
+        *(f"{header} {modifier} @ {call}" for modifier in ("inv", "pow(-1)", "inv @ inv @ inv")),
+    ):
+        assert stim.Circuit(convert_qasm(text)) == expected, text
+
+
+def test_inverse_of_brakets_iswap_is_one_gate():
+    text = "qubit[2] q; inv @ iswap q[0], q[1]; inv @ inv @ iswap q[0], q[1];"
+    assert convert_qasm(text) == "ISWAP_DAG 0 1\nISWAP 0 1\n"

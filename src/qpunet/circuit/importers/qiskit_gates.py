@@ -36,10 +36,20 @@ from qpunet.circuit.importers.matrices import (
 _STANDARD_GATES = get_standard_gate_name_mapping()
 _STANDARD_CLASSES = {gate.base_class for gate in _STANDARD_GATES.values()}
 _EXPORTED_NAME = re.compile(
+    r"(?:inv @ )*"
     r"(c?unitary|sxdg|dcx|ecr|iswap|r(?:xx|yy|zz|zx)|xx_(?:plus|minus)_yy|cu[13]|c[a-z13]+(?=_o0))"
-    r"(?>(?:_o0|_[0-9]+)*)"
+    r"(?>(?:_o0|_dg|_[0-9]+)*)"
 )
-"""The names under which Qiskit's exporters define library gates that an include file lacks."""
+"""The names under which Qiskit's exporters define library gates that an include file lacks.
+
+Each `_dg` or `inv @` inverts the gate.
+"""
+_INVERTED_BODIES = {
+    gate.name: gate.definition
+    for inverse in (_STANDARD_GATES[name].inverse() for name in ("dcx", "iswap"))
+    for gate in (inverse, inverse.inverse())
+}
+"""Qiskit has no class for these gates' inverses, so it inverts their bodies, once or twice."""
 _MAX_MATRIX_OPERATION_COUNT = 10_000
 """The matrix of a nested definition with more operations is not computed."""
 
@@ -66,11 +76,20 @@ def _is_standard(operation: Any) -> bool:
     return getattr(operation, "base_class", None) in _STANDARD_CLASSES
 
 
+def _is_library_inverse(operation: Any) -> bool:
+    body = _INVERTED_BODIES.get(operation.name) if type(operation) is Gate else None
+    return body is not None and bool(operation.definition == body)
+
+
 def _has_matrix(operation: Any) -> bool:
     """A controlled single-qubit gate is one gate, although Qiskit may define it by two CX."""
     if type(operation) is ControlledGate and operation.num_qubits == 2:
         operation = operation.base_gate
-    return _is_standard(operation) or isinstance(operation, UnitaryGate)
+    return (
+        _is_standard(operation)
+        or isinstance(operation, UnitaryGate)
+        or _is_library_inverse(operation)
+    )
 
 
 def _has_only_gates(operation: Any) -> bool:
@@ -85,20 +104,24 @@ def _has_only_gates(operation: Any) -> bool:
 
 def _is_exported_library_gate(operation: Any) -> bool:
     """Return whether a defined gate with an `_EXPORTED_NAME` has that library gate's matrix."""
-    name = re.split(r"_o?[0-9]", operation.name)[0]
+    name = re.split(r"_o?[0-9]|_dg", operation.name.replace("inv @ ", ""))[0]
     if (gate := _STANDARD_GATES.get(name)) is None:
         return name in ("unitary", "cunitary")
     if (gate.num_qubits, len(gate.params)) != (operation.num_qubits, len(operation.params)):
         return False
     has_open_control = isinstance(gate, ControlledGate) and "_o0" in operation.name
     options = {"ctrl_state": 0} if has_open_control else {}
-    return bool(Operator(operation).equiv(gate.base_class(*operation.params, **options)))
+    expected = Operator(gate.base_class(*operation.params, **options))
+    is_inverse = len(re.findall("_dg|@", operation.name)) % 2
+    return bool(Operator(operation).equiv(expected.adjoint() if is_inverse else expected))
 
 
 def _rename_custom_gates(operation: Any) -> Any:
     """The transpiler would take a user's gate named `x` for the library's."""
     if isinstance(operation, AnnotatedOperation):
         return AnnotatedOperation(_rename_custom_gates(operation.base_op), operation.modifiers)
+    if _is_library_inverse(operation):
+        return UnitaryGate(Operator(operation))
     if type(operation) is not Gate:
         return operation
     gate = Gate("custom_gate", operation.num_qubits, [])
