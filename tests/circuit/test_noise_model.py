@@ -1,3 +1,5 @@
+import math
+
 import pytest
 import stim
 
@@ -130,11 +132,37 @@ def test_si1000_depolarizes_a_two_qubit_product_like_a_pair_measurement():
     """)
 
 
-@pytest.mark.xfail(reason="alternation moves the ends of blocks")
-def test_si1000_block_ends_a_layer_with_barriers_and_alternation():
-    text = str(stim.Circuit.generated("repetition_code:memory", distance=3, rounds=3))
+@pytest.mark.parametrize("rounds", range(2, 9))
+@pytest.mark.parametrize("code", ["repetition_code:memory", "surface_code:rotated_memory_x"])
+def test_si1000_block_ends_a_layer_with_barriers_and_alternation(code, rounds):
+    circuit = stim.Circuit.generated(code, distance=3, rounds=rounds)
+    text, barrier = str(circuit), f"I[barrier] {' '.join(map(str, range(circuit.num_qubits)))}"
     actual, expected = (
         stim.Circuit(alternate_with_noise(source, 0.002, "si1000")).flattened()
-        for source in (text.replace("TICK", "I[barrier] 0 1 2 3 4"), text)
+        for source in (text.replace("TICK", barrier), text)
     )
+    assert "TICK" not in str(actual)
     assert actual.detector_error_model().approx_equals(expected.detector_error_model(), atol=1e-12)
+
+
+@pytest.mark.parametrize("count", range(2, 8))
+@pytest.mark.parametrize(
+    "body",
+    [
+        "CX 0 2\nCX 1 2\nMR 2\nX 0 1",
+        "CX 0 2\nCX 1 2\nI[barrier] 0 1 2\nMR 2\nX 0 1\nI[barrier] 0 1 2",
+        "REPEAT 3 {\nCX 0 2\nCX 1 2\nI[barrier] 0 1 2\nMR 2\nX 0 1\n}\nM 0\nX 1",
+    ],
+)
+def test_si1000_alternation_keeps_the_layers_of_a_block(body, count):
+    def sum_idle_noise(text):
+        """Return the exponent of all one-qubit depolarization, which is additive over layers."""
+        channels = (item for item in stim.Circuit(text).flattened() if item.name == "DEPOLARIZE1")
+        return sum(
+            math.log(1 - item.gate_args_copy()[0] * 4 / 3) * len(item.targets_copy())
+            for item in channels
+        )
+
+    text = f"R 0 1 2\nREPEAT {count} {{\n{body}\n}}\nM 0 1"
+    expected = sum_idle_noise(add_noise(text, 0.002, "si1000"))
+    assert sum_idle_noise(alternate_with_noise(text, 0.002, "si1000")) == pytest.approx(expected)

@@ -16,7 +16,7 @@ from qpunet.circuit.instructions import (
     list_qubits,
     read_items,
 )
-from qpunet.circuit.noise_model import add_noise
+from qpunet.circuit.noise_model import LAYER_END, add_noise
 from qpunet.circuit.parser import validate_circuit_text
 from qpunet.circuit.round_reversal import IrreversibleRoundError, reverse_round
 from qpunet.circuit.text import build_line_error, normalize_circuit_text
@@ -109,6 +109,37 @@ def _alternate_circuit(text: bytes, items: Items) -> Items:
     return items
 
 
+def _mark_block_ends(items: Items) -> Items:
+    """Return `items` with a `LAYER_END` before and after each iteration of a block."""
+    result: Items = []
+    for item in items:
+        if isinstance(item, Block):
+            result += [item._replace(body=[LAYER_END, *_mark_block_ends(item.body)]), LAYER_END]
+        else:
+            result.append(item)
+    return result
+
+
+def _align_blocks(items: Items) -> Items:
+    """Rotate each block to start at a `LAYER_END`, so that its own ends split no layer."""
+    result: Items = []
+    for item in items:
+        if isinstance(item, Block):
+            body = _align_blocks(item.body)
+            index = body.index(LAYER_END)
+            head, tail = body[:index], body[index:]
+            blocks = [Block(item.repeat_count - 1, tail + head)] * (item.repeat_count > 1)
+            result += [*head, *blocks, *tail]
+        else:
+            result.append(item)
+    return result
+
+
+def _alternate_layers(text: bytes, items: Items) -> Items:
+    """Alternation moves the ends of blocks, but layers must still end at those of `items`."""
+    return _align_blocks(_alternate_circuit(text, _mark_block_ends(items)))
+
+
 def alternate_rounds(text: str | bytes) -> str:
     """Return Stim `text` with the gates of every second round, and their noise, in reverse order.
 
@@ -133,4 +164,4 @@ def alternate_with_noise(text: str | bytes, probability: float, model: str) -> s
         # An error is raised again below, with the line of `text`, unless the noise caused it.
         with contextlib.suppress(InvalidInputError):
             return alternate_rounds(add_noise(text, probability, model))
-    return add_noise(text, probability, model, _alternate_circuit)
+    return add_noise(text, probability, model, _alternate_layers)

@@ -24,6 +24,9 @@ from qpunet.errors import InvalidInputError
 
 _Rewrite = Callable[[bytes, Items], Items]
 
+LAYER_END = Instruction("TICK", "[layer_end]")
+"""A `TICK` that a rewrite inserts to end a layer of idle noise. The noisy text omits it."""
+
 
 class NoiseProbabilities(NamedTuple):
     """`resonator_idle` is added to `idle` in a layer that measures or resets a qubit."""
@@ -210,7 +213,7 @@ class _NoiseWriter:
             elif item.name != "TICK":
                 interval.append(item)
                 continue
-            result += [*self._add_interval_noise(interval), item]
+            result += [*self._add_interval_noise(interval), *[item] * (item != LAYER_END)]
             interval = []
         return result + self._add_interval_noise(interval)
 
