@@ -295,7 +295,6 @@ def test_uncut_row_that_matches_no_cut_is_listed_with_its_values():
     assert (group["ranking"], group["references"]) == ([1], [])
 
 
-@pytest.mark.xfail(reason="overrides are compared with their QPU indices")
 def test_reference_matches_an_equal_override_of_all_qpus():
     cases = [
         {"network.qpu_count": count, "qpu.override": [{"qpus": [*range(count)], "t2": 0.1}]}
@@ -303,3 +302,23 @@ def test_reference_matches_an_equal_override_of_all_qpus():
     ]
     results = build_results(Sweep(circuit=SURFACE_CODE, sweep={"case": cases}), [(5,), (50,)])
     assert results.compare()["configurations"][1]["reference"] == 0
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ({"qpu.t2": 2}, 1),
+        ({"qpu.override": [{"qpus": [0], "t2": 2}, {"qpus": [1], "t2": 2.0}]}, 1),
+        ({"qpu.t2": 2, "qpu.override": [{"qpus": [1], "t2": 2}]}, 1),
+        ({"qpu.override": [{"qpus": [0, 1], "t2": 3}]}, 2),
+        ({"qpu.override": [{"qpus": [1], "t2": 2}]}, 0),
+        ({"qpu.override": [{"qpus": [0], "t2": 3}, {"qpus": [1], "t2": 2}]}, 0),
+        ({"qpu.override": [{"qpus": [0, 1], "t2": 2}, {"qpus": [1], "t1": 5}]}, 0),
+    ],
+)
+def test_reference_has_the_values_that_all_qpus_of_a_cut_share(settings, expected):
+    uncut_settings = [{}, {"qpu.override": [{"qpus": [0], "t2": 2}]}, {"qpu.t2": 3}]
+    cases = [{"network.qpu_count": 1, **case} for case in uncut_settings]
+    cases.append({"network.qpu_count": 2, **settings})
+    results = build_results(Sweep(circuit=SURFACE_CODE, sweep={"case": cases}), [(5,)] * 4)
+    assert results.compare()["configurations"][3]["reference"] == expected

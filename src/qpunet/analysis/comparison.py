@@ -79,10 +79,29 @@ def _find_references(rows: Sequence[Row]) -> set[Row]:
     return references
 
 
+def _apply_uniform_override(row: Row) -> Row:
+    """Return `row` with the values that `qpu.override` gives to all QPUs as its `[qpu]` values.
+
+    If its QPUs differ, return `row` itself.
+    """
+    values_by_key = defaultdict[str, dict[int, Any]](dict)
+    for entry in row.parameters.get(_OVERRIDE_KEY) or ():
+        for name in entry.keys() - {"qpus"}:
+            values_by_key[f"qpu.{name}"] |= dict.fromkeys(entry["qpus"], entry[name])
+    parameters = {**row.parameters, _OVERRIDE_KEY: []}
+    for key, values in values_by_key.items():
+        qpus = range(row.parameters["network.qpu_count"])
+        parameters[key], *other_values = {values.get(qpu, row.parameters[key]) for qpu in qpus}
+        if other_values:
+            return row
+    return replace(row, parameters=parameters) if values_by_key else row
+
+
 def _match_references(cuts: Sequence[Row], uncut_rows: Sequence[Row]) -> dict[Row, Row | None]:
     """Return each cut's uncut row: one with its own `qpu.override`, or else one without any.
 
-    A refused or failed row is chosen only if there is no other.
+    A row with the values that all QPUs of the cut share ranks between these two. A refused or
+    failed row is chosen only if there is no other.
     """
 
     def is_unsuccessful(row: Row) -> bool:
@@ -90,15 +109,20 @@ def _match_references(cuts: Sequence[Row], uncut_rows: Sequence[Row]) -> dict[Ro
 
     ignored_keys = _list_keys([*cuts, *uncut_rows], (*REFERENCE_IGNORED_PREFIXES, _OVERRIDE_KEY))
     rows_by_settings: dict[Hashable, Row] = {}
+    rows_by_values: dict[Hashable, Row] = {}
     for row in sorted(uncut_rows, key=is_unsuccessful):
         override = row.settings[_OVERRIDE_KEY] if row.parameters.get(_OVERRIDE_KEY) else None
         rows_by_settings.setdefault((row.identify_settings(ignored_keys), override), row)
+        rows_by_values.setdefault(_apply_uniform_override(row).identify_settings(ignored_keys), row)
     references = {}
     for cut in cuts:
         settings = cut.identify_settings(ignored_keys)
-        keys = (settings, cut.settings.get(_OVERRIDE_KEY)), (settings, None)
-        candidates = [rows_by_settings[key] for key in keys if key in rows_by_settings]
-        references[cut] = min(candidates, key=is_unsuccessful, default=None)
+        override = cut.settings[_OVERRIDE_KEY] if cut.parameters.get(_OVERRIDE_KEY) else None
+        candidates = [rows_by_settings.get((settings, override))]
+        if not (uniform_cut := _apply_uniform_override(cut)).parameters.get(_OVERRIDE_KEY):
+            candidates.append(rows_by_values.get(uniform_cut.identify_settings(ignored_keys)))
+        candidates.append(rows_by_settings.get((settings, None)))
+        references[cut] = min(filter(None, candidates), key=is_unsuccessful, default=None)
     return references
 
 
