@@ -58,6 +58,8 @@ def test_only_waits_take_no_gate_time():
     [
         "I[delay] 0",
         "I[delay:5ms] 0",
+        "I[delay5ms] 0",
+        "I[Delay_0.5 µs] 0",
         "I[delay=5 dt] 0",
         "I[delay=-1] 0",
         "I[delay=inf] 0",

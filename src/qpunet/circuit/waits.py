@@ -11,7 +11,11 @@ BARRIER_TAG = "[barrier]"
 GATE_PART_TAG = "[gate_part]"
 """Marks a single-qubit gate that is part of another operation, and so has no time and no noise."""
 
-_WAIT_TAG = re.compile(r"\[\s*(?:barrier|delay\b\s*(=?)(.*?))\s*\]", re.IGNORECASE)
+_WAIT_TAG = re.compile(
+    r"\[\s*(?:barrier|delay(?:\b|(?=[_0-9][0-9.e+_-]* ?[nuµm]?s ?\]))\s*(=?)(.*?))\s*\]",
+    re.IGNORECASE,
+)
+"""It also matches a duration without `=`, as in `delay5ms`, so that this is refused."""
 
 
 def format_delay_tag(duration_s: float) -> str:
