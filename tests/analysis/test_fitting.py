@@ -1,3 +1,5 @@
+import re
+
 import numpy as np
 import pytest
 from scipy import stats
@@ -252,3 +254,13 @@ def test_random_unequal_grids_give_thresholds_only_where_the_curves_cross():
     covered = [covers_value(t, 0.009, "sampling_interval") for t in list_thresholds(0.003, 0.03)]
     assert len(covered) >= 30 and np.mean(covered) >= 0.95
     assert not list_thresholds(0.0095, 0.06) + list_thresholds(0.001, 0.0085)
+
+
+def test_threshold_of_a_time_has_its_unit():
+    def compute_rate(configuration):
+        return 0.01 * (0.05 / configuration.qpu.t2) ** ((configuration.circuit.distance + 1) / 2)
+
+    sweep = Sweep(circuit=SURFACE_CODE, sweep={"case": SIZES, "qpu.t2": [0.04, 0.045, 0.06, 0.07]})
+    text = " ".join(str(sample_results(sweep, compute_rate)).split())
+    figure = r"0\.0(49|50)\d* \([\d.]+\) s"
+    assert re.search(f"per shot: qpu.t2 = {figure}; with sampling error alone, {figure}", text)

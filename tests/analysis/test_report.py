@@ -192,6 +192,13 @@ def test_report_draws_real_plans(page, open_report):
     expect(summary.locator("progress")).to_have_count(len(faults) + len(result["links"]))
 
 
+@IN_EACH_BROWSER
+def test_fits_name_the_unit_of_a_time(page, open_report):
+    sweep = build_sweep({"circuit.distance": [3, 5], "qpu.t2": [0.01, 0.02, 0.04]})
+    open_report(build_results(sweep, [(count,) for count in (400, 200, 100, 800, 200, 50)]))
+    expect(page.locator("#fits")).to_contain_text("qpu.t2 (s)")
+
+
 def build_threshold_results():
     axes = {"circuit.generator": BASES, "qpu.t2": [1, 2, 3], "circuit.distance": [3, 5]}
     sweep = build_sweep(axes | {"link.fidelity": [0.9, 0.99, 0.999, 0.9999, 1]})

@@ -6,7 +6,13 @@ from collections.abc import Iterator
 from rich.console import Group, RenderableType
 from rich.text import Text
 
-from qpunet.analysis.formatting import MISSING, format_parameter, make_printable, shorten_key
+from qpunet.analysis.formatting import (
+    MISSING,
+    format_parameter,
+    is_time_key,
+    make_printable,
+    shorten_key,
+)
 from qpunet.analysis.rows import Point, group_by
 from qpunet.analysis.tables import build_table, format_point
 from qpunet.spec.aliases import Document
@@ -38,12 +44,13 @@ def _format_cell(entry: Document) -> str:
 
 
 def _describe_thresholds(fit: Document) -> Iterator[str]:
+    x_unit = " s" if is_time_key(fit["x_key"]) else ""
     for unit, suffix in (("shot", ""), ("round", "_per_round"))[: 1 + fit["is_per_round"]]:
         if threshold := fit[f"threshold{suffix}"]:
             yield (
                 f"Threshold of the rate per {unit}: {fit['x_key']} = "
-                f"{_format_fitted_value(threshold)}; with sampling error alone, "
-                f"{_format_fitted_value(threshold, 'sampling_interval')}."
+                f"{_format_fitted_value(threshold)}{x_unit}; with sampling error alone, "
+                f"{_format_fitted_value(threshold, 'sampling_interval')}{x_unit}."
             )
         else:
             yield f"No threshold of the rate per {unit}: {fit[f'reason{suffix}']}."

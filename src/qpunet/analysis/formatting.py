@@ -43,6 +43,11 @@ def format_cpu_time(seconds: float | None) -> str:
     return f"{format_number(float(f'{seconds / scale:.2g}'))} core-{unit}"
 
 
+def is_time_key(key: str) -> bool:
+    """Return whether the numbers of the figure or parameter `key` are seconds."""
+    return key.endswith(_TIME_SUFFIXES)
+
+
 def format_figure(key: str, value: Any) -> str:
     """Format a figure of the results. The suffix of `key` says whether it is a time or a rate."""
     if value is None:
@@ -53,7 +58,7 @@ def format_figure(key: str, value: Any) -> str:
         return make_printable(str(value))
     if key.endswith("error_rate"):
         return format_rate(value)
-    return format_time(value) if key.endswith(_TIME_SUFFIXES) else format_number(value)
+    return format_time(value) if is_time_key(key) else format_number(value)
 
 
 def format_parameter(key: str, value: Any) -> str:
@@ -75,7 +80,7 @@ def _format_exact_time(seconds: float) -> str:
 @functools.lru_cache(maxsize=4096, typed=True)
 def _format_scalar(key: str, value: object) -> str:
     if isinstance(value, float):
-        return _format_exact_time(value) if key.endswith(_TIME_SUFFIXES) else f"{value:.12g}"
+        return _format_exact_time(value) if is_time_key(key) else f"{value:.12g}"
     if isinstance(value, bool):
         return json.dumps(value)
     if value is None:

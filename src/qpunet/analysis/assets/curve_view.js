@@ -72,10 +72,12 @@ function createFitTable({ fits: allFits, fitIndices, leftOut, getRow }, { isVisi
         return createBlock("factor", prefix, formatFittedValue(factor));
       });
   const describeThreshold = (suffix) => (fit) => fit.x_key && (fit[`reason${suffix}`] ?? formatFittedValue(fit[`threshold${suffix}`]));
+  // The label of a finite time ends in its unit, and a threshold is in seconds.
+  const describeKey = ({ x_key: key, rowsByX }) => key && key + ([...rowsByX.values()].some((row) => /s$/.test(row.values[key])) ? " (s)" : "");
   const columns = [
     ["Cut", (fit) => fit.label, "text"],
     ["Distances", (fit) => fit.distances.join(", "), "name"],
-    ["Key", (fit) => fit.x_key],
+    ["Key", describeKey],
     ["Threshold, per shot", describeThreshold(""), "text"],
     ["Threshold, per round", (fit) => fit.is_per_round && describeThreshold("_per_round")(fit), "text"],
     ["Suppression per round, from d to d + 2", (fit) => fit.is_per_round && listFactors(fit), "text"],
