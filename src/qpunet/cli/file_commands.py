@@ -11,6 +11,7 @@ import typer
 
 import qpunet
 from qpunet.analysis.output_files import write_output_file
+from qpunet.cli.interrupts import enforce_interrupts
 from qpunet.cli.output import (
     Format,
     FormatOption,
@@ -24,6 +25,7 @@ from qpunet.errors import InvalidInputError
 SweepFileArgument = Annotated[Path, typer.Argument(metavar="SWEEP_FILE", show_default=False)]
 
 
+@enforce_interrupts()
 def plan_sweep(
     sweep_file: SweepFileArgument,
     index: Annotated[int | None, typer.Option(help="Plan only this configuration.")] = None,
@@ -81,6 +83,7 @@ def plan_sweep(
     exit_with_verdict(plans.configurations)
 
 
+@enforce_interrupts()
 def export_circuit(
     sweep_file: SweepFileArgument,
     index: Annotated[int, typer.Option(help="The configuration's index in the sweep.")] = 0,

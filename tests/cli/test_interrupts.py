@@ -1,0 +1,45 @@
+"""Ctrl-C ends `plan` and `export`, whatever a library does with the `KeyboardInterrupt`."""
+
+import subprocess
+import sys
+
+import pytest
+
+PROGRAM = """
+import signal
+import threading
+
+import qpunet
+from qpunet.cli.application import main
+
+
+class Finalizer:
+    def __del__(self):
+        signal.raise_signal(signal.SIGINT)
+
+
+def discard_interrupt(path):
+    Finalizer()
+    threading.Event().wait()
+
+
+def replace_interrupt(path):
+    try:
+        signal.raise_signal(signal.SIGINT)
+    except KeyboardInterrupt as error:
+        raise SystemError("returned a result with an exception set") from error
+
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+qpunet.Sweep.from_file = {function_name}
+main()
+"""
+
+
+@pytest.mark.parametrize("command", ["plan", "export"])
+@pytest.mark.parametrize("function_name", ["discard_interrupt", "replace_interrupt"])
+def test_interrupt_ends_the_command(command, function_name):
+    program = PROGRAM.format(function_name=function_name)
+    arguments = [sys.executable, "-c", program, command, "sweep.toml"]
+    process = subprocess.run(arguments, capture_output=True, text=True, check=False, timeout=60)
+    assert process.returncode == 130, process.stderr
