@@ -12,6 +12,7 @@ from qpunet.ledger.entries import (
     RefuteBatch,
     RequestEstimates,
     ReuseBatches,
+    ReuseConfiguration,
 )
 from qpunet.ledger.model import Plan
 from qpunet.ledger.reuse import renew_reuse_key
@@ -560,24 +561,97 @@ def start_faulty_plan(ledger, name, shots=200, **plan_options):
     ledger.apply(sweep := create_sweep(name, shots=shots))
     entry = create_plan(key := get_key(sweep), **plan_options)
     plan = replace(entry.plan, serialized_plan=name.encode(), planner_id="faulty")
-    ledger.apply(replace(entry, plan=replace(plan, is_from_worker=True)))
+    ledger.apply(replace(entry, plan=replace(plan, is_from_worker=True, needs_audit=True)))
     return key
 
 
-@pytest.mark.xfail(reason="only an audited batch or run does", strict=True, raises=AssertionError)
 @pytest.mark.parametrize("is_replay", [False, True])
 def test_a_rejected_plan_or_a_replay_refutes_its_worker(ledger, is_replay):
     commit_batch(ledger, key := start_faulty_plan(ledger, "refuted"), 0, "faulty")
-    rejection = RecomputeConfiguration(key, "a wrong cut", needs_host_plan=True)
+    cancelled = start_faulty_plan(ledger, "cancelled")
+    commit_batch(ledger, cancelled, 0, "faulty", errors=0)
+    ledger.apply(CancelSweep(cancelled.sweep_id))
+    rejection = RecomputeConfiguration(key, "a wrong cut", True, refuted_worker_id="faulty")
     ledger.apply(RefuteBatch(key, 0, "another digest") if is_replay else rejection)
     assert "faulty" in ledger.state.refuted_workers.rows
+    assert ledger.state.replacements[format_row_key(key)].needs_host_plan != is_replay
+    assert run_replacement(ledger, cancelled) == [("cancelled", 100, 1)]
 
 
-@pytest.mark.xfail(reason="only a new batch 0 opens it", strict=True, raises=AssertionError)
+@pytest.mark.parametrize(("index", "expected_ids"), [(0, ["a"]), (2, ["b"]), (4, [])])
+def test_a_replay_of_a_reused_batch_refutes_only_the_worker_that_computed_it(
+    ledger, index, expected_ids
+):
+    key = ledger.start_configuration(shots=500, reuse_key="shared")
+    for batch_index, worker_id in enumerate([*"aabb", None]):
+        commit_batch(ledger, key, batch_index, worker_id)
+    for batch_index in (1, 3):
+        commit_batch(ledger, key, batch_index, None, is_audit=True)
+    reusing = ledger.start_configuration("reusing", shots=500, reuse_key="shared")
+    ledger.reload()
+    digest = ledger.state.get_batch_digest(reusing, index)
+    ledger.apply(RefuteBatch(reusing, index, "another digest", digest))
+    assert list(ledger.state.refuted_workers.rows) == expected_ids
+
+
+def test_a_replay_of_a_former_plan_refutes_no_worker(ledger):
+    commit_batch(ledger, key := ledger.start_configuration(), 0, "correct")
+    ledger.apply(RefuteBatch(key, 0, "another digest", recorded_digest="a former digest"))
+    assert not ledger.state.refuted_workers.rows
+
+
+def test_a_replay_that_confirms_a_batch_refutes_the_worker_of_a_differing_one(ledger):
+    commit_batch(ledger, key := ledger.start_configuration(shots=100), 0, None)
+    digest = ledger.state.get_batch_digest(key, 0)
+    ledger.apply(RefuteBatch(key, 0, digest, digest, refuted_worker_id="faulty"))
+    assert list(ledger.state.refuted_workers.rows) == ["faulty"]
+    assert get_counts(ledger, key) == ("completed", 100, 1)
+
+
+def test_entries_of_format_7_open_no_audit_and_refute_no_worker(ledger):
+    """A replica that applies them after an upgrade must get the state of the other replicas."""
+    key = ledger.start_configuration(shots=100, reuse_key="shared")
+    entry = attest_result(replace(create_batch(None, 0), key=key), PLAN, "worker", False)
+    entry = replace(entry, attestation=replace(entry.attestation, is_attributed=False))
+    ledger.apply(CommitResults([], [entry]))
+    commit_batch(ledger, key, 0, None, is_audit=True)
+    ledger.apply(sweep := create_sweep("reusing", shots=100))
+    entry = create_plan(get_key(sweep), reuse_key="shared")
+    ledger.apply(replace(entry, plan=replace(entry.plan, is_from_worker=True, planner_id="worker")))
+    assert get_counts(ledger, entry.key) == ("completed", 100, 1)
+    ledger.apply(RefuteBatch(key, 0, "another digest"))
+    assert not ledger.state.refuted_workers.rows
+
+
 def test_a_workers_plan_with_only_reused_batches_has_an_audit(ledger):
     commit_batch(ledger, ledger.start_configuration(shots=100, reuse_key="shared"), 0, None)
     key = start_faulty_plan(ledger, "reusing", shots=100, reuse_key="shared")
     assert ledger.state.get_status(key).state == "running"
+    run_audits(ledger, key, None)
+    assert get_counts(ledger, key) == ("completed", 100, 1)
+
+
+@pytest.mark.parametrize("is_plan_first", [False, True])
+def test_single_reused_batches_open_the_audit_of_a_workers_plan(ledger, is_plan_first):
+    source = ledger.start_configuration(shots=300, reuse_key="shared")
+    if not is_plan_first:
+        commit_batch(ledger, source, 0, None)
+    key = start_faulty_plan(ledger, "reusing", shots=100, reuse_key="shared")
+    commit_batch(ledger, source, 0, None)
+    ledger.reload()
+    ledger.apply(ReuseBatches(key, (0,)))
+    assert get_counts(ledger, key) == ("running", 100, 1)
+
+
+def test_a_copy_of_a_workers_plan_completes_at_once_only_after_its_audit(ledger):
+    commit_batch(ledger, ledger.start_configuration(shots=100, reuse_key="shared"), 0, None)
+    source = start_faulty_plan(ledger, "source", shots=100, reuse_key="shared")
+    ledger.apply(sweep := create_sweep("copy", shots=100))
+    ledger.apply(entry := ReuseConfiguration(get_key(sweep), source))
+    assert get_counts(ledger, entry.key) == ("queued", 0, 0)
+    commit(ledger, replace(create_batch(None, 0), key=source), None, is_audit=True)
+    ledger.apply(entry)
+    assert get_counts(ledger, entry.key) == ("completed", 100, 1)
 
 
 def test_a_rejected_cut_is_replaced_in_a_cancelled_configuration_with_another_seed(ledger):

@@ -73,6 +73,18 @@ def corrupt_report(report, directory):
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-decoder-name":
             summary = json.loads(plan.summary_json) | {"decoder": "chromobius"}
             return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-partition":
+            summary = json.loads(plan.summary_json)
+            summary["partition"] = [qpu and 0 for qpu in summary["partition"]]
+            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-prediction":
+            summary = json.loads(plan.summary_json)
+            summary["predicted"]["mean_duration_s"] *= 2
+            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-ebit-count":
+            summary = json.loads(plan.summary_json)
+            summary["ebits_per_shot"] -= 1
+            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-batch-size":
             return replace(report, plan=replace(plan, batch_size=3000))
         case reports.RunFinished(result=result) if is_faulty and fault == "wrong-runs":

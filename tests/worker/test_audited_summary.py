@@ -43,7 +43,16 @@ def test_a_rebuilt_plan_has_the_summary_of_its_search(tmp_path, settings):
 def test_a_summary_with_an_oversized_integer_can_be_sent_to_an_auditor():
     summary = AuditedSummary.from_json(json.dumps({"batch_size": 1 << 70, "tick_s": 0.5}))
     content = msgspec.msgpack.encode(summary)
-    assert msgspec.msgpack.decode(content, type=AuditedSummary).values == {"tick_s": 0.5}
+    assert msgspec.msgpack.decode(content, type=AuditedSummary) == summary
+    assert summary.values["tick_s"] == 0.5
+
+
+def test_an_audit_covers_each_key_of_a_summary_but_the_alternatives(tmp_path):
+    text = json.dumps({"circuit": CIRCUIT, "network": {"qpu_count": 2}})
+    plan = run_task(CompileTask(text, None, str(tmp_path), str(tmp_path), extra_files=())).plan
+    summary, expected = json.loads(plan.summary_json), AuditedSummary.from_json(plan.summary_json)
+    for key in summary.keys() - {"alternatives"}:
+        assert AuditedSummary.from_json(json.dumps(summary | {key: [-1]})) != expected, key
 
 
 def test_a_plan_with_another_gate_count_reuses_no_batches():
@@ -52,3 +61,9 @@ def test_a_plan_with_another_gate_count_reuses_no_batches():
         for count in (21, 22)
     ]
     assert len({add_reuse_keys(plan, "{}").reuse_key for plan in plans}) == 2
+
+
+@pytest.mark.xfail(reason="only a search computes them", strict=True, raises=AssertionError)
+def test_an_audit_covers_the_alternatives_of_a_plan():
+    first, second = (json.dumps({"alternatives": [{"objective": x}]}) for x in (1.0, 2.0))
+    assert AuditedSummary.from_json(first) != AuditedSummary.from_json(second)

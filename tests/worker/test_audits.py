@@ -45,6 +45,26 @@ def wait_for_results(client, sweep_id):
     return client.get_results(sweep_id)
 
 
+def run_faulty_sweep(client, start_worker, sweep, is_refuted=True):
+    """Return the results of `sweep`. A second worker starts if the first one is refuted."""
+    with start_worker() as faulty:
+        sweep_id = client.submit(sweep)
+        if not is_refuted:
+            results = wait_for_results(client, sweep_id)
+            assert faulty.process.poll() is None
+            return results
+        wait_for_refutation(client, faulty, sweep_id, "plan")
+    with start_worker():
+        return wait_for_results(client, sweep_id)
+
+
+def wait_for_refutation(client, worker, sweep_id, result_name):
+    poll = worker.process.poll
+    wait_until(lambda: poll() or client.get_progress(sweep_id)["state"] == "completed", 600)
+    assert worker.process.wait(60) == 3
+    assert f"another machine has refuted its {result_name}" in worker.read_log()
+
+
 def wait_for_reason(client, sweep_id, text):
     wait_until(lambda: text in str(client.get_progress(sweep_id)["configurations"][0]["reason"]))
 
@@ -89,25 +109,53 @@ def test_an_extras_decoder_is_audited_exactly(client, start_worker, tmp_path, fa
     "fault", ["halved-plan", "wrong-stream-key", "wrong-time-unit", "wrong-cut"]
 )
 def test_a_plan_that_only_its_worker_can_use_is_replaced(client, start_worker, tmp_path, fault):
-    sweep = create_faulty_sweep(tmp_path / fault)
-    with start_worker():
-        sweep_id = client.submit(sweep)
-        assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
-    assert client.get_results(sweep_id)["configurations"][0]["plan"]["sum_unit_s"] != 0.5
-    assert client.get_samples(sweep_id, 0, 0).unpack_bits().any()
+    keys = {}
+    if fault == "wrong-cut":  # No other test shares a search for this circuit.
+        circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "rounds": 2}
+        keys["circuit"] = circuit | {"noise": 0.0021}
+    sweep = create_faulty_sweep(tmp_path / fault, **keys)
+    results = run_faulty_sweep(client, start_worker, sweep, is_refuted=fault != "halved-plan")
+    assert get_outcomes(results) == compute_outcomes(sweep)
+    assert results["configurations"][0]["plan"]["sum_unit_s"] != 0.5
+    assert client.get_samples(results["sweep_id"], 0, 0).unpack_bits().any()
 
 
 @pytest.mark.parametrize("fault", ["wrong-gate-count", "wrong-decoder-name", "wrong-batch-size"])
 def test_a_plan_with_a_wrong_figure_is_replaced(client, start_worker, tmp_path, fault):
     sweep = create_faulty_sweep(tmp_path / fault, batch_size=None)
-    with start_worker():
-        results = wait_for_results(client, client.submit(sweep))
+    results = run_faulty_sweep(client, start_worker, sweep)
     [result], [configuration] = results["configurations"], sweep.configurations
     expected = compile_configuration(configuration, None).summary
     for key in ("remote_gate_count", "decoder"):
         assert result[key] == expected[key]
     batch_count = -(-configuration.shots // expected["batch_size"])
     assert (result["state"], result["committed_batches"]) == ("completed", batch_count)
+
+
+@pytest.mark.parametrize("fault", ["wrong-partition", "wrong-prediction"])
+def test_a_plan_with_a_wrong_list_or_table_is_replaced(client, start_worker, tmp_path, fault):
+    sweep = create_faulty_sweep(tmp_path / fault)
+    results = run_faulty_sweep(client, start_worker, sweep, is_refuted=fault == "wrong-partition")
+    expected = compile_configuration(sweep.configurations[0], None).summary
+    for key in ("partition", "predicted"):
+        assert results["configurations"][0]["plan"][key] == expected[key]
+
+
+def test_a_wrong_plan_whose_batches_are_all_reused_is_replaced(client, start_worker, tmp_path):
+    seed = next(SEEDS)
+    for name in ("correct", "wrong-ebit-count"):
+        (tmp_path / name).mkdir()
+    with start_worker():
+        sweep = create_sweep(label="correct", seed=seed)
+        [expected] = wait_for_results(client, client.submit(sweep))["configurations"]
+    sweep = create_sweep(label="wrong-ebit-count", seed=seed, budget={"max_ebits": 10**6})
+    with start_worker() as faulty:
+        sweep_id = client.submit(sweep)
+        wait_for_refutation(client, faulty, sweep_id, "plan")
+    with start_worker():
+        [result] = wait_for_results(client, sweep_id)["configurations"]
+    for key in ("ebits_per_shot", "errors", "outcome_digest"):
+        assert result[key] == expected[key]
 
 
 def test_wrong_runs_are_never_published(client, start_worker, tmp_path):
@@ -157,13 +205,19 @@ if "qpunet.worker.subprocess_main" in sys.orig_argv:
 """
 
 
+def run_with_wrong_model(client, worker_file, sweep):
+    with RunningWorker(worker_file, site_module=WRONG_MODEL_SITE) as faulty:
+        wait_for_refutation(client, faulty, sweep_id := client.submit(sweep), "plan")
+    with RunningWorker(worker_file):
+        results = wait_for_results(client, sweep_id)
+    wait_until(lambda: not client.get_cluster_status()["workers"])
+    return results
+
+
 def test_a_wrong_decoder_model_is_replaced(client, worker_file):
     circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "rounds": 30}
     sweep = create_sweep(seed=next(SEEDS), circuit=circuit | {"noise": 0.002})
-    with RunningWorker(worker_file, site_module=WRONG_MODEL_SITE):
-        results = wait_for_results(client, client.submit(sweep))
-    wait_until(lambda: not client.get_cluster_status()["workers"])
-    assert get_outcomes(results) == compute_outcomes(sweep)
+    assert get_outcomes(run_with_wrong_model(client, worker_file, sweep)) == compute_outcomes(sweep)
 
 
 def test_an_estimate_does_not_use_the_wrong_plan_of_a_cancelled_configuration(
@@ -174,11 +228,13 @@ def test_an_estimate_does_not_use_the_wrong_plan_of_a_cancelled_configuration(
     sweep = create_faulty_sweep(
         tmp_path / "wrong-time-unit", circuit=circuit, network=network, shots=10**8, batch_size=512
     )
-    with start_worker():
+    with start_worker() as faulty:
         sweep_id = client.submit(sweep)
         wait_until(lambda: client.get_progress(sweep_id)["committed_shots"], timeout=600)
         client.cancel(sweep_id)
         client.estimate(sweep_id, precision=2)
+        assert faulty.process.wait(600) == 3
+    with start_worker():
         [result] = wait_for_results(client, sweep_id)["configurations"]
     assert (result["state"], result["estimate"]["state"]) == ("cancelled", "completed")
     assert result["plan"]["sum_unit_s"] != 0.5 and not result["estimate"].get("has_other_plan")
@@ -186,11 +242,13 @@ def test_an_estimate_does_not_use_the_wrong_plan_of_a_cancelled_configuration(
 
 def test_a_replay_refutes_a_batch_that_no_audit_repeated(client, start_worker, tmp_path):
     sweep = create_faulty_sweep(tmp_path / "one-wrong-batch")
-    with start_worker():
+    with start_worker() as faulty:
         sweep_id = client.submit(sweep)
         assert get_outcomes(wait_for_results(client, sweep_id)) != compute_outcomes(sweep)
         with pytest.raises(QpunetError, match="its shots are running again"):
             client.get_samples(sweep_id, 0, 0)
+        wait_for_refutation(client, faulty, sweep_id, "batch 0")
+    with start_worker():
         assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
 
 
@@ -198,10 +256,7 @@ def test_a_wrong_model_of_another_decoder_than_matching_is_replaced(client, work
     circuit = {"generator": "surface_code:rotated_memory_z", "distance": 3, "rounds": 30}
     keys = {"circuit": circuit | {"noise": 0.002}, "decoder": "bp-ensemble", "shots": 512}
     sweep = create_sweep(seed=next(SEEDS), **keys)
-    with RunningWorker(worker_file, site_module=WRONG_MODEL_SITE):
-        results = wait_for_results(client, client.submit(sweep))
-    wait_until(lambda: not client.get_cluster_status()["workers"])
-    assert get_outcomes(results) == compute_outcomes(sweep)
+    assert get_outcomes(run_with_wrong_model(client, worker_file, sweep)) == compute_outcomes(sweep)
 
 
 OTHER_STIM_SITE = """

@@ -14,8 +14,9 @@ ROUND_COUNTS = itertools.count(4)
 """Each sweep has its own circuit, so that it reuses no search result, plan or batch."""
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def fault_directory(cluster, tmp_path_factory):
+    """Each test has its own workers, since a refuted one exits."""
     directory = tmp_path_factory.mktemp("faults")
     cluster.client.create_worker_file(path := directory / "worker.toml")
     options = {

@@ -46,7 +46,7 @@ async def replay_batch(
         return samples
     request_id = secrets.token_hex(16)
     await agent.host.append(
-        RefuteBatch(key, batch_index, samples.shot_digest, request_id=request_id)
+        RefuteBatch(key, batch_index, samples.shot_digest, digest, request_id=request_id)
     )
     raise QpunetError(
         f"the replay of batch {batch_index} has digest {samples.shot_digest}, but {digest} was "

@@ -7,12 +7,21 @@ only avoids duplicate work: the ledger drops a second commit of any result.
 from typing import Self
 
 import msgspec
+import xxhash
 
 from qpunet.spec.decoder_options import DECODER_NAMES
 from qpunet.spec.plans import ConfigurationKey, Phase, Plan
 
 _INTEGER_BIT_COUNT = 64
 _Scalar = bool | int | float | str | None
+_PREDICTION_KEYS = (
+    "predicted_error_rate",
+    "predicted",
+    "expected_faults",
+    "cpu_s_per_shot",
+    "bottleneck",
+    "timeline",
+)
 
 
 class _Order(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -52,16 +61,36 @@ def _is_scalar(value: object) -> bool:
     )
 
 
+def _reduce_to_scalar(value: object) -> _Scalar:
+    """Return `value`, or the digest of a list or a table, which may be large."""
+    if isinstance(value, _Scalar) and _is_scalar(value):
+        return value
+    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(value))
+
+
 class AuditedSummary(msgspec.Struct, frozen=True):
-    """The scalars at the top level of a plan's summary, which results show or depend on."""
+    """A plan's summary without `alternatives`, which only a search computes.
+
+    Attributes:
+        values: what every machine reproduces exactly.
+        predictions: the results of floating-point arithmetic, by dotted key.
+    """
 
     values: dict[str, _Scalar]
+    predictions: dict[str, _Scalar]
 
     @classmethod
     def from_json(cls, summary_json: str | bytes) -> Self:
         """Extract the values of `Plan.summary_json`."""
-        items = msgspec.json.decode(summary_json).items()
-        return cls({key: value for key, value in items if _is_scalar(value)})
+        values, predictions = dict[str, _Scalar](), dict[str, _Scalar]()
+        for key, value in msgspec.json.decode(summary_json).items():
+            if key in _PREDICTION_KEYS and isinstance(value, dict):
+                predictions |= {f"{key}.{x}": _reduce_to_scalar(value[x]) for x in value}
+            elif key in _PREDICTION_KEYS:
+                predictions[key] = _reduce_to_scalar(value)
+            elif key != "alternatives":
+                values[key] = _reduce_to_scalar(value)
+        return cls(values, predictions)
 
     @property
     def has_portable_model(self) -> bool:

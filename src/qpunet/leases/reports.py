@@ -127,6 +127,7 @@ class MemberFailed(_Report, frozen=True):
         required_memory_bytes: a lower bound, if memory was the cause.
         has_programs: the executor had built the plan's programs, so the plan is not the cause.
         has_other_model: the executor builds another decoder model than the plan's.
+        refutes_planner: it computes another value than the plan's, and every machine must agree.
     """
 
     lease_id: int
@@ -136,6 +137,7 @@ class MemberFailed(_Report, frozen=True):
     required_memory_bytes: _Count = 0
     has_programs: bool = False
     has_other_model: bool = False
+    refutes_planner: bool = False
 
 
 class LeaseEnded(_Report, frozen=True):

@@ -17,19 +17,20 @@ from msgspec.structs import replace
 from qpunet.ledger.model import (
     Attestation,
     Audit,
+    BatchFormat,
     ConfigurationKey,
     ConfigurationStatus,
     PeerAudit,
     SharedBatch,
 )
-from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
 from qpunet.spec.estimates import RunResult
 
 _MAX_SQUARED_DEVIATION = 25
 """Two counts with a tolerance may differ by 5 standard deviations of independent samples."""
 
 PLAN_AUDIT = Audit(0, Attestation("the plan", ""))
-"""Stands for a worker's plan if a host runs batch 0, since then no batch may need an audit.
+"""Stands for a worker's plan if batch 0 is a host's or reused, since no batch may need an audit.
 
 The lease of a configuration's oldest audit verifies the plan before it runs its batch.
 """
@@ -205,6 +206,29 @@ def mark_worker_results(state: LedgerState, results_key: str) -> None:
     """Record that a worker has committed under a reuse key, a row key or a `runs_key`."""
     if state.worker_results.get(results_key) is None:
         state.worker_results[results_key] = ()
+
+
+def _format_worker_keys(batch_format: BatchFormat, index: int, digest: str) -> tuple[str, str]:
+    """Return the row of a batch in `batch_workers`, and its key there. Copies have the same."""
+    return f"{batch_format.stream_key}/{index // DIGEST_PAGE_SIZE}", f"{index}/{digest[:16]}"
+
+
+def record_batch_worker(
+    state: LedgerState, batch_format: BatchFormat, index: int, digest: str, worker_id: str
+) -> None:
+    """Record that `worker_id` has computed batch `index` with the shot digest `digest`."""
+    page_key, batch_key = _format_worker_keys(batch_format, index, digest)
+    page = state.batch_workers.get(page_key) or {}
+    state.batch_workers[page_key] = page | {batch_key: worker_id}
+
+
+def find_batch_worker(state: LedgerState, key: ConfigurationKey, index: int) -> str | None:
+    """Return the worker that has computed the recorded batch `index` of `key`, if one is known."""
+    batch_format, digest = state.get_batch_format(key), state.get_recorded_digest(key, index)
+    if batch_format is None or digest is None:
+        return None
+    page_key, batch_key = _format_worker_keys(batch_format, index, digest)
+    return (state.batch_workers.get(page_key) or {}).get(batch_key)
 
 
 def register_holder(state: LedgerState, results_key: str, key: ConfigurationKey) -> None:

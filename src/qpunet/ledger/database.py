@@ -19,11 +19,11 @@ from qpunet.ledger.records import Record
 from qpunet.ledger.row_checksums import RowChecksums, compute_checksum
 from qpunet.ledger.tables import RowGroup
 
-FORMAT_VERSION = 7
+FORMAT_VERSION = 8
 """Each format only adds to the previous one, but an earlier release would misread it."""
 
-_PLAUSIBLE_FORMAT_VERSIONS = range(1, 64)
-"""Any other value in the header is taken for corruption."""
+_PLAUSIBLE_FORMAT_VERSIONS = range(64)
+"""Any other value in the header is taken for corruption. One flipped bit turns 8 into 0."""
 _UNWRITABLE_CODES = (
     sqlite3.SQLITE_FULL,
     sqlite3.SQLITE_IOERR,
@@ -204,7 +204,8 @@ class Database:
 
     def _prepare_schema(self) -> None:
         (header_version,) = self._writer.execute("PRAGMA user_version").fetchone()
-        if header_version == 0:
+        (object_count,) = self._writer.execute("SELECT count(*) FROM sqlite_master").fetchone()
+        if header_version == 0 and not object_count:
             self._writer.executescript(_SCHEMA)
         elif header_version not in _PLAUSIBLE_FORMAT_VERSIONS:
             raise CorruptReplicaError(f"the header has format {header_version}")

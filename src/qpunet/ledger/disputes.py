@@ -4,10 +4,17 @@ import msgspec
 from msgspec.structs import replace
 
 from qpunet.ledger import audits, estimates, sampling
-from qpunet.ledger.entries import APPLIED, CommitBatch, CommitEstimateRun, Outcome, RefuteBatch
+from qpunet.ledger.entries import (
+    APPLIED,
+    CommitBatch,
+    CommitEstimateRun,
+    Outcome,
+    RecomputeConfiguration,
+    RefuteBatch,
+)
 from qpunet.ledger.errors import MismatchError, RejectionError
 from qpunet.ledger.model import Attestation, ConfigurationKey, EstimateStatus, PeerAudit
-from qpunet.ledger.replacements import recompute_configuration
+from qpunet.ledger.replacements import apply_recomputation, recompute_configuration
 from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.ledger.statuses import require_status
 from qpunet.spec.states import REFUTED_BATCH_REASON
@@ -57,10 +64,25 @@ def refute_batch(state: LedgerState, entry: RefuteBatch) -> Outcome:
     """Apply `entry`. A batch of another length has other shots, so it is not refuted."""
     index = entry.batch_index
     shot_count = require_status(state, entry.key).get_shot_count(index)
+    is_current = entry.recorded_digest in (None, state.get_recorded_digest(entry.key, index))
+    worker_ids = {entry.refuted_worker_id}
     for key in _list_holders(state, entry.key):
         has_other_digest = state.get_recorded_digest(key, index) not in (None, entry.shot_digest)
         if has_other_digest and require_status(state, key).get_shot_count(index) == shot_count:
+            if is_current:
+                worker_ids.add(audits.find_batch_worker(state, key, index))
             recompute_configuration(state, key, REFUTED_BATCH_REASON, is_refuted=True)
+    for worker_id in sorted(filter(None, worker_ids - state.refuted_workers.rows.keys())):
+        _refute_worker(state, worker_id, f"batch {index} of {format_row_key(entry.key)}")
+    return APPLIED
+
+
+def replace_plan(state: LedgerState, entry: RecomputeConfiguration) -> Outcome:
+    """Apply `entry`. Its worker is refuted even if the configuration has ended meanwhile."""
+    outcome, worker_id = apply_recomputation(state, entry), entry.refuted_worker_id
+    if worker_id is None or worker_id in state.refuted_workers.rows:
+        return outcome
+    _refute_worker(state, worker_id, f"plan of {format_row_key(entry.key)}")
     return APPLIED
 
 

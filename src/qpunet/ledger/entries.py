@@ -133,19 +133,29 @@ class RecomputeConfiguration(RequestEntry, frozen=True):
 
     Attributes:
         needs_host_plan: the plan is a worker's, and a host cannot use it.
+        refuted_worker_id: that worker, if the host has computed other values than the plan's.
     """
 
     key: ConfigurationKey
     reason: str
     needs_host_plan: bool = False
+    refuted_worker_id: str | None = None
 
 
 class RefuteBatch(RequestEntry, frozen=True):
-    """Recomputes each configuration that shares a batch of `key`, unless it has `shot_digest`."""
+    """Recomputes each configuration that shares a batch of `key`, unless it has `shot_digest`.
+
+    Attributes:
+        recorded_digest: of the batch when its replay began. If the batch has another one by now,
+            `shot_digest` may be that of a former plan, and refutes no recorded batch's worker.
+        refuted_worker_id: a worker whose repetition of the batch was dropped, and is wrong.
+    """
 
     key: ConfigurationKey
     batch_index: int
     shot_digest: str
+    recorded_digest: str | None = None
+    refuted_worker_id: str | None = None
 
 
 class ReuseConfiguration(_Entry, frozen=True):

@@ -133,6 +133,8 @@ class BatchFormat(NamedTuple):
     qpu_count: int
     reuse_key: str | None
     planner_id: str | None
+    needs_audit: bool
+    stream_key: int
 
 
 class ConfigurationStatus(msgspec.Struct, frozen=True):
@@ -239,6 +241,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
         has_worker_plan: whether a worker compiled its plan. It is False in format 5.
         can_confirm: whether an equal result passes its audit. It is True in format 5.
         is_unverified: its worker was not verified in its sweep. It is False before format 7.
+        is_attributed: a new batch gets a row in `batch_workers`. It is False before format 8.
     """
 
     worker_id: str | None
@@ -250,6 +253,7 @@ class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_worker_plan: bool = False
     can_confirm: bool = True
     is_unverified: bool = False
+    is_attributed: bool = False
 
 
 class Audit(msgspec.Struct, frozen=True, array_like=True):

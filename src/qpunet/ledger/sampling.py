@@ -79,6 +79,8 @@ def commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
     status = replace(status, state="running", batch_size=plan.batch_size)
     status = reuse.copy_prefix(state, status, plan.reuse_key)
     update_status(state, status)
+    if status.prefix_length and plan.needs_audit:
+        audits.open_batch_audit(state, status, audits.PLAN_AUDIT)
     for batch_index, batch in reuse.iterate_next_batches(state, status, plan.reuse_key):
         if _is_complete(state, status):
             break
@@ -110,8 +112,10 @@ def reuse_configuration(state: LedgerState, entry: ReuseConfiguration) -> Outcom
     status, plan = require_status(state, entry.key), state.get_plan(entry.source)
     if status.state != "queued" or plan is None or not reuse.can_complete(state, status, plan):
         return DUPLICATE
+    if plan.needs_audit and audits.has_unaudited_plan(state, entry.source):
+        return DUPLICATE
     has_decoder = plan.decoder_digest in state.blob_references.rows
-    commit_plan(state, CommitPlan(entry.key, plan))
+    commit_plan(state, CommitPlan(entry.key, replace(plan, needs_audit=False)))
     if not has_decoder:
         estimates.retain_decoder(state, entry.key, None)
     return APPLIED
@@ -157,6 +161,9 @@ def commit_batch(
     if audit:
         audits.mark_worker_results(state, batch_format.reuse_key or format_row_key(key))
         audits.open_batch_audit(state, status, audit)
+        if audit.recorded.is_attributed and (worker_id := audit.recorded.worker_id):
+            digest = entry.result.shot_digest
+            audits.record_batch_worker(state, batch_format, batch_index, digest, worker_id)
     store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
     return APPLIED
 
@@ -218,6 +225,10 @@ def _reuse_batch(
 ) -> ConfigurationStatus:
     if audit := audits.find_unaudited_origin(state, batch):
         audits.open_batch_audit(state, status, audit)
+    elif batch_index == audits.PLAN_AUDIT.index:
+        batch_format = state.get_batch_format(status.key)
+        if batch_format and batch_format.needs_audit:
+            audits.open_batch_audit(state, status, audits.PLAN_AUDIT)
     return _add_batch(state, status, batch_index, batch.result, batch.counters)
 
 

@@ -59,6 +59,7 @@ class LedgerState:
         audits: by audits key and worker ID. See `qpunet.ledger.audits`.
         worker_results: the reuse keys, row keys and runs keys under which a worker has committed,
             each with the configurations that have ended since.
+        batch_workers: by stream key and page index, the worker of each batch index and digest.
         unaudited_keys: by worker ID, the configurations that have ended with its audit open.
         peer_audits: by `format_worker_pair` of the two workers that agreed.
         refuted_workers: by worker ID, why its results are no longer accepted.
@@ -104,6 +105,7 @@ class LedgerState:
         self.shared_counts = ResidentTable("shared_counts", int, source)
         self.audits = Table("audits", dict[str, Audit], source, cache)
         self.worker_results = Table("worker_results", tuple[ConfigurationKey, ...], source, cache)
+        self.batch_workers = Table("batch_workers", dict[str, str], source, cache)
         self.unaudited_keys = Table("unaudited_keys", tuple[ConfigurationKey, ...], source, cache)
         self.peer_audits = Table("peer_audits", tuple[PeerAudit, ...], source, cache)
         self.refuted_workers = ResidentTable("refuted_workers", str, source)
@@ -202,7 +204,12 @@ class LedgerState:
         batch_format = self.batch_formats.get(key)
         if batch_format is None and (plan := self.get_plan(key)):
             batch_format = BatchFormat(
-                plan.program_digest, plan.qpu_count, plan.reuse_key, plan.planner_id
+                plan.program_digest,
+                plan.qpu_count,
+                plan.reuse_key,
+                plan.planner_id,
+                plan.needs_audit,
+                plan.stream_key,
             )
             if key in self.active_statuses:
                 self.batch_formats[key] = batch_format

@@ -99,7 +99,7 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
             case DiscardPlan():
                 return sampling.discard_plan(state, entry.key)
             case RecomputeConfiguration():
-                return replacements.apply_recomputation(state, entry)
+                return disputes.replace_plan(state, entry)
             case RefuteBatch():
                 return disputes.refute_batch(state, entry)
             case ReuseConfiguration():

@@ -50,5 +50,6 @@ def attest_result(
         has_worker_plan=plan.planner_id is not None,
         can_confirm=is_audit or worker_id is None,  # Any worker may repeat a straggler.
         is_unverified=is_unverified,
+        is_attributed=True,
     )
     return replace(entry, attestation=attestation)

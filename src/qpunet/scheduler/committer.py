@@ -9,6 +9,8 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from qpunet.errors import StorageFullError, UnavailableError
 from qpunet.ledger.entries import (
     CommitBatch,
@@ -19,6 +21,7 @@ from qpunet.ledger.entries import (
     Outcome,
     RefuteBatch,
 )
+from qpunet.ledger.statuses import require_status
 from qpunet.network.concurrency import Notifier, TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.spec.plans import ConfigurationKey
@@ -147,17 +150,22 @@ class Committer:
                     await self._settle_mismatch(entry)
 
     async def _settle_mismatch(self, entry: CommitBatch) -> None:
-        """Refute the recorded batch if a replay gives the shots of a worker's differing one."""
+        """Let a replay decide between the recorded batch and a worker's differing one."""
         state, key, index = self._host.state, entry.key, entry.batch_index
         digest, new_digest = state.get_recorded_digest(key, index), entry.result.shot_digest
         if digest is None or digest == new_digest or state.is_being_replaced(key):
             return
+        if entry.discard_count not in (None, require_status(state, key).discard_count):
+            return  # The batch is of a former plan.
+        refutation = RefuteBatch(key, index, new_digest, digest, request_id=secrets.token_hex(16))
         if await self._verify(key, index, digest):
             fields = {"configuration": key}
             _logger.warning("a replay confirms the committed batch %d", index, extra=fields)
+            if worker_id := entry.attestation and entry.attestation.worker_id:
+                refutation = replace(refutation, shot_digest=digest, refuted_worker_id=worker_id)
+                await self.append_entry(refutation)
         elif await self._verify(key, index, new_digest):
-            request_id = secrets.token_hex(16)
-            await self.append_entry(RefuteBatch(key, index, new_digest, request_id=request_id))
+            await self.append_entry(refutation)
 
     def _take_shared_bytes(self, size: int) -> bool:
         """Return whether results of `size` bytes are within the rate at which they are shared."""

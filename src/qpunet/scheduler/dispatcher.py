@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from qpunet.errors import UnavailableError
 from qpunet.leases.reports import Prepared
-from qpunet.ledger.audits import has_unaudited_plan
+from qpunet.ledger.audits import get_planner_id, has_unaudited_plan
 from qpunet.ledger.entries import EndConfiguration, EndEstimate, Entry, RecomputeConfiguration
 from qpunet.ledger.reuse import find_batch
 from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.estimate_publisher import EstimatePublisher
-from qpunet.scheduler.failures import Verdict
+from qpunet.scheduler.failures import Restriction, Verdict
 from qpunet.scheduler.ledger_feed import LedgerFeed
 from qpunet.scheduler.protocol import (
     HOST_TIMEOUT_S,
@@ -164,13 +164,17 @@ class Dispatcher:
     async def _end_work(self, work: Work, verdict: Verdict) -> None:
         """If this fails, the scheduler's next review repeats the verdict."""
         if not work.has_ended:
-            is_host_verdict = bool(work.restriction and work.restriction.verdict)
-            await self._end_key(work.key, work.phase, verdict, is_host_verdict)
+            await self._end_key(work.key, work.phase, verdict, work.restriction)
 
     async def _end_key(
-        self, key: ConfigurationKey, phase: Phase, verdict: Verdict, is_host_verdict: bool = False
+        self,
+        key: ConfigurationKey,
+        phase: Phase,
+        verdict: Verdict,
+        restriction: Restriction | None = None,
     ) -> None:
         (state, reason), request_id = verdict, secrets.token_hex(16)
+        is_host_verdict = restriction and restriction.verdict
         may_blame_plan = phase == "sample" or (is_host_verdict and state == "failed")
         entry: Entry
         if state == "obsolete":
@@ -178,6 +182,8 @@ class Dispatcher:
         elif may_blame_plan and has_unaudited_plan(self._host.state, key):
             reason = REJECTED_PLAN_REASON
             entry = RecomputeConfiguration(key, reason, needs_host_plan=True, request_id=request_id)
+            if restriction and restriction.refutes_planner:
+                entry = replace(entry, refuted_worker_id=get_planner_id(self._host.state, key))
         elif phase == "sample":
             entry = EndConfiguration(key, state, reason)
         else:

@@ -54,6 +54,7 @@ class Restriction:
         needs_host: workers have failed, and a host is to check that.
         reason: that of the last failure.
         verdict: a host's. No machine gets the work after it.
+        refutes_planner: as in a host's `MemberFailed`. Other verdicts may not be a worker's fault.
     """
 
     decoder: str | None = None
@@ -73,6 +74,7 @@ class Restriction:
     needs_host: bool = False
     reason: str | None = None
     verdict: Verdict | None = None
+    refutes_planner: bool = False
 
     def allows(self, machine: Machine, now: float) -> bool:
         """Return whether `machine` may get the work at the time `now`."""
@@ -130,6 +132,7 @@ class Restriction:
             self.unchecked_count += not failure.required_memory_bytes
             return
         self.host_reason = failure.reason
+        self.refutes_planner |= failure.refutes_planner
         if failure.cause != "unsupported":
             self.verdict = self.verdict or Verdict(failure.cause, failure.reason)
 

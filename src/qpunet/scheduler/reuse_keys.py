@@ -21,7 +21,7 @@ _KEYS_WITHOUT_EFFECT_ON_PLAN = ("shots", "max_errors", "label", "estimate")
 
 
 class _ResultValues(msgspec.Struct, frozen=True):
-    """What results take from `Plan.summary_json`. Reused batches open no plan audit."""
+    """What results take from `Plan.summary_json`."""
 
     tick_s: float | None = None
     sum_unit_s: float | None = None

@@ -113,6 +113,7 @@ class SessionLease:
         self._plan_source: Plan | None = None
         self._source_planner_id: str | None = None
         """The worker that compiled `_plan_source`, unless that plan has passed its audit."""
+        self._has_own_cut = False
         self._stored_digest: str | None = None
         self._model = b""
         self._search_key = assignment.search_key
@@ -226,9 +227,11 @@ class SessionLease:
         source_key = find_plan_source(state, key, self._get_decoder_version(key))
         if status and status.state == "queued" and source_key and not self.assignment.is_fresh:
             plan = self._load_plan_source(source_key)
-            if plan and can_complete(state, status, plan):
+            needs_audit = bool(plan and plan.needs_audit and self._source_planner_id)
+            if plan and not needs_audit and can_complete(state, status, plan):
                 await append_entry(ReuseConfiguration(key, source_key))
             elif plan and plan.decoder_digest in state.blob_references.rows:
+                plan = replace(plan, needs_audit=needs_audit)
                 await self._gateway.host.append(CommitPlan(key, renew_reuse_key(state, plan)))
 
     def _load_plan_source(self, key: ConfigurationKey) -> Plan | None:
@@ -259,6 +262,10 @@ class SessionLease:
             self._load_plan_source(assignment.plan_source)
         member = self._members[key] = _Member(build_source(state, key), None, ())
         labelled = self._gateway.search_results.get(assignment.search_key or "")
+        has_worker_search = labelled and not get_usable_search_result(labelled, False)
+        self._has_own_cut = not (
+            self._source_planner_id if self._plan_source else has_worker_search
+        )
         self._send_order(
             PlanLease(
                 assignment.lease_id,
@@ -412,6 +419,8 @@ class SessionLease:
             is_from_worker=planner_id is not None,
             decoder_version=self._get_decoder_version(source.key),
             planner_id=planner_id,
+            needs_audit=planner_id is not None,
+            has_own_cut=self._has_own_cut,
         )
         plan = add_reuse_keys(plan, source.configuration_json)
         entry = CommitPlan(source.key, renew_reuse_key(self._gateway.host.state, plan))

@@ -31,6 +31,8 @@ class Plan(msgspec.Struct, frozen=True):
         is_from_worker: no host has compiled it, so it is discarded if it turns out to be unusable.
         decoder_version: of an optional decoder's package. Only machines that have it run batches.
         planner_id: the ID of the worker that compiled it.
+        needs_audit: even reused batches open its audit. It is False before ledger format 8.
+        has_own_cut: no unaudited search result or plan of a worker was an input of `planner_id`.
     """
 
     serialized_plan: bytes = msgspec.field(name="recipe")  # The key in stored ledgers.
@@ -47,3 +49,5 @@ class Plan(msgspec.Struct, frozen=True):
     is_from_worker: bool = False
     decoder_version: str | None = None
     planner_id: str | None = None
+    needs_audit: bool = False
+    has_own_cut: bool = False

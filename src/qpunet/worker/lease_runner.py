@@ -26,7 +26,12 @@ from qpunet.spec.optional_decoders import (
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
-from qpunet.worker.programs import ModelMismatchError, ProgramBuilder, read_compressed_model
+from qpunet.worker.programs import (
+    ModelMismatchError,
+    PlanMismatchError,
+    ProgramBuilder,
+    read_compressed_model,
+)
 from qpunet.worker.subprocess_tasks import BatchTask, EstimateRun, EstimateTask, LocalBatch
 from qpunet.worker.subprocesses import (
     CpuAccount,
@@ -158,8 +163,13 @@ class LeaseRunner:
             "estimate" if is_estimate else "run" if isinstance(self.lease, RunLease) else "compile"
         )
         reason = f"cannot {action}: {error}"
-        if isinstance(error, ModelMismatchError):
-            return create_report("unsupported", reason, has_other_model=True)
+        if isinstance(error, PlanMismatchError):
+            return create_report(
+                "unsupported",
+                reason,
+                has_other_model=isinstance(error, ModelMismatchError),
+                refutes_planner=error.refutes_planner,
+            )
         if isinstance(error, UnsupportedTaskError):
             return create_report("unsupported", reason, error.required_memory_bytes)
         if isinstance(error, TaskFailedError):

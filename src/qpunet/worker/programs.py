@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from qpunet.errors import UnavailableError
+from qpunet.errors import RefusalError, UnavailableError
 from qpunet.gangs.batch_program import ProgramUnavailableError
 from qpunet.leases.orders import AuditedSummary, PlanLease, Programs, Source
 from qpunet.network.compression import compress_blob, compute_digest, decompress_blob
@@ -34,10 +34,18 @@ _logger = logging.getLogger(__name__)
 
 _MAX_VERIFIED_PLAN_COUNT = 256
 _PREDICTION_TOLERANCE = 1e-6
-"""Relative. The last bits of `predicted_error_rate` may depend on the processor."""
+"""Relative. The last bits of a prediction may depend on the processor."""
 
 
-class ModelMismatchError(UnsupportedTaskError):
+class PlanMismatchError(UnsupportedTaskError):
+    """This machine computes another value than the plan's. See `MemberFailed.refutes_planner`."""
+
+    def __init__(self, message: str, refutes_planner: bool) -> None:
+        super().__init__(message)
+        self.refutes_planner = refutes_planner
+
+
+class ModelMismatchError(PlanMismatchError):
     """This machine builds another decoder model than that of the committed plan."""
 
 
@@ -58,23 +66,27 @@ async def _read_file(fetch_file: FileFetcher, digest: str | None) -> bytes | Non
     return content
 
 
-def _require_value(name: str, value: object, expected: object) -> None:
+def _require_value(name: str, value: object, expected: object, is_portable: bool = True) -> None:
     if value != expected:
-        raise UnsupportedTaskError(
-            f"this machine rebuilds {name} = {value}, but the committed plan has {expected}"
+        raise PlanMismatchError(
+            f"this machine rebuilds {name} = {value}, but the committed plan has {expected}",
+            refutes_planner=is_portable,
         )
 
 
 def _require_summary(rebuilt: AuditedSummary, committed: AuditedSummary, plan: Plan) -> None:
     for name, value in rebuilt.values.items():
-        match name, value, committed.values.get(name):
-            case "predicted_error_rate", float(rate), float(expected) if math.isclose(
-                rate, expected, rel_tol=_PREDICTION_TOLERANCE
-            ):
-                continue
         _require_value(name, value, committed.values.get(name))
     _require_value("batch_size", rebuilt.values["batch_size"], plan.batch_size)
     _require_value("timeline_digest", rebuilt.values["timeline_digest"], plan.timeline_digest)
+    for name in rebuilt.predictions | committed.predictions:
+        match rebuilt.predictions.get(name), committed.predictions.get(name):
+            case float(value), float(expected) if math.isclose(
+                value, expected, rel_tol=_PREDICTION_TOLERANCE
+            ):
+                continue
+            case value, expected:
+                _require_value(name, value, expected, is_portable=False)
 
 
 class ProgramBuilder:
@@ -169,11 +181,15 @@ class ProgramBuilder:
             task = replace(
                 task, output_directory=str(directory.path), extra_files=(), is_committed=True
             )
-            planned = await self._subprocesses.run(task, Compilation, account)
+            try:
+                planned = await self._subprocesses.run(task, Compilation, account)
+            except RefusalError as error:
+                raise PlanMismatchError(str(error), programs.plan.has_own_cut) from error
         if planned.program_digest != programs.plan.program_digest:
-            raise UnsupportedTaskError(
+            raise PlanMismatchError(
                 f"this machine plans programs with digest {planned.program_digest}, "
-                f"but the committed plan has {programs.plan.program_digest}"
+                f"but the committed plan has {programs.plan.program_digest}",
+                programs.plan.has_own_cut,
             )
 
     async def open_replay_programs(
@@ -239,13 +255,15 @@ class ProgramBuilder:
             )
             rebuilt = await self._subprocesses.run(task, Compilation, account)
             for part, digest, expected, error_type in (
-                ("programs", rebuilt.program_digest, plan.program_digest, UnsupportedTaskError),
+                ("programs", rebuilt.program_digest, plan.program_digest, PlanMismatchError),
                 ("decoder model", rebuilt.decoder_digest, plan.decoder_digest, ModelMismatchError),
             ):
                 if digest not in (None, expected):
                     raise error_type(
                         f"this machine rebuilds the {part} with digest {digest}, "
-                        f"but the committed plan has {expected}"
+                        f"but the committed plan has {expected}",
+                        # An audit rebuilds only portable models.
+                        refutes_planner=error_type is PlanMismatchError or summary is not None,
                     )
             _require_value("stream_key", rebuilt.stream_key, plan.stream_key)
             if summary:
