@@ -21,6 +21,26 @@ def get_state_directory() -> Path:
     return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "qpunet"
 
 
+def _get_temporary_cache_directory() -> Path:
+    return Path(tempfile.gettempdir(), f"qpunet-cache-{os.getuid()}")
+
+
+def _is_private(path: Path) -> bool:
+    status = path.lstat()  # The cache holds code, and anyone can create a temporary path.
+    return status.st_uid == os.getuid() and not stat.S_IMODE(status.st_mode) & 0o077
+
+
+def list_cache_directories() -> list[Path]:
+    """Return the directories that `get_cache_directory` may have returned to earlier processes."""
+    directories = []
+    with contextlib.suppress(RuntimeError):  # The user may have no home directory.
+        directories.append(get_home_cache_directory())
+    with contextlib.suppress(OSError):
+        if _is_private(substitute := _get_temporary_cache_directory()):
+            directories.append(substitute)
+    return directories
+
+
 def get_cache_directory() -> Path:
     """Create and return a writable directory for compiled kernels and downloaded programs.
 
@@ -31,10 +51,9 @@ def get_cache_directory() -> Path:
         directory.mkdir(parents=True, exist_ok=True)
         if os.access(directory, os.W_OK):
             return directory
-    substitute = Path(tempfile.gettempdir(), f"qpunet-cache-{os.getuid()}")
+    substitute = _get_temporary_cache_directory()
     substitute.mkdir(0o700, exist_ok=True)
-    status = substitute.lstat()  # The cache holds code, and anyone can create this path.
-    if status.st_uid != os.getuid() or stat.S_IMODE(status.st_mode) & 0o077:
+    if not _is_private(substitute):
         raise QpunetError(
             f"{directory} cannot be written, and {substitute} is not private to this user; "
             "set XDG_CACHE_HOME to a writable directory"

@@ -6,6 +6,7 @@ import shutil
 import socket
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
@@ -14,7 +15,12 @@ from qpunet.deployment import launcher
 from qpunet.deployment.administration import back_up_cluster
 from qpunet.deployment.backup import restore_backup
 from qpunet.deployment.machine import DataDirectory
+from qpunet.deployment.replaced_authorities import record_revocations
+from qpunet.ledger.database import Database
+from qpunet.ledger.entries import RevokeUser
 from qpunet.ledger.model import hash_token
+from qpunet.ledger.records import Record
+from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.network.identity import JoinFile, read_document
 from tests.deployment.test_data_directory import (
     ADDRESS,
@@ -173,7 +179,6 @@ def wait_until_revoked(root):
     wait_until(is_revoked, 15)
 
 
-@pytest.mark.xfail(reason="fetched revocations are kept only in memory")
 def test_revocation_fetched_without_a_quorum_survives_a_restart(tmp_path):
     machines, _ = create_backup_with_user(tmp_path)
     run_command("--config", tmp_path / "first" / "client.toml", "user", "revoke", "alice")
@@ -194,7 +199,6 @@ def test_revocation_fetched_without_a_quorum_survives_a_restart(tmp_path):
     wait_until_revoked(tmp_path)
 
 
-@pytest.mark.xfail(reason="a former host reports only its checkpoint")
 def test_former_host_reports_a_revocation_after_its_checkpoint(tmp_path):
     machines, token_hash = create_backup_with_user(tmp_path)
     machines.stop_host("second")
@@ -204,4 +208,35 @@ def test_former_host_reports_a_revocation_after_its_checkpoint(tmp_path):
     machines.restore_cluster(7420)
     with pytest.raises(QpunetError, match="has replaced the one in"):
         machines.start_host("second")
+    wait_until_revoked(tmp_path)
+
+
+def test_former_host_reports_the_revocations_that_its_log_would_apply(tmp_path):
+    """A follower that crashes before it learns of a commit has the record only in its log."""
+    machines, token_hash = create_backup_with_user(tmp_path)
+    machines.stop_host("second")
+    machines.stop_host("first")
+    rejected_entry = RevokeUser("admin", keeps_administrator=True)
+    with closing(Database(tmp_path / "second/second/ledger" / DATABASE_NAME)) as database:
+        *_, last = database.iterate_records(0)
+        entries = [rejected_entry, RevokeUser("alice", token_hash)]
+        record = Record.create(last.id, last.term, "first", entries)
+        database.write_records(record.position.index, [record])
+    machines.restore_cluster(7420)
+    with pytest.raises(QpunetError, match="has replaced the one in"):
+        machines.start_host("second")
+    wait_until_revoked(tmp_path)
+    with Client(tmp_path / "first" / "client.toml") as client:
+        assert client.request("GET", "/v1/account").json()["name"] == "admin"
+
+
+def test_joining_host_repeats_the_revocations_that_its_machine_recorded(tmp_path):
+    machines, token_hash = create_backup_with_user(tmp_path)
+    machines.stop_host("second")
+    machines.stop_host("first")
+    certificate = read_join_file(tmp_path / "second")["authority"]["certificate"]
+    machines.call_on_machine("second", record_revocations, certificate, frozenset({token_hash}))
+    shutil.rmtree(tmp_path / "second")
+    machines.restore_cluster(7420)
+    machines.create_host("second", 7430, tmp_path / "restored" / "join.json")
     wait_until_revoked(tmp_path)

@@ -1,35 +1,58 @@
 """Restores on a machine whose revocation records are incomplete or come from a trial restore."""
 
 import shutil
+import tempfile
 from contextlib import suppress
 
 import pytest
 
-from qpunet.deployment.replaced_authorities import record_revocations
+from qpunet.deployment.replaced_authorities import read_recorded_revocations, record_revocations
 from qpunet.ledger.model import hash_token
+from tests.deployment.test_data_directory import IDLE_SIZE
 from tests.deployment.test_outdated_restore_inputs import list_user_names, write_source_file
 from tests.deployment.test_restore_sequences import Operator
+from tests.deployment.test_revoked_access import read_join_file
+from tests.support.cluster import RunningCluster
 
 
 @pytest.fixture
 def operator(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     operator = Operator(tmp_path, 0)
     write_source_file(operator.backups[0], operator.directories[0])
     return operator
 
 
-@pytest.mark.xfail(reason="no record of the revocation remains", strict=True)
-def test_user_stays_revoked_with_an_unwritable_state_directory(operator, tmp_path, monkeypatch):
+@pytest.mark.parametrize("cache_name", ["cache", "unwritable"])
+def test_user_stays_revoked_with_an_unwritable_state_directory(
+    operator, tmp_path, monkeypatch, cache_name
+):
     [backup], [host], [name] = operator.backups, operator.remote_hosts, operator.revoked_names
     certificate = host.credentials.ca_path.read_text()
     (tmp_path / "unwritable").touch()  # Unlike permissions, a file also stops root's writes.
     with monkeypatch.context() as environment, suppress(OSError):  # An agent only logs the error.
         environment.setenv("XDG_STATE_HOME", str(tmp_path / "unwritable"))
+        environment.setenv("XDG_CACHE_HOME", str(tmp_path / cache_name))
         record_revocations(certificate, frozenset({hash_token(name)}))
     shutil.rmtree(operator.directories.pop())
     restored_host = operator.create_member(operator.restore_backup(backup, None))
     assert list_user_names(restored_host) == {"admin"}
+
+
+def test_revocation_is_recorded_before_it_is_acknowledged(tmp_path):
+    with RunningCluster(tmp_path, IDLE_SIZE) as cluster:
+        certificate = read_join_file(tmp_path)["authority"]["certificate"]
+        for index in range(3):
+            cluster.add_user("alice")
+            cluster.client.request("DELETE", "/v1/users/alice")
+            assert len(read_recorded_revocations(certificate)) == index + 1
+        for index in range(3):
+            cluster.client.create_worker_file(tmp_path / f"worker-{index}.toml")
+        for index, row in enumerate(cluster.client.list_worker_files()):
+            cluster.client.revoke_worker_file(row["id"])
+            assert len(read_recorded_revocations(certificate)) == index + 4
 
 
 @pytest.mark.xfail(reason="a trial restore cannot be told from a real one", strict=True)

@@ -15,6 +15,8 @@ replaced/
   <original's hash>.<predecessor count>-<key ID>   the directories of a registered cluster
   <original's hash>.<key ID>.unretired   a backup's cluster, whose hosts may still run
   <original's hash>.<key ID>.reported    a refusal has named the record of that cluster
+
+While the state directory cannot be written, the `.revoked` records go to the cache directory.
 """
 
 import fcntl
@@ -28,11 +30,12 @@ from pathlib import Path
 
 from qpunet.deployment.machine import DataDirectory
 from qpunet.durable_files import create_private_directory, write_durably
-from qpunet.errors import InvalidInputError, UnavailableError
+from qpunet.errors import InvalidInputError, QpunetError, UnavailableError
 from qpunet.network.identity import JOIN_FILE_NAME, JoinFile, Predecessor, read_document
 from qpunet.network.tls import read_key_id
-from qpunet.paths import get_state_directory
+from qpunet.paths import get_cache_directory, get_state_directory, list_cache_directories
 
+_RECORD_DIRECTORY_NAME = "replaced"
 _LOCK_TIMEOUT_S = 30.0
 _LOCK_POLL_INTERVAL_S = 0.02
 
@@ -40,11 +43,15 @@ _logger = logging.getLogger(__name__)
 
 
 def _get_record_directory() -> Path:
-    return get_state_directory() / "replaced"
+    return get_state_directory() / _RECORD_DIRECTORY_NAME
+
+
+def _hash_certificate(ca_certificate: str) -> str:
+    return hashlib.sha256(ca_certificate.encode()).hexdigest()
 
 
 def _get_record_path(ca_certificate: str) -> Path:
-    return _get_record_directory() / hashlib.sha256(ca_certificate.encode()).hexdigest()
+    return _get_record_directory() / _hash_certificate(ca_certificate)
 
 
 @contextmanager
@@ -131,11 +138,22 @@ def _read_token_hashes(record: Path) -> set[str]:
     return set()
 
 
+def _read_revocation_records(stem_pattern: str, modified_since: float = 0.0) -> set[str]:
+    directories = [directory / _RECORD_DIRECTORY_NAME for directory in list_cache_directories()]
+    with suppress(RuntimeError):  # The user may have no home directory.
+        directories.append(_get_record_directory())
+    token_hashes: set[str] = set()
+    for directory in directories:
+        with suppress(OSError):
+            for record in directory.glob(f"{stem_pattern}.revoked"):
+                if record.stat().st_mtime >= modified_since:
+                    token_hashes |= _read_token_hashes(record)
+    return token_hashes
+
+
 def read_recorded_revocations(ca_certificate: str) -> set[str]:
     """Return the token hashes that `record_revocations` has stored for `ca_certificate`."""
-    with suppress(RuntimeError):
-        return _read_token_hashes(_get_record_path(ca_certificate).with_suffix(".revoked"))
-    return set()
+    return _read_revocation_records(_hash_certificate(ca_certificate))
 
 
 def record_first_restore(backup_description: str) -> float:
@@ -151,19 +169,29 @@ def record_first_restore(backup_description: str) -> float:
 
 def read_all_recorded_revocations(modified_since: float = 0.0) -> set[str]:
     """Return the token hashes of each cluster that revoked one since Unix time `modified_since`."""
-    with suppress(OSError, RuntimeError):
-        paths = _get_record_directory().glob("*.revoked")
-        records = (path for path in paths if path.stat().st_mtime >= modified_since)
-        return {token_hash for record in records for token_hash in _read_token_hashes(record)}
-    return set()
+    return _read_revocation_records("*", modified_since)
+
+
+def _add_token_hashes(directory: Path, ca_certificate: str, token_hashes: frozenset[str]) -> None:
+    record = directory / f"{_hash_certificate(ca_certificate)}.revoked"
+    with _lock_records(directory, "revocations.lock"):  # A paused agent blocks no command.
+        if not token_hashes <= (recorded := _read_token_hashes(record)):
+            write_durably(record, "\n".join(sorted(recorded | token_hashes)).encode())
 
 
 def record_revocations(ca_certificate: str, token_hashes: frozenset[str]) -> None:
-    """Add `token_hashes` to the record of `ca_certificate`, which outlives data directories."""
-    path = _get_record_path(ca_certificate).with_suffix(".revoked")
-    with _lock_records(path.parent, "revocations.lock"):  # A paused agent blocks no command.
-        if not token_hashes <= (recorded := read_recorded_revocations(ca_certificate)):
-            write_durably(path, "\n".join(sorted(recorded | token_hashes)).encode())
+    """Add `token_hashes` to the record of `ca_certificate`, which outlives data directories.
+
+    A failure in the state directory is raised even if the cache directory has received the record,
+    because the user may delete the cache.
+    """
+    try:
+        _add_token_hashes(_get_record_directory(), ca_certificate, token_hashes)
+    except (OSError, RuntimeError, UnavailableError):
+        with suppress(OSError, RuntimeError, QpunetError):
+            directory = get_cache_directory() / _RECORD_DIRECTORY_NAME
+            _add_token_hashes(directory, ca_certificate, token_hashes)
+        raise
 
 
 def require_complete_lineage(predecessors: Sequence[Predecessor], remedy: str) -> None:

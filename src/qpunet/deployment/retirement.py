@@ -5,7 +5,6 @@ them, so a majority of them could accept sweeps and show counts of a separate hi
 """
 
 import asyncio
-import logging
 import ssl
 from collections.abc import Iterable
 from contextlib import suppress
@@ -16,26 +15,22 @@ from msgspec.structs import replace
 
 from qpunet.deployment.bootstrap import list_token_revocations
 from qpunet.deployment.machine import DataDirectory
-from qpunet.deployment.replaced_authorities import record_revocations
+from qpunet.deployment.token_revocations import read_stored_revocations, store_fetched_revocations
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.network.identity import HostIdentity, JoinFile, update_join_file
 from qpunet.network.members import Member
 from qpunet.network.methods import Method
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.host import LedgerHost
-from qpunet.replication.join_file import list_revoked_tokens
-from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S, LIST_MEMBERS
+from qpunet.replication.protocol.messages import LIST_MEMBERS
 
 RETIRE = Method("retire", str, NoneType)
 """The request is the address of a restored host."""
 
 LIST_REVOKED_TOKENS = Method("list_revoked_tokens", NoneType, frozenset[str])
 
-_EXPORT_RETRY_DELAY_S = 10.0
 _CALL_INTERVAL_S = 0.5
 CALL_TIMEOUT_S = 2.0
-
-_logger = logging.getLogger(__name__)
 
 
 class _PredecessorEndpoint(RpcEndpoint):
@@ -51,26 +46,6 @@ class _PredecessorEndpoint(RpcEndpoint):
 def require_not_retired(data_directory: Path) -> None:
     """Raise if a restored cluster has retired the hosts of `data_directory`."""
     DataDirectory(data_directory).require_not_retired()
-
-
-async def export_revocations(host: LedgerHost, identity: HostIdentity) -> None:
-    """Record each revocation for a restore that cannot find this data directory."""
-
-    def record_for_lineage(tokens: frozenset[str]) -> None:
-        for cluster in identity.predecessors:
-            record_revocations(cluster.ca_certificate, tokens)
-        record_revocations(identity.credentials.ca_path.read_text(errors="replace"), tokens)
-
-    recorded_tokens: frozenset[str] = frozenset()
-    while True:
-        if (tokens := list_revoked_tokens(host.state)) != recorded_tokens:
-            try:
-                await asyncio.to_thread(record_for_lineage, tokens)
-                recorded_tokens = tokens
-            except (OSError, RuntimeError, UnavailableError) as error:
-                _logger.warning("cannot store the revocations in the state directory: %s", error)
-                await asyncio.sleep(_EXPORT_RETRY_DELAY_S)
-        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
 
 
 def _add_former_members(identity: HostIdentity, members: Iterable[Member]) -> set[Member]:
@@ -123,6 +98,7 @@ async def retire_predecessors(host: LedgerHost, identity: HostIdentity) -> None:
                 start_calls(await asyncio.to_thread(_add_former_members, identity, peers.values()))
                 tokens = await rpc.call(member, LIST_REVOKED_TOKENS, None, CALL_TIMEOUT_S)
                 tasks.create_task(repeat_revocations(tokens))
+                await asyncio.to_thread(store_fetched_revocations, identity, tokens)
                 return await rpc.call(member, RETIRE, identity.address, CALL_TIMEOUT_S)
             await asyncio.sleep(_CALL_INTERVAL_S)
 
@@ -133,5 +109,6 @@ async def retire_predecessors(host: LedgerHost, identity: HostIdentity) -> None:
             async with asyncio.TaskGroup() as tasks:
                 start_calls(m for cluster in identity.predecessors for m in cluster.members)
                 start_calls(await asyncio.to_thread(_add_former_members, identity, ()))
+                await repeat_revocations(await asyncio.to_thread(read_stored_revocations, identity))
         finally:
             await rpc.close()

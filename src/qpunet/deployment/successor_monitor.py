@@ -17,10 +17,11 @@ from typing import Any
 from qpunet.deployment.agent import Agent
 from qpunet.deployment.machine import DataDirectory
 from qpunet.deployment.retirement import CALL_TIMEOUT_S, LIST_REVOKED_TOKENS, RETIRE
+from qpunet.deployment.token_revocations import list_final_revocations, read_stored_revocations
 from qpunet.durable_files import write_durably
 from qpunet.errors import UnavailableError
 from qpunet.network.members import Member
-from qpunet.replication.join_file import list_revoked_tokens, read_join_request
+from qpunet.replication.join_file import read_join_request
 from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S
 
 _REMOVED_HOST_INTERVAL_S = 2.0
@@ -39,6 +40,7 @@ class SuccessorMonitor:
         self._uses_tls = agent.settings.uses_tls
         self._directory = directory
         self._tls_context = ssl.create_default_context(cafile=agent.identity.credentials.ca_path)
+        self._stored_revocations = read_stored_revocations(agent.identity)
         self._successor_address = ""
         self._retired = asyncio.Event()
         self._host.register(RETIRE, self._retire_directory)
@@ -68,7 +70,9 @@ class SuccessorMonitor:
             os.kill(watchdog_pid, signal.SIGTERM)
 
     async def _serve_revoked_tokens(self, _: None) -> frozenset[str]:
-        return list_revoked_tokens(self._host.state)
+        """Without a quorum, a restarted host's state is only its checkpoint."""
+        tokens = list_final_revocations(self._host.state, self._host.pending_records)
+        return tokens | self._stored_revocations
 
     async def _retire_directory(self, address: str) -> None:
         """The host stops even if the marker cannot be written. Its caller then keeps calling."""

@@ -22,6 +22,7 @@ from qpunet.ledger.entries import (
     SubmitSweep,
 )
 from qpunet.ledger.model import Position
+from qpunet.ledger.records import Record
 from qpunet.ledger.state import LedgerState
 from qpunet.network.concurrency import run_first
 from qpunet.network.identity import HostIdentity, lock_identity
@@ -123,6 +124,11 @@ class LedgerHost:
     def state(self) -> LedgerState:
         """The majority-durable state. It may be old: call `synchronize` before a client's read."""
         return self._driver.replica.state
+
+    @property
+    def pending_records(self) -> tuple[Record, ...]:
+        """The log after `state`. After a restart it can include acknowledged records."""
+        return tuple(self._driver.replica.pending)
 
     @property
     def leader_name(self) -> str | None:

@@ -29,6 +29,7 @@ async def _run_agent(directory: DataDirectory, name: str) -> None:
     from qpunet.deployment.agent import Agent
     from qpunet.deployment.join_refusals import monitor_join_refusals
     from qpunet.deployment.successor_monitor import SuccessorMonitor
+    from qpunet.deployment.token_revocations import export_revocations
     from qpunet.server.http_server import serve_http
 
     gc.freeze()
@@ -36,7 +37,7 @@ async def _run_agent(directory: DataDirectory, name: str) -> None:
     async def serve_clients() -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(retirement.retire_predecessors(agent.host, agent.identity))
-            tasks.create_task(retirement.export_revocations(agent.host, agent.identity))
+            tasks.create_task(export_revocations(agent.host, agent.identity))
             if not agent.settings.is_standalone:
                 tasks.create_task(monitor_join_refusals(agent))
             await successor_monitor.serve_until_retired(lambda: serve_http(agent))

@@ -4,6 +4,7 @@ import secrets
 
 from fastapi import APIRouter, HTTPException, Request, status
 
+from qpunet.deployment.token_revocations import flush_revocations
 from qpunet.ledger.entries import UNKNOWN_USER, AddUser, RevokeUser
 from qpunet.ledger.model import User, hash_token
 from qpunet.server import models
@@ -57,3 +58,4 @@ async def revoke_user(agent: AgentDependency, changes: ChangesDependency, name: 
         raise HTTPException(status.HTTP_404_NOT_FOUND, f"no user has name {format_value(name)}")
     if outcome.status == "rejected":
         raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
+    await flush_revocations(agent.host, agent.identity)

@@ -9,6 +9,7 @@ from pydantic import BaseModel, Field, StrictFloat
 
 from qpunet.deployment.agent import Agent
 from qpunet.deployment.machine import format_endpoint
+from qpunet.deployment.token_revocations import flush_revocations
 from qpunet.ledger.entries import AddWorkerCredential, RevokeWorkerCredential
 from qpunet.ledger.model import hash_token
 from qpunet.ledger.worker_credentials import WorkerCredential
@@ -121,6 +122,7 @@ async def revoke_worker_file(
     for credential in agent.host.state.worker_credentials.rows.values():
         if credential.id == worker_file_id:
             await changes.append(RevokeWorkerCredential(credential.token_hash))
+            await flush_revocations(agent.host, agent.identity)
             return
     detail = f"no worker file has ID {format_value(worker_file_id)}"
     raise HTTPException(status.HTTP_404_NOT_FOUND, detail)
