@@ -208,7 +208,6 @@ def test_restore_revokes_a_worker_file_that_another_copy_revoked(tmp_path):
     assert "valid" not in states
 
 
-@pytest.mark.xfail(reason="the second trial records the revocation again")
 def test_second_trial_does_not_renew_the_first_trials_revocation(tmp_path):
     operator = Operator(tmp_path, 0)
     [backup], [name] = operator.backups, operator.revoked_names
@@ -226,3 +225,5 @@ def test_second_trial_does_not_renew_the_first_trials_revocation(tmp_path):
     launcher.stop_local_cluster(second_trial.data_directory)
     host = operator.create_member(operator.restore_backup(tmp_path / "later", None))
     assert list_user_names(host) == {"admin", name}
+    host = operator.create_member(operator.restore_backup(backup, None))
+    assert list_user_names(host) == {"admin"}  # The first trial's record still applies.

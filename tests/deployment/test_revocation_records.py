@@ -2,12 +2,15 @@
 
 import shutil
 import tempfile
+import time
 from contextlib import suppress
 
 import pytest
 
+from qpunet.deployment.bootstrap import append_bootstrap_record
 from qpunet.deployment.replaced_authorities import read_recorded_revocations, record_revocations
 from qpunet.ledger.model import hash_token
+from qpunet.ledger.replica import DATABASE_NAME
 from tests.deployment.test_data_directory import IDLE_SIZE
 from tests.deployment.test_outdated_restore_inputs import list_user_names, write_source_file
 from tests.deployment.test_restore_sequences import Operator
@@ -55,11 +58,29 @@ def test_revocation_is_recorded_before_it_is_acknowledged(tmp_path):
             assert len(read_recorded_revocations(certificate)) == index + 4
 
 
-@pytest.mark.xfail(reason="a trial restore cannot be told from a real one", strict=True)
-def test_backup_taken_before_a_revocation_in_a_trial_restore_keeps_the_user(operator):
-    [backup], [name] = operator.backups, operator.revoked_names
-    trial = operator.create_member(operator.restore_backup(backup, None))
-    record_revocations(trial.credentials.ca_path.read_text(), frozenset({hash_token(name)}))
-    shutil.rmtree(trial.data_directory)  # The original cluster outlives the trial.
+@pytest.mark.parametrize(
+    "trial_state_name",
+    [
+        "trial-state",
+        pytest.param(
+            "state",
+            marks=pytest.mark.xfail(reason="a trial cannot be told from a real one", strict=True),
+        ),
+    ],
+)
+def test_backup_taken_before_a_revocation_in_a_trial_restore_keeps_the_user(
+    operator, tmp_path, monkeypatch, trial_state_name
+):
+    [name] = operator.revoked_names
+    shutil.rmtree(operator.directories.pop())  # Its ledger has revoked the user too.
+    production = operator.create_member(operator.restore_backup(operator.backups[0], None))
+    backup = shutil.copytree(production.ledger_directory, tmp_path / "backup")
+    write_source_file(backup, production.data_directory, created_at=time.time())
+    with monkeypatch.context() as environment:
+        environment.setenv("XDG_STATE_HOME", str(tmp_path / trial_state_name))
+        trial = operator.create_member(operator.restore_backup(backup, None))
+        record_revocations(trial.credentials.ca_path.read_text(), frozenset({hash_token(name)}))
+    shutil.rmtree(trial.data_directory)
+    append_bootstrap_record(production.ledger_directory / DATABASE_NAME, [])  # It runs on.
     restored_host = operator.create_member(operator.restore_backup(backup, None))
     assert list_user_names(restored_host) == {"admin", name}

@@ -9,7 +9,11 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from qpunet.deployment.replaced_authorities import read_recorded_revocations, record_revocations
+from qpunet.deployment.replaced_authorities import (
+    read_inherited_revocations,
+    read_recorded_revocations,
+    record_revocations,
+)
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.ledger.entries import AddUser, AddWorkerCredential, RevokeUser, RevokeWorkerCredential
 from qpunet.ledger.model import Position
@@ -81,6 +85,7 @@ def store_fetched_revocations(identity: HostIdentity, tokens: frozenset[str]) ->
 
 def _record_for_lineage(identity: HostIdentity, tokens: frozenset[str]) -> bool:
     """Record `tokens` for the host's cluster and its predecessors. Return whether all succeeded."""
+    tokens -= read_inherited_revocations(identity.ledger_directory)
     certificates, errors = [cluster.ca_certificate for cluster in identity.predecessors], []
     try:
         certificates.append(identity.credentials.ca_path.read_text(errors="replace"))
