@@ -148,6 +148,28 @@ def _try_placing(builder: ClockBuilder, block: Array, extra_delay: float) -> boo
 
 
 @int64_kernel
+def _has_late_reset(builder: ClockBuilder, block: Array) -> bool:
+    """Return whether a state of `block` begins much nearer to its end than the block does.
+
+    Such a state can be timed from a later clock, and so with a smaller error.
+    """
+    keep_code_compact()
+    graph, progress = builder.graph, builder.progress
+    for task in block:
+        progress[task].max_offset = 0
+    longest, shortest = 0, np.inf
+    for task in block[::-1]:
+        time, has_state = progress[task].max_offset, False
+        for row in graph.dependencies[get_rows(graph, task)]:
+            before = progress[row.before]
+            before.max_offset = max(before.max_offset, time + row.offset)
+            has_state |= row.has_state
+        longest, shortest = max(longest, time), shortest if has_state else min(shortest, time)
+    state = builder.state[0]
+    return bool(longest - shortest > _LONG_PREPARATION_FACTOR * state.tolerance + state.protocol_time)
+
+
+@int64_kernel
 def _try_preparing(builder: ClockBuilder, block: Array, duration: int, user: int) -> bool:
     """Time `block` to end when the other predecessors of `user` do.
 
@@ -171,10 +193,11 @@ def _try_preparing(builder: ClockBuilder, block: Array, duration: int, user: int
     for task in block[::-1]:
         limit = min(limit, builder.progress[task].deadline + max_lateness - times[task].offset)
         last_limit = limit if task == block[-1] else last_limit
-    if limit < last_limit - builder.state[0].tolerance:
+    tolerance = builder.state[0].tolerance
+    if limit < last_limit - tolerance or _has_late_reset(builder, block):
         clocks.discard_inputs(builder)
         return False
-    is_long = duration > _LONG_PREPARATION_FACTOR * builder.state[0].tolerance
+    is_long = duration > _LONG_PREPARATION_FACTOR * tolerance
     builder.state[0].has_long_preparation |= is_long
     max_overlap = float(duration * (is_long and builder.state[0].prefetch))
     clock, gap, _ = _find_earlier_clock(builder, use_clock, limit, max_overlap)
@@ -195,6 +218,8 @@ def _prepare_in_parts(builder: ClockBuilder, rows: slice, duration: int, user: i
     for task in block:
         progress[task].remaining_time = duration
     for task in block[::-1]:
+        if progress[task].remaining_time > clock_times[own.ready_clock] + own.ready_offset:
+            own.ready_clock, own.ready_offset = 0, progress[task].remaining_time
         for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
             before, time = progress[row.before], progress[task].remaining_time + row.offset
             before.remaining_time = max(before.remaining_time, time)
