@@ -202,15 +202,22 @@ def evaluate_routing(
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
     pair_routes = measure_routes(protocols, hardware)
-    graph, pools, schedule = schedule_circuit(
-        protocols, pair_routes, hardware, options.prefetch, cache_directory
-    )
-    pairs = graph.tasks["pair"][schedule.request_tasks]
-    routes = order_routes(protocols, pairs, hardware)._replace(
-        pair_times=pair_routes.pair_times[pairs], pair_deviations=pair_routes.pair_deviations[pairs]
-    )
-    problem = TimingProblem(hardware, graph.tasks, schedule, routes, pools, options.prefetch)
-    waiting, pilot = _simulate_waits(protocols, graph, problem)
+    mean_times = np.empty(0)
+    while True:
+        graph, pools, schedule = schedule_circuit(
+            protocols, pair_routes, hardware, options.prefetch, mean_times, cache_directory
+        )
+        pairs = graph.tasks["pair"][schedule.request_tasks]
+        routes = order_routes(protocols, pairs, hardware)._replace(
+            pair_times=pair_routes.pair_times[pairs],
+            pair_deviations=pair_routes.pair_deviations[pairs],
+        )
+        problem = TimingProblem(hardware, graph.tasks, schedule, routes, pools, options.prefetch)
+        waiting, pilot = _simulate_waits(protocols, graph, problem)
+        if not schedule.needs_mean_times:
+            break
+        ticks = pilot.traced_clocks[schedule.task_times["clock"][schedule.request_tasks]]
+        mean_times = ticks.mean(axis=1)[np.argsort(pairs)] * pilot.tick
     return Evaluation(
         circuit, hardware, routing, protocols, graph, schedule, routes, waiting, pilot
     )

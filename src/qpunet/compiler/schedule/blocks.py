@@ -86,17 +86,20 @@ def _extend_path(builder: ClockBuilder) -> None:
                 earlier, offset = previous, state.protocol_time
         else:
             row.overlap += min((pair_time + offset) / 2, pair_time)
+    if state.has_mean_times:
+        first, means = builder.path[0].clock, builder.mean_times
+        row.overlap = times[first] - times[earlier] - (means[first] - means[earlier])
     row.clock, row.gap = earlier, last.gap + offset
     state.path_length += 1
 
 
 @int64_kernel
 def _find_earlier_clock(
-    builder: ClockBuilder, clock: int, limit: float, max_overlap: float
-) -> tuple[int, int, float]:
+    builder: ClockBuilder, clock: int, limit: float, min_overlap: float, max_overlap: float
+) -> tuple[int, int, float, float]:
     """Go back from `clock` through what it waits for, to a clock that can be read by `limit`.
 
-    Returns the `clock`, `gap` and `deviation` of its `PATH` row.
+    Returns the fields of its `PATH` row, with `overlap` within the given bounds.
     """
     keep_code_compact()
     path, state = builder.path, builder.state[0]
@@ -106,7 +109,7 @@ def _find_earlier_clock(
     while start < stop:
         row = path[index]
         time = builder.clock_times[row.clock] + clocks.get_min_offset(builder, row.clock)
-        if row.clock == 0 or time + min(row.overlap, max_overlap) <= limit:
+        if row.clock == 0 or time + min(max(row.overlap, min_overlap), max_overlap) <= limit:
             stop = index
         else:
             start = index + 1
@@ -114,7 +117,8 @@ def _find_earlier_clock(
             _extend_path(builder)
             stop = state.path_length
         index = (start + stop) // 2
-    return path[start].clock, path[start].gap, path[start].deviation
+    row = path[start]
+    return row.clock, row.gap, row.deviation, min(max(row.overlap, min_overlap), max_overlap)
 
 
 @int64_kernel
@@ -199,13 +203,23 @@ def _try_preparing(builder: ClockBuilder, block: Array, duration: int, user: int
         return False
     is_long = duration > _LONG_PREPARATION_FACTOR * tolerance
     builder.state[0].has_long_preparation |= is_long
-    max_overlap = float(duration * (is_long and builder.state[0].prefetch))
-    clock, gap, _ = _find_earlier_clock(builder, use_clock, limit, max_overlap)
+    min_overlap, max_overlap = 0.0, float(duration * (is_long and builder.state[0].prefetch))
+    if is_long and builder.state[0].has_mean_times:
+        has_earlier_use = limit < use_time - duration - tolerance
+        min_overlap, max_overlap = 0.0 if has_earlier_use else -np.inf, np.inf
+    clock, gap, _, overlap = _find_earlier_clock(
+        builder, use_clock, limit, min_overlap, max_overlap
+    )
+    # Where pairs take longer than their rough times, a later clock is as early as `limit`.
+    rough_time = builder.clock_times[clock]
+    builder.clock_times[clock] += min(overlap, 0.0)
     offset, max_offset = gap + use_offset - duration, limit - builder.clock_times[clock]
     if offset > max_offset + 1:  # Only multiples of a duration keep the clock tick long.
         offset = int(max_offset // protocol_time) * protocol_time if protocol_time else 0
     clocks.add_input(builder, clock, max(offset, clocks.get_min_offset(builder, clock)), False)
-    return clocks.try_block(builder, block, -1, max_lateness)
+    is_placed = clocks.try_block(builder, block, -1, max_lateness)
+    builder.clock_times[clock] = rough_time
+    return is_placed
 
 
 @int64_kernel
@@ -273,7 +287,7 @@ def _place_with_preparations(builder: ClockBuilder, task: int, start: int) -> No
             duration = max(duration, builder.progress[row.before].preparation_time)
     clock, offset = _find_use(builder, task)
     limit = builder.clock_times[clock] + offset - duration
-    deviation = _find_earlier_clock(builder, clock, limit, 0.0)[2] if duration else 0.0
+    deviation = _find_earlier_clock(builder, clock, limit, 0.0, 0.0)[2] if duration else 0.0
     if not _try_placing(builder, block, deviation * _MAX_PREPARATION_DELAY):
         _place_preparations(builder, task, start)
         _try_placing(builder, builder.block[collect_block(builder, task, start)], 0.0)
@@ -380,9 +394,11 @@ def _schedule_remote_task(builder: ClockBuilder, task: int, request: int) -> Non
 
 
 @leaf_kernel
-def _assign_clocks(builder: ClockBuilder, order: Array, request_order: RequestOrder) -> None:
+def _assign_clocks(
+    builder: ClockBuilder, order: Array, request_order: RequestOrder, mean_times: Array
+) -> None:
     tasks, times, progress = builder.graph.tasks, builder.schedule.task_times, builder.progress
-    request, ready_times = 0, request_order.ready_times
+    request, ready_times, is_postponed = 0, request_order.ready_times, request_order.is_postponed
     for task in order:
         if tasks[task].pair < 0:
             _schedule_local_task(builder, task)
@@ -390,6 +406,10 @@ def _assign_clocks(builder: ClockBuilder, order: Array, request_order: RequestOr
             if ready_times[request] > 0:
                 _choose_ready_time(builder, task, ready_times[request], request_order)
             _schedule_remote_task(builder, task, request)
+            if len(mean_times):
+                clock, pair = times[task].clock, tasks[task].pair
+                builder.mean_times[clock] += builder.pair_times[pair] * is_postponed[task]
+                builder.mean_times[clock] = max(builder.mean_times[clock], mean_times[pair])
             request += 1
             if tasks[task].release_task >= 0:
                 releaser = progress[tasks[task].release_task]
@@ -481,6 +501,15 @@ def _rank_tasks(
     return keys
 
 
+def compute_longest_preparation(graph: TaskGraph) -> int:
+    """Return the picoseconds of the longest chain of local preparations that is used."""
+    count = len(graph.tasks)
+    is_fresh, is_used = find_fresh_tasks(graph.tasks, graph.dependencies)
+    progress = np.zeros(count, clocks.PROGRESS)
+    _find_preparations(graph, np.zeros(count), is_fresh, np.ones(count, bool), 0, progress)
+    return int(progress["preparation_time"][progress["is_preparation"] & is_used].max(initial=0))
+
+
 def assign_clocks(
     graph: TaskGraph,
     order: RequestOrder,
@@ -488,6 +517,7 @@ def assign_clocks(
     pair_deviations: Array,
     times: tuple[int, int, int],
     prefetch: bool,
+    mean_times: Array,
 ) -> tuple[Schedule, float]:
     """Return the schedule of `graph`, and the rough total time for which it stores qubits' states.
 
@@ -496,6 +526,7 @@ def assign_clocks(
             pair's time.
         times: in picoseconds, how long blocks may delay a task, the protocol time and the
             schedule's resolution.
+        mean_times: empty, or by pair the picoseconds at which it is consumed on average.
     """
     task_count, request_count = len(graph.tasks), len(order.request_tasks)
     input_capacity = len(graph.dependencies) + task_count + 2 * request_count
@@ -509,10 +540,11 @@ def assign_clocks(
     )
     schedule.task_times["clock"], schedule.clocks[0] = PENDING, (0, -1, -1)
     builder = ClockBuilder(
-        np.array([(1, 0, *times[:2], 1, prefetch, False)], clocks.STATE),
+        np.array([(1, 0, *times[:2], 1, prefetch, False, len(mean_times) > 0)], clocks.STATE),
         graph,
         schedule,
         np.zeros(task_count, clocks.PROGRESS),
+        np.zeros(len(schedule.clocks)),
         np.zeros(len(schedule.clocks)),
         pair_times,
         pair_deviations,
@@ -533,7 +565,7 @@ def assign_clocks(
         is_early = slack_times > 2 * _LONG_PREPARATION_FACTOR * times[0]
     builder.progress["first_release"] = -1
     task_order = sort_by_key(keys, 2 * request_count + 1)[0]
-    _assign_clocks(builder, task_order, order)
+    _assign_clocks(builder, task_order, order, mean_times)
     clocks.postpone_tasks(builder, is_used)
     state, rows = builder.state[0], graph.dependencies[graph.dependencies["has_state"]]
     starts = builder.clock_times[schedule.task_times["clock"]] + schedule.task_times["offset"]

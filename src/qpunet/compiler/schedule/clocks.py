@@ -35,12 +35,13 @@ STATE = np.dtype(
         ("path_length", "i8"),
         ("prefetch", "?"),
         ("has_long_preparation", "?"),
+        ("has_mean_times", "?"),
     ],
     align=True,
 )
 PATH = np.dtype([("clock", "i8"), ("gap", "i8"), ("deviation", "f8"), ("overlap", "f8")])
 """A clock that a later one waits for. Between the two are `gap` picoseconds and some pairs, whose
-largest standard deviation is `deviation`. Prefetching saves `overlap` of their time."""
+largest standard deviation is `deviation`. Their rough time exceeds the real one by `overlap`."""
 PROGRESS = np.dtype(
     [
         *((name, "i8") for name in ("depth", "preparation_time", "lead", "ready_offset")),
@@ -78,6 +79,7 @@ class Schedule(NamedTuple):
         inputs: `INPUT` rows.
         resolution: the picoseconds of which every input's offset is a multiple.
         has_long_preparation: if not, the schedule is the same with and without prefetching.
+        needs_mean_times: whether it serves only to measure the requests' mean times.
     """
 
     task_times: Array
@@ -87,6 +89,7 @@ class Schedule(NamedTuple):
     inputs: Array
     resolution: int
     has_long_preparation: bool = False
+    needs_mean_times: bool = False
 
 
 class ClockBuilder(NamedTuple):
@@ -94,6 +97,7 @@ class ClockBuilder(NamedTuple):
 
     Attributes:
         clock_times: float64, each clock's rough time, which includes the delays of earlier blocks.
+        mean_times: float64, each clock's mean time, if the requests' times have been measured.
         pair_times, pair_deviations: by pair, the mean and the standard deviation of its time.
         last_reads, previous_reads: the inputs that read each clock, as linked lists, latest first.
         shifts: by dependency, the least time from its first task's clock to its second task's.
@@ -106,6 +110,7 @@ class ClockBuilder(NamedTuple):
     schedule: Schedule
     progress: Array
     clock_times: Array
+    mean_times: Array
     pair_times: Array
     pair_deviations: Array
     last_reads: Array
@@ -174,8 +179,11 @@ def add_clock(builder: ClockBuilder, request: int, released_task: int) -> int:
     latest, offset = find_latest_input(builder, clock)
     remainder = offset % resolution if request < 0 and released_task < 0 else 0
     builder.clock_times[clock] = builder.clock_times[latest] + (offset - remainder)
+    builder.mean_times[clock] = 0
     for source in builder.schedule.inputs[_get_input_rows(builder.schedule, clock)]:
         source.offset += (remainder - source.offset) % resolution - remainder
+        mean_time = builder.mean_times[source.clock] + source.offset
+        builder.mean_times[clock] = max(builder.mean_times[clock], mean_time)
     return clock
 
 

@@ -51,7 +51,7 @@ def find_fresh_tasks(tasks: Array, dependencies: Array) -> tuple[Array, Array]:
 def compute_earliest_starts(
     graph: TaskGraph,
     masks: tuple[Array, Array],
-    rough_schedule: tuple[Array, Array],
+    rough_schedule: tuple[Array, Array, Array],
     pair_times: Array,
     pair_deviations: Array,
     route_loads: tuple[Array, Array, Array],
@@ -63,12 +63,13 @@ def compute_earliest_starts(
 
     Args:
         masks: from `find_fresh_tasks`.
-        rough_schedule: the `rough_times` and the `CRITICAL_PATH` rows of the tasks.
+        rough_schedule: the `rough_times` and the `CRITICAL_PATH` rows of the tasks, and by how
+            much each request's rough time exceeds its mean time. That array ends with a 0.
         route_loads: the `offsets` and `qpus` of the routes, and for each entry the time for which
             it occupies its slots, divided by the size of their pool.
     """
     (is_fresh, is_used), (route_offsets, route_qpus, loads) = masks, route_loads
-    rough_times, paths = rough_schedule
+    rough_times, paths, lags = rough_schedule
     earliest_starts, latest_times = np.zeros(len(graph.tasks)), np.full(len(graph.tasks), np.inf)
     reference_tasks, variances = np.arange(len(graph.tasks)), np.zeros(len(graph.tasks))
     next_starts, last_task = np.full(route_qpus.max() + 1, np.inf), rough_times.argmax()
@@ -80,15 +81,20 @@ def compute_earliest_starts(
             for entry in entries:
                 start = min(start, next_starts[route_qpus[entry]] - loads[entry])
             variances[task] += pair_deviations[pair] ** 2
-            earliest_start = start - FRESH_MARGIN * np.sqrt(variances[task])
-            is_movable = earliest_start > rough_times[task]
-            earliest_starts[task] = earliest_start if is_movable else 0.0
+            margin = FRESH_MARGIN * np.sqrt(variances[task])
+            if start - margin > rough_times[task] and is_used[task]:
+                previous = paths[reference_tasks[task]].previous_request
+                first_lag = lags[previous] - (lags[task] - lags[paths[task].previous_request])
+                overlap = 0.0
+                while previous >= 0 and rough_times[previous] > start - overlap:
+                    reference_tasks[task], previous = previous, paths[previous].previous_request
+                    overlap = max(first_lag - lags[previous], 0.0)
+                start -= overlap
+            is_movable = start - margin > rough_times[task]
+            earliest_starts[task] = start - margin if is_movable else 0.0
             if is_movable and is_used[task]:
                 for entry in entries:
                     next_starts[route_qpus[entry]] = start
-                previous = paths[reference_tasks[task]].previous_request
-                while previous >= 0 and rough_times[previous] > start:
-                    reference_tasks[task], previous = previous, paths[previous].previous_request
         if not is_movable:
             # A short wait for slots is no slack: it recurs if the predecessors start later.
             start, reference_tasks[task], variances[task] = paths[task].ready_time, task, 0.0

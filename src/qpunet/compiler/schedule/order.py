@@ -199,10 +199,12 @@ def _create_slots(routes: Routes, pools: Pools) -> _Slots:
     )
 
 
-def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> list[RequestOrder]:
+def order_requests(
+    graph: TaskGraph, routes: Routes, pools: Pools, mean_times: Array
+) -> list[RequestOrder]:
     """Return an order that respects every dependency, and perhaps one that postpones requests.
 
-    `routes` is in the order of pairs.
+    `routes` and `mean_times`, which is as for `assign_clocks`, are in the order of pairs.
     """
     slots, pair_times = _create_slots(routes, pools), routes.pair_times * PICOSECONDS
     sizes, qpus, slot_counts = np.diff(slots.offsets), slots.route_qpus, slots.route_slot_counts
@@ -222,8 +224,12 @@ def order_requests(graph: TaskGraph, routes: Routes, pools: Pools) -> list[Reque
     remote_tasks, hold_times = graph.tasks[order.request_tasks], pair_times.copy()
     hold_times[remote_tasks["pair"]] += remote_tasks["durations"][:, 0]
     route_loads = (slots.route_offsets, qpus, slot_counts * hold_times[requests] / sizes[qpus])
+    lags = np.zeros(len(graph.tasks) + 1)
+    if len(mean_times):
+        requests = order.request_tasks
+        lags[requests] = order.rough_times[requests] - mean_times[remote_tasks["pair"]]
     earliest_starts, reference_tasks = compute_earliest_starts(
-        graph, masks, (order.rough_times, order.paths), pair_times, deviations, route_loads
+        graph, masks, (order.rough_times, order.paths, lags), pair_times, deviations, route_loads
     )
     if not earliest_starts.any():
         return [order]

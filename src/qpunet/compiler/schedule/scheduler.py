@@ -10,7 +10,7 @@ from qpunet.compiler.cache import call_cached
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.routes import Routes
-from qpunet.compiler.schedule.blocks import assign_clocks
+from qpunet.compiler.schedule.blocks import assign_clocks, compute_longest_preparation
 from qpunet.compiler.schedule.clocks import INPUT, Schedule
 from qpunet.compiler.schedule.grouping import group_steps
 from qpunet.compiler.schedule.order import order_requests
@@ -26,6 +26,8 @@ from qpunet.compiler.schedule.tasks import (
 _BLOCK_TOLERANCE = 1 / 8
 """The share of the shortest mean pair time by which all blocks together may delay a task."""
 _MAX_RELATIVE_RESOLUTION = 1 / 50
+_MAX_ROUGH_PAIR_COUNT = 4
+"""A preparation that can last for more remote gates is timed by their measured mean times."""
 
 
 def _choose_resolution(routes: Routes, hardware: Hardware) -> int:
@@ -46,19 +48,31 @@ def _choose_resolution(routes: Routes, hardware: Hardware) -> int:
 
 
 def _schedule_tasks(
-    graph: TaskGraph, routes: Routes, pools: Pools, limits: tuple[int, int, int], prefetch: bool
+    graph: TaskGraph,
+    routes: Routes,
+    pools: Pools,
+    limits: tuple[int, int, int],
+    prefetch: bool,
+    mean_times: Array,
 ) -> dict[str, Array]:
     """Return the arrays of a `Schedule`. `limits` is the `times` of `assign_clocks`."""
-    orders = order_requests(graph, routes, pools)
+    orders = order_requests(graph, routes, pools, mean_times)
     pair_times, deviations = routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS
+    max_rough_time = _MAX_ROUGH_PAIR_COUNT * (pair_times.min(initial=np.inf) + limits[1])
+    needs_mean_times = len(mean_times) == 0 and compute_longest_preparation(graph) > max_rough_time
+    if needs_mean_times:  # If pairs seem to take no time, no preparation delays a request.
+        orders, mean_times = orders[:1], np.zeros(len(pair_times))
     candidates = [
-        assign_clocks(graph, order, pair_times, deviations, limits, prefetch) for order in orders
+        assign_clocks(graph, order, pair_times, deviations, limits, prefetch, mean_times)
+        for order in orders
     ]
+    is_long = len(mean_times) > 0 or any(x.has_long_preparation for x, _ in candidates)
     schedule, _ = min(candidates, key=lambda candidate: candidate[1])
     arrays = group_steps(schedule, graph.tasks, routes)._asdict()
     del arrays["resolution"]
     return arrays | {
-        "has_long_preparation": np.array([any(x.has_long_preparation for x, _ in candidates)])
+        "has_long_preparation": np.array([is_long]),
+        "needs_mean_times": np.array([needs_mean_times]),
     }
 
 
@@ -67,9 +81,13 @@ def schedule_circuit(
     routes: Routes,
     hardware: Hardware,
     prefetch: bool,
+    mean_times: Array,
     cache_directory: Path | None = None,
 ) -> tuple[TaskGraph, Pools, Schedule]:
-    """Return a deadlock-free schedule of a circuit, whose `routes` are in the order of pairs."""
+    """Return a deadlock-free schedule of a circuit, whose `routes` are in the order of pairs.
+
+    `mean_times` is as for `assign_clocks`.
+    """
     graph = find_tasks(distributed, hardware)
     pools = size_pools(distributed, graph.tasks, routes, hardware)
     lock_offsets = np.append(0, np.cumsum(pools.sizes[0]))
@@ -84,8 +102,14 @@ def schedule_circuit(
         operation_tasks=graph.operation_tasks[:0], operation_offsets=graph.operation_offsets[:0]
     )
     arrays = call_cached(
-        cache_directory, _schedule_tasks, task_graph, routes, pools, limits, prefetch
+        cache_directory, _schedule_tasks, task_graph, routes, pools, limits, prefetch, mean_times
     )
     arrays["inputs"] = arrays["inputs"].view(INPUT)  # Files drop the flag `align`; Numba reads it.
-    is_long = bool(arrays.pop("has_long_preparation")[0])
-    return graph, pools, Schedule(**arrays, resolution=limits[2], has_long_preparation=is_long)
+    is_long, needs_means = arrays.pop("has_long_preparation"), arrays.pop("needs_mean_times")
+    schedule = Schedule(
+        **arrays,
+        resolution=limits[2],
+        has_long_preparation=bool(is_long[0]),
+        needs_mean_times=bool(needs_means[0]),
+    )
+    return graph, pools, schedule
