@@ -331,3 +331,17 @@ def test_shot_of_more_ticks_than_float64_holds_has_a_summary(gate_s):
     evaluation = evaluate_text("CX 0 1", [0, 1], link, qpu)
     assert evaluation.pilot.traced_clocks.max() > 2**53
     assert 0 < max(summarize_timeline(evaluation)["occupancy"]) <= 1
+
+
+@pytest.mark.parametrize("prefetch", [False, True])
+@pytest.mark.parametrize("comm_qubits", [2, 4])
+@pytest.mark.parametrize("gate_count", [1, 3])
+def test_idle_slot_serves_a_gate_beside_a_long_chain(prefetch, comm_qubits, gate_count):
+    """The chain needs one communication qubit of QPU 1 at a time, and two with prefetching."""
+    text = f"M 0 1 2 3;REPEAT 600 {{;CZ 0 1;H 0 1;}};REPEAT {gate_count} {{;CZ 2 3;H 2 3;}};M 0 2"
+    plan = {"placement": [0, 1, 1, 2], "schedule": {"prefetch": prefetch}}
+    sections = {"network": {"qpu_count": 3, "comm_qubits": comm_qubits}}
+    evaluation = compile_plan_file(text.replace(";", "\n"), plan, sections).plan.evaluation
+    shots = range(evaluation.pilot.traced_clocks.shape[1])
+    end_s = np.mean([get_end_times(evaluation, model.MEASURE, shot)[-1] for shot in shots])
+    assert end_s < 3 * gate_count * (0.02 + PROTOCOL_S)

@@ -115,7 +115,6 @@ def test_preparation_after_a_remote_gate_runs_just_in_time():
     assert compute_mean_end_times(*arguments)[-1] - reset_s < 3 * (0.02 + PROTOCOL_S)
 
 
-@pytest.mark.xfail(reason="rough times miss the real time of these pairs", raises=AssertionError)
 @pytest.mark.parametrize(
     ("gate", "prefetch", "sections"),
     [
@@ -139,7 +138,6 @@ def test_long_preparation_ends_near_its_use(gate, prefetch, sections):
     assert resets_s[-1] + 4 == pytest.approx(measurements_s[2], abs=0.3)
 
 
-@pytest.mark.xfail(reason="the reset is timed with another long task", raises=AssertionError)
 @pytest.mark.parametrize(
     ("text", "partition"),
     [
@@ -158,3 +156,13 @@ def test_reset_beside_a_long_preparation_runs_just_in_time(text, partition):
     arguments = (text.replace(";", "\n"), partition, {}, {})
     reset_s = compute_mean_end_times(*arguments, model.RESET)[-1]
     assert compute_mean_end_times(*arguments)[-1] - reset_s < 3 * (0.02 + PROTOCOL_S)
+
+
+@pytest.mark.parametrize("gate", ["", "CZ 8 9"])
+def test_long_preparation_ends_near_its_use_after_parallel_pairs(gate):
+    """A layer waits for the slowest of four pairs, which takes twice their mean time."""
+    layer = "CZ 0 4 1 5 2 6 3 7;CX 0 1 2 3 4 5 6 7;CX 1 2 3 0 5 6 7 4"
+    text = f"M 0 1 2 3 4 5 6 7;REPEAT 200 {{;{layer};}};M 0;R 9 8;{gate};I[delay=2s] 8;CX 0 8;M 8 9"
+    arguments = (text.replace(";", "\n"), [0, 0, 0, 0, 1, 1, 1, 1, 0, 2], {}, {})
+    reset_s = compute_mean_end_times(*arguments, model.RESET)[-1]
+    assert reset_s + 2 == pytest.approx(compute_mean_end_times(*arguments)[8], abs=0.3)

@@ -170,7 +170,9 @@ def _has_late_reset(builder: ClockBuilder, block: Array) -> bool:
             has_state |= row.has_state
         longest, shortest = max(longest, time), shortest if has_state else min(shortest, time)
     state = builder.state[0]
-    return bool(longest - shortest > _LONG_PREPARATION_FACTOR * state.tolerance + state.protocol_time)
+    return bool(
+        longest - shortest > _LONG_PREPARATION_FACTOR * state.tolerance + state.protocol_time
+    )
 
 
 @int64_kernel
