@@ -1,4 +1,4 @@
 """The engine's version, which agents read without importing Numba."""
 
-ENGINE_VERSION = 6
+ENGINE_VERSION = 7
 """Raised by every change that alters a batch's bits."""
