@@ -176,7 +176,7 @@ def wait_until_revoked(root):
         assert process.returncode == 0, process.stderr
         return "alice" not in process.stdout
 
-    wait_until(is_revoked, 15)
+    wait_until(is_revoked)
 
 
 def test_revocation_fetched_without_a_quorum_survives_a_restart(tmp_path):

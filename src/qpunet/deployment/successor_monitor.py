@@ -28,6 +28,9 @@ _REMOVED_HOST_INTERVAL_S = 2.0
 _STOP_DELAY_S = 3.0
 """Restored hosts that know this one fetch its revocations and members meanwhile."""
 
+_FETCH_TIMEOUT_S = 10.0
+"""A busy restored host may call later, and one that does not know this host never does."""
+
 _logger = logging.getLogger(__name__)
 
 
@@ -43,6 +46,7 @@ class SuccessorMonitor:
         self._stored_revocations = read_stored_revocations(agent.identity)
         self._successor_address = ""
         self._retired = asyncio.Event()
+        self._revocations_fetched = asyncio.Event()
         self._host.register(RETIRE, self._retire_directory)
         self._host.register(LIST_REVOKED_TOKENS, self._serve_revoked_tokens)
 
@@ -65,13 +69,19 @@ class SuccessorMonitor:
             for task in tasks:
                 task.cancel()
         calls = map(self._retire_member, self._host.state.members)
-        await asyncio.gather(*calls, asyncio.sleep(_STOP_DELAY_S))
+        await asyncio.gather(*calls, self._wait_for_restored_hosts())
         if watchdog_pid := self._directory.get_watchdog_pid():
             os.kill(watchdog_pid, signal.SIGTERM)
+
+    async def _wait_for_restored_hosts(self) -> None:
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._revocations_fetched.wait(), _FETCH_TIMEOUT_S)
+        await asyncio.sleep(_STOP_DELAY_S)
 
     async def _serve_revoked_tokens(self, _: None) -> frozenset[str]:
         """Without a quorum, a restarted host's state is only its checkpoint."""
         tokens = list_final_revocations(self._host.state, self._host.pending_records)
+        self._revocations_fetched.set()
         return tokens | self._stored_revocations
 
     async def _retire_directory(self, address: str) -> None:
