@@ -40,6 +40,12 @@ _RECOVERY_WINDOW_S = 30.0
 _ABSTENTION_S = 15.0
 """After a term in which the others could not call this host, which would win again at once."""
 
+_MAX_FAILURE_COUNT, _STABLE_TERM_S = 2, 30.0
+"""This many failed epochs or ended terms in a row demote a host. A longer term resets the count."""
+
+_DEMOTION_S, _DEMOTION_DELAY_S = 120.0, 8.0
+"""A demoted host waits until its promises have expired and every other rank has had its turn."""
+
 _logger = logging.getLogger(__name__)
 
 
@@ -63,7 +69,8 @@ class Election:
         self._name = host.member.name
         self._failed_etcd_epoch: int | None = None
         self._epoch_failure: str | None = None
-        self._forced_deadline = self._abstention_deadline = 0.0
+        self._forced_deadline = self._abstention_deadline = self._demotion_deadline = 0.0
+        self._failure_count = 0
         self._poll_time = self._runner.now
         self._leaderless_time: float | None = None
 
@@ -82,11 +89,18 @@ class Election:
 
     def _note_leader(self) -> None:
         self._leaderless_time = self._failed_etcd_epoch = None
+        self._failure_count = 0
         self._poll_time = self._runner.now
         self.failure_reason = "the leader does not answer"
         self._epoch_failure = self._host.epoch_failure
         if self._host.admission == "admitted":
             self._forced_deadline = 0.0
+
+    def _record_failure(self) -> None:
+        """A host whose network passes only polls and promises would win every election."""
+        self._failure_count += 1
+        if self._failure_count >= _MAX_FAILURE_COUNT:
+            self._demotion_deadline = self._runner.now + _DEMOTION_S
 
     async def run_elections(self) -> None:
         """Take part in elections until cancelled."""
@@ -181,6 +195,8 @@ class Election:
         rank = min([report.member.name for report in ranking].index(self._name), _PREDECESSOR_COUNT)
         self._leaderless_time = self._leaderless_time or self._runner.now
         delay_s = rank * _CANDIDATE_SPACING_S
+        if self._runner.now < self._demotion_deadline and len(ranking) > 1 and not self._is_forced:
+            delay_s += _DEMOTION_DELAY_S
         if not poll.has_admitted_majority and poll.members.keys() - poll.reports.keys():
             # A host that starts in time takes part in the new etcd, and may have later records.
             delay_s += _COLD_START_GRACE_S
@@ -267,6 +283,7 @@ class Election:
                 await self._lead_term(record, reports, incarnations)
         except UnavailableError as error:
             self._epoch_failure = str(error)
+            self._record_failure()
             raise
         finally:
             renewal.cancel()
@@ -276,11 +293,14 @@ class Election:
     ) -> None:
         term = Term(self._host, record.term)
         leader = self.leader = Leader(term, self._writer, reports, initial_incarnations)
-        self.membership = Membership(leader)
+        self.membership, started_at = Membership(leader), self._runner.now
         try:
             await leader.run_term(self.membership.promote_hosts)
         finally:
             self.leader = self.membership = self._leaderless_time = None
         self._failed_etcd_epoch = record.term.epoch if leader.has_lost_etcd else None
+        if self._runner.now > started_at + _STABLE_TERM_S:
+            self._failure_count = 0
+        self._record_failure()
         if leader.is_unreachable:
             self._abstention_deadline = self._runner.now + _ABSTENTION_S
