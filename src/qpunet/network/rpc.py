@@ -98,7 +98,8 @@ class _Connection:
             del self._responses[call_id]
             # After a partition, a new connection is quicker than TCP's retransmission backoff.
             is_unresponsive = self._unanswered_since == unanswered_since
-            if is_unresponsive and time.monotonic() - unanswered_since > _MAX_UNRESPONSIVE_S:
+            silent_since = max(unanswered_since, self.stream.received_at)  # A frame may be large.
+            if is_unresponsive and time.monotonic() - silent_since > _MAX_UNRESPONSIVE_S:
                 self.stream.close()
 
 

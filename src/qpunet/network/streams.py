@@ -2,6 +2,7 @@
 
 import asyncio
 import struct
+import time
 from collections import deque
 from typing import TypeVar
 
@@ -20,6 +21,9 @@ class MessageStream:
 
     Args:
         timeout_s: the longest time for which `receive` waits without any byte arriving.
+
+    Attributes:
+        received_at: the monotonic time at which `receive` last read any byte.
     """
 
     def __init__(
@@ -31,6 +35,7 @@ class MessageStream:
     ) -> None:
         self.writer = writer
         self.timeout_s = timeout_s
+        self.received_at = 0.0
         self._reader = reader
         self._read_size = max_message_bytes
         self._frames = FrameReader(_FRAME_HEADER, 0, max_message_bytes)
@@ -51,6 +56,7 @@ class MessageStream:
                 async with asyncio.timeout(self.timeout_s):
                     if not (data := await self._reader.read(self._read_size)):
                         raise ConnectionError("it was closed")
+                self.received_at = time.monotonic()
                 frames = self._frames.split_frames(memoryview(data))
                 self._payloads.extend(payload for _, payload in frames)
             return decoder.decode(self._payloads.popleft())

@@ -14,6 +14,8 @@ from qpunet.replication.protocol.host_state import HostState
 
 _PROBE_INTERVAL_S = 0.5
 _PROBE_TIMEOUT_S = 2 * messages.LEADER_TIMEOUT_S
+_MAX_PAGE_TIMEOUT_S = 320.0
+"""Two hosts can copy a record of 64 MiB in this time over one link of 4 Mbit/s."""
 
 _logger = logging.getLogger(__name__)
 
@@ -25,6 +27,7 @@ class LogWriter:
         self._host = host
         self._replica = host.replica
         self._runner = host.runner
+        self._page_timeout_s = TRANSFER_TIMEOUT_S
         self._deferred_digests: list[set[str]] = []
         """For each running `store_records`, the blobs that may arrive after their records."""
 
@@ -73,12 +76,25 @@ class LogWriter:
             self._deferred_digests.remove(deferred_digests)
         self._start_repair()
 
+    async def _read_page(self, source: Member, previous: RecordId) -> messages.LogPage:
+        """A page has at least one record, of unknown size. So each timeout doubles the next one."""
+        runner, timeout_s = self._runner, self._page_timeout_s
+        started_at = runner.now
+        try:
+            page = await runner.call(source, messages.READ_LOG, previous, timeout_s)
+        except UnavailableError:
+            if runner.now - started_at > timeout_s / 2:
+                self._page_timeout_s = min(2 * timeout_s, _MAX_PAGE_TIMEOUT_S)
+            raise
+        self._page_timeout_s = TRANSFER_TIMEOUT_S
+        return page
+
     async def catch_up(self, source: Member, epoch: int) -> None:
         """Make this host's log equal to that of `source`, on the authority of `epoch`."""
         replica = self._replica
         previous = replica.head
         while True:
-            page = await self._runner.call(source, messages.READ_LOG, previous, TRANSFER_TIMEOUT_S)
+            page = await self._read_page(source, previous)
             if page.head.position < replica.head.position:
                 raise UnavailableError(f"host {source.name} is behind this host")
             applied = replica.get_record(replica.state.position.index)
