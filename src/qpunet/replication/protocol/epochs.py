@@ -91,6 +91,8 @@ class EpochCoordinator:
         hosts = list_etcd_candidates(promises.members, promises.reports.values())
         hosts = hosts[: get_etcd_size(promises.members)]
         peer_urls = {host.member.name: get_peer_url(host.member) for host in hosts}
+        # The first member to start usually leads etcd, and another host may have the fault.
+        hosts.sort(key=lambda host: host.member.name != self._host.member.name)
         errors = []
         # One at a time: a member waits over 1 s for each peer that listens but is still starting.
         for host in hosts:
