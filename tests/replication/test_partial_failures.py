@@ -89,6 +89,17 @@ async def test_leader_that_cannot_be_called_is_replaced(tmp_path):
 
 
 @run_async
+async def test_leader_that_gets_only_small_calls_is_replaced(tmp_path):
+    async with FaultyCluster(tmp_path, 3) as cluster:
+        leader = await cluster.find_leader()
+        (tmp_path / f"host-{leader}.small_mtu").touch()
+        leader_name = cluster.identities[leader].name
+        await cluster.wait_for_status(
+            (leader + 1) % 3, lambda s: s.is_ready and s.leader_name != leader_name
+        )
+
+
+@run_async
 async def test_follower_that_cannot_call_the_leader_is_not_ready(tmp_path):
     async with FaultyCluster(tmp_path, 2) as cluster:
         leader = await cluster.find_leader()

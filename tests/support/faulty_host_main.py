@@ -5,6 +5,7 @@ Beside the host's state directory `NAME`:
     NAME.sync_delay   each sync takes this many seconds, or ends once the file is deleted
     NAME.blob_delay   the same, for only the syncs of blobs
     NAME.unreachable  while it exists, the host answers no other host's call, but makes its own
+    NAME.small_mtu    the same, for only the calls of over 1,400 bytes
 """
 
 import asyncio
@@ -43,10 +44,12 @@ def inject_faults(state_directory):
             yield
             delay_sync()
 
-    async def serve_unless_unreachable(endpoint, method_name, *arguments):
-        if state_directory.with_suffix(".unreachable").exists() and "test." not in method_name:
+    async def serve_unless_unreachable(endpoint, method_name, body, *arguments):
+        suffixes = [".unreachable", ".small_mtu"] if len(body) > 1400 else [".unreachable"]
+        is_dropped = any(state_directory.with_suffix(suffix).exists() for suffix in suffixes)
+        if is_dropped and "test." not in method_name:
             await asyncio.Event().wait()
-        return await serve_call(endpoint, method_name, *arguments)
+        return await serve_call(endpoint, method_name, body, *arguments)
 
     os.fsync, Database._run_transaction = sync_slowly, run_slow_transaction
     RpcEndpoint.serve_call = serve_unless_unreachable

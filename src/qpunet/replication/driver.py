@@ -32,7 +32,7 @@ from qpunet.replication.protocol import events, instructions
 from qpunet.replication.protocol.etcd_layout import get_client_url
 from qpunet.replication.protocol.host_state import HostSettings
 from qpunet.replication.protocol.machine import PEER_METHODS, StateMachine
-from qpunet.replication.protocol.messages import ETCD_TIMEOUT_S, LEADER_TIMEOUT_S
+from qpunet.replication.protocol.messages import ETCD_TIMEOUT_S, LEADER_TIMEOUT_S, PING
 from qpunet.replication.replica_copy import save_replica
 from qpunet.replication.storage import DiskMonitor, StorageSettings
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -101,6 +101,7 @@ class Driver:
         self._is_started = self._is_closed = False
         for method in PEER_METHODS:
             self.rpc.register(method, partial(self.send_request, method))
+        self.rpc.register(PING, lambda _: asyncio.sleep(0))
 
     async def start(self) -> None:
         """Load the replica, accept connections and take part in elections."""

@@ -13,6 +13,8 @@ _INTERVAL_PER_HOST_S = 0.1
 
 _CALL_TIMEOUT_S = 2.5
 _MAX_FAILURE_S = 4.0
+_PADDING = bytes(2000)
+"""More than an Ethernet frame, since a path with a wrong MTU drops only large packets."""
 
 
 async def monitor_leader(driver: Driver) -> None:
@@ -26,7 +28,7 @@ async def monitor_leader(driver: Driver) -> None:
         failure_count = 0
         while (leader := driver.leader) and host.term == term:
             try:
-                await driver.rpc.call(leader, messages.REPORT, None, _CALL_TIMEOUT_S)
+                await driver.rpc.call(leader, messages.PING, _PADDING, _CALL_TIMEOUT_S)
                 break
             except UnavailableError:
                 failure_count += 1  # One failure may be due to a pause of this host.

@@ -248,6 +248,7 @@ class MemberChange(msgspec.Struct, frozen=True):
 
 
 REPORT = Method("ledger.report", NoneType, ReplicaReport)
+PING = Method("ledger.ping", bytes, NoneType)
 LIST_MEMBERS = Method("ledger.list_members", NoneType, dict[str, Member])
 SYNC = Method("ledger.sync", SyncRequest, ReplicaReport)
 RELAY_SYNC = Method("ledger.relay_sync", RelayRequest, dict[str, ReplicaReport])

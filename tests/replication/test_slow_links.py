@@ -1,0 +1,65 @@
+"""Records and frames that take longer to arrive than the timeouts for small ones."""
+
+import asyncio
+from collections import Counter
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+
+from faults.simulation.host import SimulatedHost
+from faults.simulation.scripts import _Stage
+from qpunet.network import rpc
+from qpunet.network.streams import MessageStream
+from qpunet.replication.protocol import messages
+from tests.support.ledger_cluster import run_async
+
+
+def test_a_host_catches_up_although_each_page_takes_12_seconds():
+    stage, send_request = _Stage(3), SimulatedHost.send_request
+
+    def delay_pages(host, method, *arguments):
+        delay_s = 12 * (method == messages.READ_LOG)
+        stage.world.call_later(delay_s, host, lambda _: send_request(host, method, *arguments))
+
+    stage.connect_groups([0, 1], [2])
+    stage.append_batch(0)
+    stage.wait(1)
+    writer = stage[2]._state_machine.election._writer
+    source, epoch = stage[0].state.member, stage[0].state.promised_epoch
+    stage.hold_calls(2, lambda request: isinstance(request, messages.SyncRequest))
+    vars(stage[0])["send_request"] = lambda *call: delay_pages(stage[0], *call)
+    stage.connect_groups([0, 1, 2])
+    copies = []
+
+    def has_caught_up():
+        if not copies or copies[-1].is_done:
+            copies.append(stage[2].state.procedures.start(writer.catch_up(source, epoch)))
+        return stage[2].replica.has_record(head)
+
+    head = stage[0].replica.head
+    stage.wait(60, has_caught_up)
+    assert stage[2].replica.has_record(head)
+
+
+@pytest.mark.parametrize("is_receiving", [False, True])
+@run_async
+async def test_a_timeout_closes_only_a_connection_that_receives_nothing(monkeypatch, is_receiving):
+    now = [100.0]
+    for module in ("qpunet.network.rpc", "qpunet.network.streams"):
+        monkeypatch.setattr(f"{module}.time", Mock(monotonic=lambda: now[0]), raising=False)
+    reader, writer = asyncio.StreamReader(), Mock()
+    writer.is_closing.return_value = False
+    writer.get_extra_info.return_value = {"serialNumber": "1"}
+    connection = rpc._Connection(MessageStream(reader, writer), Counter())
+    receiving = asyncio.create_task(connection.receive_responses())
+    call = asyncio.create_task(connection.call("test", None, 0))
+    await asyncio.sleep(0)
+    now[0] += 10
+    if is_receiving:
+        reader.feed_data((1 << 20).to_bytes(4, "big") + msgspec.msgpack.encode([0]))
+        await asyncio.sleep(0)
+    call.cancel()
+    await asyncio.wait([call])
+    assert writer.transport.abort.called != is_receiving
+    receiving.cancel()
