@@ -9,8 +9,8 @@ acknowledged for as long as the fault lasted, which was over 2 minutes in each r
 | Its etcd member started first, so it led the etcd of other hosts' epochs too. Heartbeats passed, and writes did not. | The coordinator starts its own member first. |
 | If only its incoming large packets were lost, it kept its term, since the followers' small probes passed. | The probe has 2,000 bytes. |
 
-With only the first fix, the loss of outgoing large packets still took 59 s and 70 s to pass. With the second it took 9 s, and blocked etcd ports 19 s.
-These are single runs on a loaded machine, each counted from 3 s after the fault. The tester's case of 30% packet loss was not run again.
+With only the first fix, the loss of outgoing large packets still took 59 s and 70 s to pass. With the second it took 9 s, both directions 23 s, and blocked etcd ports 19 s.
+The loss of incoming ones lasted until the third fix, and then took 9 s. These are single runs on a loaded machine, each counted from 3 s after the fault. The tester's case of 30% packet loss was not run again.
 
 **Tests.** `tests/replication/test_failing_candidates.py` and `test_leader_that_gets_only_small_calls_is_replaced`. The order of etcd's members has no test,
 since the simulation has no etcd leader.
