@@ -15,6 +15,10 @@ sufficient:
 - etcd is given the authority and a list of revoked certificates, and no list of accepted ones.
 - Client files trust the authority, so the key's holder could still pose as a host and collect tokens.
 
+**Option: keep the key in another file, or only on the first host.** Not built either. The first would pass the test and leave the key
+on the removed host. With the second, `join` needs a signing request to that host, and neither the repair of a lost `identity/` nor
+`restore --keep-authority` would work from any host's `join.json`, as documented.
+
 **What a fix needs.** Either no host has the key, and an operator signs each new or reissued certificate. Or each removal replaces the
 authority: hosts, etcd and nodes trust both until every member has a new certificate, a member that was down gets one afterwards, and
 client and worker files are reissued. Existing clusters need that replacement once in either design, because their key is already on
