@@ -271,7 +271,6 @@ def test_retry_that_raises_many_faults_slightly_gets_a_stratum(tmp_path):
     assert 1 / 3 < max((float(s["probability"]) for s in strata), default=0) / 1e-6 < 3
 
 
-@pytest.mark.xfail(raises=RefusalError, reason="the search follows too many minor retries")
 def test_color_code_with_minor_retries_is_not_refused(tmp_path):
     link = {"fidelity": 0.999, "success_probability": 0.999, "purification_rounds": 1}
     sections = {

@@ -42,7 +42,10 @@ from qpunet.spec.estimates import RATE_FLOOR
 _PILOT_KEY = 1
 _MINOR_SHARE = 0.02
 """A stratum whose probability is below this share of the rate gets a small population."""
-_MAX_LATE_MODE_COUNT = 16
+_MAX_LATE_MODE_COUNT, _FULL_SEARCH_STEP_COUNT = 64, 16
+"""From the latter on, a search also ends at timelines that cannot have much of the rate."""
+_COMPARED_STEP_COUNT = 3
+"""Probabilities never rise from step to step, but the estimate of one step can be far too low."""
 _MAX_LATE_PROBABILITY = 0.1
 """Relative to the stratum that contains them, which samples likelier timelines by itself."""
 _MIN_SURVIVOR_COUNT = 5
@@ -142,10 +145,10 @@ class _StratumSearch:
     def _follow_waits(self, waits: StretchedWaits, exponent: float, kind: LevelKind) -> None:
         """Each step has the waits that are unusual even in the timelines of the earlier ones."""
         draws, thresholds, probability = None, np.zeros(1, np.float32), 1.0
-        kinds = [kind]
+        kinds, step_probabilities = [kind], []
         if kind == LevelKind.STRETCHED:  # One of its levels can need a rare retry or expiry.
             kinds += [LevelKind.MULTIPLIED, *{LevelKind.EXPIRING}.intersection(waits.kinds)]
-        for _ in _iterate_steps():
+        for step in _iterate_steps():
             chosen = choose_thresholds(
                 self._sampler, waits, draws, exponent, kind, min_probability=self._min_rate
             )
@@ -153,10 +156,20 @@ class _StratumSearch:
             rule = LatenessRule(thresholds, np.full(len(thresholds), LATE_SCORE))
             if np.isinf(thresholds).all() or not (result := self._sample_any_kind(rule, kinds)):
                 return
-            draws = result[0].draws
+            draws, test = result[0].draws, self._tests[0]
             if result[1] < _MAX_LATE_PROBABILITY * probability:
                 probability = result[1]
                 self._add_joint_strata(*result)
+            # Later steps only raise thresholds, so their timelines are among those of `test`.
+            step_probabilities.append(result[1])
+            if step + 1 >= _FULL_SEARCH_STEP_COUNT and (
+                max(step_probabilities[-_COMPARED_STEP_COUNT:])
+                < self._compute_minor_probability(test)
+            ):
+                return
+
+    def _compute_minor_probability(self, test: LatenessTest) -> float:
+        return compute_minor_probability(self._sampler, test, self._min_rate / NEGLIGIBLE_SHARE)
 
     def _add_joint_strata(self, timelines: Timelines, probability: float) -> None:
         """Add the stratum of test 0, and those with several of its late pairs at once."""
@@ -195,9 +208,7 @@ class _StratumSearch:
         sampler = self._sampler
         test = sampler.timeline_sampler.build_test(rule, range(1, LEVEL_COUNT + 1), kind)
         self._tests[:] = [test]
-        get_limit = functools.cache(
-            lambda: compute_minor_probability(sampler, test, self._min_rate / NEGLIGIBLE_SHARE)
-        )
+        get_limit = functools.cache(lambda: self._compute_minor_probability(test))
         is_joint = rule.scores.max() < LATE_SCORE
         limit = get_limit() if is_joint else self._min_rate
         test.levels = choose_levels(sampler, 0, limit, get_limit)
