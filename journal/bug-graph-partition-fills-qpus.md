@@ -43,6 +43,27 @@ and 1.13e-6 with its own cuts, and 3.8e-7 and 9.4e-7 with the new ones, for whic
 
 **Cost.** The objective is X plus Z, so the rarer basis can get worse: by 2.7 times at distance 21.
 
-**Still open.** Moves wait for each other on full QPUs, which annealing hardly sees, so seeds spread the result by 5 to 7 times in both
-versions. On four smaller codes a balanced cut gained 0.99 to 1.9 times. Expected to fail:
-`test_allowed_imbalance_does_not_make_state_teleportation_worse`.
+## The allowed imbalance
+
+Moves wait for each other on full QPUs, which annealing hardly sees. The objective of memories of up to 11 rounds, over four seeds:
+
+| Distance, QPUs | Unit | `max_imbalance = 0.1` | `max_imbalance = 0` |
+|---|---|---|---|
+| 11, 10 | 1e-3 | 2.2 to 2.6 | 1.5 to 1.6 |
+| 13, 12 | 1e-4 | 5.0 to 6.2 | 6.6 to 8.5 |
+| 15, 12 | 1e-4 | 4.6 to 7.4 | 6.7 to 7.0 |
+| 21, 19 | 1e-5 | 6.4 to 9.4 | 1.7 to 3.9 |
+| 31, 40 | 1e-6 | 3.0 to 9.6 | 5.5 to 9.0 |
+| 31, 44 | 1e-7 | 8.2 to 16 | 6.5 to 7.8 |
+
+**Rejected.** Always taking the balanced cut loses on half of these, by up to 2.5 times.
+
+**Fix.** If `graph` or `hypergraph` fills a QPU beyond its share and `remote_gate = "state"`, both cuts are searched, and the pilot
+chooses. The objective cannot rise, and no other option's plan changes.
+
+**Test.** `test_allowed_imbalance_does_not_make_state_teleportation_worse`.
+
+**Cost.** Such a plan takes two searches, and can start from another cut than that of `remote_gate = "gate"`.
+
+**Still open.** The better of the two still spreads by 2.8 times on 40 QPUs. Annealing would have to price the chains of waits.
+Expected to fail: `test_similar_efforts_give_similar_plans_with_state_teleportation`.

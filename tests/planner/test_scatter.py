@@ -95,12 +95,23 @@ def predict_on_nearly_full_qpus(text, data_qubits, plan):
     ]
 
 
-@pytest.mark.xfail(reason="the graph partition fills some QPUs, so moves wait for their slots")
 def test_allowed_imbalance_does_not_make_state_teleportation_worse():
     text = generate_circuit_text("surface_code:rotated_memory_x", 11, 11, 0.001)
     plan = {"partition": "graph", "remote_gate": "state"}
     balanced_rate = predict_on_nearly_full_qpus(text, 26, plan | {"max_imbalance": 0})
     assert predict_on_nearly_full_qpus(text, 26, plan) < 1.3 * balanced_rate
+
+
+@pytest.mark.xfail(reason="annealing does not see chains of waits", raises=AssertionError)
+def test_similar_efforts_give_similar_plans_with_state_teleportation():
+    """Each effort gives the annealer another seed."""
+    text = generate_circuit_text("surface_code:rotated_memory_x", 15, 8, 0.001)
+    sections = {"qpu": {"t2": 60}, "network": {"qpu_count": 12, "data_qubits": 39}}
+    rates = []
+    for factor in (1, 0.98, 0.96, 0.94):
+        plan = {"partition": "graph", "remote_gate": "state", "effort": 0.3 * factor}
+        rates.append(compile_text(text, sections, {"plan": plan}).summary["predicted_error_rate"])
+    assert max(rates) < 1.3 * min(rates)
 
 
 @pytest.mark.xfail(reason="the search and the router follow the order of the gates")

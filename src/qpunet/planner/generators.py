@@ -154,6 +154,20 @@ class Placer:
         network = self._network.pair_costs, self._load_limits
         return self._cache.get_arrays(("placement", blocks, *network), map_blocks)["placement"]
 
+    def needs_balanced_cut(self) -> bool:
+        """Return whether a named cut fills a QPU beyond its share, and only moves are allowed.
+
+        Moves wait for the slots of such a QPU, and refinement cannot change a named partition.
+        """
+        options, data_slots = self._configuration.plan, self._network.data_slots
+        _, qubit_count, is_spread = self._shape
+        is_named_cut = options.partition in ("graph", "hypergraph")
+        if not (is_named_cut and is_spread and options.remote_gate == "state"):
+            return False
+        loads = np.bincount(self.get_placement(self.first_partition), minlength=len(data_slots))
+        shares = compute_load_limits(data_slots, qubit_count, 0)
+        return bool(((loads == data_slots) & (loads > shares)).any())
+
     def get_phases(self, partition: str) -> Phases:
         """Return the phases of a generator's partition. A static one has a single phase."""
         problem = self._problem

@@ -205,7 +205,12 @@ class Planner:
 
         def search_finalists() -> Ranking:
             builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in variants]
-            candidates, refusals = search_candidates(builders, self._select_pool(builder))
+            pool = self._select_pool(builder)
+            candidates, refusals = search_candidates(builders, pool)
+            if builder.placer.needs_balanced_cut():
+                balanced = [update_section(x, "plan", max_imbalance=0.0) for x in variants]
+                builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in balanced]
+                candidates += search_candidates(builders, pool)[0]
             return candidates, [_describe_outcome(*item) for item in refusals.items()]
 
         return self.search_results.get_ranking(builder.cache, inputs, search_finalists)
