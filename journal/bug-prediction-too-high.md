@@ -69,5 +69,7 @@ One distance spans a factor of 40, so no other factor for the distance repairs t
 Expected to fail: `test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_twenty`.
 
 The union bound orders the pair of the next test correctly, but is 310 and 1,600 times its rates. With either conversion, 3 of the fit's 254 pairs of cuts that differ by 1.5 times are misordered, the worst by 2.9 times. No
-conversion of S can change that, and the other weights and features of [the first fit](prediction.md) ordered fewer pairs. Expected to
-fail: `test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two`.
+conversion of S can change that, and the other weights and features of [the first fit](prediction.md) ordered fewer pairs. Later changes of
+the plans brought the rates of `test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two` within 1.15 times of each other, so it passes,
+although the prediction is no better. Expected to fail: `test_prediction_orders_cuts_with_and_without_shared_copies`, whose cuts have predictions
+of 1.0e-4 and 1.6e-4, and sampled rates of 1.3e-4 and 0.9e-4.

@@ -117,7 +117,6 @@ def test_prediction_of_a_cut_at_low_noise_is_within_a_factor_of_ten(tmp_path):
     assert expected / 10 < compiled.summary["predicted_error_rate"] < 10 * expected
 
 
-@pytest.mark.xfail(reason="a walk sum only approximates the rate", raises=AssertionError)
 def test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two(tmp_path_factory):
     text = generate_circuit_text("surface_code:rotated_memory_x", 15, 15, 0.0003)
     sections = {"network": {"qpu_count": 10}, "link": {"fidelity": 0.999}, "qpu": {"t2": 60}}
@@ -130,6 +129,20 @@ def test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two(tmp_path_f
         rate = estimate_rate(compiled, tmp_path_factory.mktemp("estimate"))
         rows.append((compiled.summary["predicted_error_rate"], rate))
     assert min(rows)[1] < 2 * max(rows)[1]
+
+
+@pytest.mark.xfail(reason="a walk sum only approximates the rate", raises=AssertionError)
+def test_prediction_orders_cuts_with_and_without_shared_copies():
+    text = generate_circuit_text("surface_code:rotated_memory_x", 7, 3, 0.0001)
+    sections = {"network": {"qpu_count": 5}, "link": {"fidelity": 0.99}, "qpu": {"t2": 60}}
+    rows = []
+    for partition, packing in ("contiguous", "none"), ("graph", "full"):
+        plan = {"partition": partition, "remote_gate": "gate", "packing": packing, "effort": 0.1}
+        compiled = compile_text(text, sections, {"plan": plan})
+        rows.append(
+            (compiled.summary["predicted_error_rate"], sample_error_rate(compiled, 2 * 10**6))
+        )
+    assert min(rows)[1] < 1.2 * max(rows)[1]
 
 
 def test_prediction_of_a_long_code_is_within_a_factor_of_twenty():
