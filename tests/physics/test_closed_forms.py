@@ -561,7 +561,6 @@ def test_fixed_pair_times_that_differ_by_the_cutoff_never_expire(rate_hz):
     assert batch.get_mean("link_expired_count") == 0
 
 
-@pytest.mark.xfail(reason="such hops lose their phase", raises=RefusalError, strict=True)
 @pytest.mark.parametrize(
     "link",
     [
@@ -576,10 +575,89 @@ def test_purified_or_unequal_hops_run_with_a_cutoff_below_one_attempt(link):
     assert batch.get_mean("link_attempt_count") < 8
 
 
-@pytest.mark.xfail(reason="float32 rounds an odd time above 2^23 ticks up", raises=AssertionError)
 def test_fixed_pair_time_of_many_ticks_that_equals_the_cutoff_never_expires():
     link = {"success_probability": 1, "attempt_time": 1 / 57683, "cutoff": 5 / 57683}
     link |= {"override": [{"qpus": [1, 2], "attempt_time": 5 / 57683}], "max_parallel_attempts": 1}
     qpu = {"two_qubit_gate_time": 0, "measurement_time": 0}
     batch = simulate_cut("CX 0 1", [0, 2], network={"topology": "line"}, link=link, qpu=qpu)
     assert batch.get_mean("link_expired_count") == 0
+
+
+@pytest.mark.parametrize("rate_hz", [182, 3000, 7919])
+@pytest.mark.parametrize(("hop_count", "round_count"), [(2, 1), (3, 0)])
+def test_ties_with_the_cutoff_are_exact_beside_an_unrelated_attempt_time(
+    hop_count, round_count, rate_hz
+):
+    counts = []
+    for unit_s in (1e-3, 1 / rate_hz):
+        link = {"success_probability": 0.5, "attempt_time": unit_s, "cutoff": 2 * unit_s}
+        link["override"] = [{"qpus": [hop_count - 1, hop_count], "attempt_time": unit_s / math.pi}]
+        link["purification_rounds"] = round_count
+        batch = simulate_choi_circuit(hop_count, network={"topology": "line"}, link=link)
+        counts.append(batch.get_mean("link_expired_count"))
+    assert counts[1] == pytest.approx(counts[0], rel=0.03)
+
+
+@pytest.mark.parametrize("rate_hz", [182, 1500, 3000, 7919, 57683])
+def test_prefetched_pair_that_is_exactly_as_old_as_the_cutoff_is_used(rate_hz):
+    """With 1 ms, every duration is a whole number of ticks."""
+    text, counts = "CX 0 1\nH 0\nCX 0 2", []
+    for unit_s in (1e-3, 1 / rate_hz):
+        link = {"success_probability": 0.5, "attempt_time": unit_s, "cutoff": 2 * unit_s}
+        batch = simulate_cut(text, [0, 1, 2], 10**6, link=link, plan=PREFETCHING)
+        assert batch.to_seconds(batch.statistics.max_pair_age, "tick_s") <= 2 * unit_s
+        counts.append(batch.get_mean("link_expired_count"))
+    assert counts[1] == pytest.approx(counts[0], rel=0.04)
+    assert counts[0] > 0.05
+
+
+@pytest.mark.parametrize("fidelity", [0.9, 0.95, 0.97, 0.99])
+def test_swapped_or_purified_pair_with_exactly_min_pair_fidelity_is_used(fidelity):
+    error = (1 - fidelity) / 3
+    purified_fidelity = (fidelity**2 + error**2) / ((fidelity + error) ** 2 + 4 * error**2)
+    for hop_count, link, min_fidelity in (
+        (2, {"fidelity": 1, "override": [{"qpus": [1, 2], "fidelity": fidelity}]}, fidelity),
+        (2, {"fidelity": fidelity}, fidelity**2 + 3 * error**2),
+        (1, {"fidelity": fidelity, "purification_rounds": 1}, purified_fidelity),
+    ):
+        sections = {"shot_count": 1000, "network": {"topology": "line"}, "link": link}
+        budget = {"min_pair_fidelity": min_fidelity}
+        batch = simulate_choi_circuit(hop_count, budget=budget, **sections)
+        assert batch.get_mean("link_expired_count") == 0
+        with pytest.raises(RefusalError, match="min_pair_fidelity"):
+            budget = {"min_pair_fidelity": min_fidelity + 1e-6}
+            simulate_choi_circuit(hop_count, budget=budget, **sections)
+
+
+@pytest.mark.parametrize("probability", [0.5, 0.9, 1])
+@pytest.mark.parametrize(
+    ("steps", "round_count"), [((100, 200), 0), ((123, 100), 0), ((100, 100), 1)]
+)
+def test_synchronized_hops_follow_the_documented_period(steps, round_count, probability):
+    """The reference simulates a swap in integer units of 10 us, with a cutoff of 1 unit."""
+    generator, steps = np.random.default_rng(0), np.array(steps)
+    min_durations = steps + 70 * round_count
+    first_starts = min_durations.max() - min_durations
+    period = -(-(min_durations.max() + 1) // steps.max()) * steps.max()
+
+    def draw_durations():
+        """Both pairs of a purification have to arrive in the same attempt."""
+        attempts = generator.geometric(probability ** (1 + round_count), (SHOT_COUNT, 2))
+        return steps * attempts + 70 * round_count
+
+    times = first_starts + draw_durations()
+    while (is_expired := times[:, ::-1] - times > 1).any():
+        starts = times + 1 + (first_starts - times - 1) % period
+        times = np.where(is_expired, starts + draw_durations(), times)
+    link = {"success_probability": probability, "attempt_time": steps[0] * 1e-5, "cutoff": 1e-5}
+    link["override"] = [{"qpus": [1, 2], "attempt_time": steps[1] * 1e-5}]
+    batch = simulate_cut(
+        "CX 0 1",
+        [0, 2],
+        network={"topology": "line"},
+        link=link | {"purification_rounds": round_count},
+        qpu={"measurement_time": 70e-5},
+    )
+    expected = (times.max(axis=1) + 2 * 70) * 1e-5
+    deviation = 2**0.5 * expected.std()
+    assert get_mean_duration(batch) == approximate_mean(expected.mean(), deviation)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.compiler.lowering.link_resources import compute_fresh_infidelity
 from qpunet.compiler.lowering.link_timeline import (
     TimingProblem,
     choose_sum_unit,
@@ -18,7 +19,6 @@ from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.decoherence import compute_error_probabilities, measure_wait
 from qpunet.engine.fault_format import LinkFaults
 from qpunet.engine.link_statistics import Constants, summarize_totals
-from qpunet.engine.pair_states import combine_errors, purify_pairs
 from qpunet.engine.timeline_format import LANE_COUNT, Timeline
 from qpunet.errors import RefusalError
 from qpunet.kernels.jit import leaf_kernel
@@ -91,26 +91,13 @@ class Pilot:
         return 1 - self.statistics.infidelity / INFIDELITY_SCALE / pair_count
 
 
-@leaf_kernel
-def _compute_fresh_fidelity(hops: Array, errors: Array) -> float:
-    """Return a route's fidelity without ageing. `errors` are those of its `PAIR`."""
-    zero = (0.0, 0.0, 0.0)
-    total = combine_errors(zero, errors)
-    for hop in hops:
-        pair = combine_errors(zero, hop.errors)
-        for _ in range(hop.purification_rounds):
-            _, pair = purify_pairs(pair, pair, hop)
-        total = combine_errors(total, pair)
-    return float(1 - sum(total))
-
-
 def _describe_stalled_request(
     problem: TimingProblem, timeline: Timeline, faults: LinkFaults, request: int
 ) -> str:
     hardware, routes = problem.hardware, problem.routes
     route = routes.qpus[routes.offsets[request] : routes.offsets[request + 1]].tolist()
     hops = timeline.hops[slice(*timeline.requests[["hop_start", "hop_stop"]][request].item())]
-    best_fidelity = _compute_fresh_fidelity(hops, faults.pairs["errors"][request])
+    best_fidelity = 1 - compute_fresh_infidelity(hops, faults.pairs["errors"][request])
     rounds = routes.hop_rounds[routes.hop_requests == request].max()
     limits = f"link.cutoff = {hardware.link.cutoff:g} s"
     if hardware.min_pair_fidelity:

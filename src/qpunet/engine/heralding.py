@@ -20,6 +20,11 @@ from qpunet.engine.timeline_format import HERALD, READY
 from qpunet.kernels.jit import inline_kernel
 from qpunet.kernels.simd import Vector, convert, floor, load, multiply_add, pack_mask, select, store
 
+_ROUNDING_OFFSET = np.nextafter(np.float32(0.5), np.float32(0))
+"""With 0.5, float32 would round an odd time between 2^23 and 2^24 ticks up to an even one."""
+_MAX_TOLERANCE_FACTOR = 4
+"""Each expiry adds a rounding error to the next pair's age, but a tolerance has to stay small."""
+
 
 @inline_kernel
 def count_attempts(hop: Row, exponential: Vector) -> Vector:
@@ -30,7 +35,7 @@ def count_attempts(hop: Row, exponential: Vector) -> Vector:
 @inline_kernel
 def to_ticks(hop: Row, attempts: Vector, time_type: Any) -> Vector:
     """Return the duration of `attempts`."""
-    return convert(multiply_add(attempts, hop.attempt_ticks, 0.5), time_type)
+    return convert(multiply_add(attempts, hop.attempt_ticks, _ROUNDING_OFFSET), time_type)
 
 
 @inline_kernel
@@ -66,7 +71,10 @@ def age_pairs(times: Array, hop: Row, key: Any, sums: Array) -> Vector:
     ready, herald = load(times, READY), load(times, HERALD)
     retry_count = 0
     while pack_mask(ready - herald > hop.cutoff):
-        is_expired = ready - herald > hop.cutoff
+        # A pair that exceeds the cutoff only by the rounding of its times has exactly that age.
+        excess = ready - herald - hop.cutoff
+        is_expired = excess > hop.purification_time * min(retry_count + 1, _MAX_TOLERANCE_FACTOR)
+        herald += select(is_expired, 0, max(excess, 0))
         attempts = count_attempts(hop, to_coarse_exponential(draw_words(key, retry_count)))
         attempts = select(is_expired, attempts, 0)
         herald += select(is_expired, max(to_ticks(hop, attempts, times.dtype) + hop.cutoff, 1), 0)

@@ -79,7 +79,8 @@ HOP = np.dtype(
 )
 """One link of a route. Row i serves the direct requests on link i, and the routes of repeated
 requests follow those rows. `attempt_time` is `attempt_ticks` rounded to an integer.
-`purification_time` is the protocol time of a purified hop, rounded as its attempts are.
+`purification_time` is the protocol time of a purified hop, rounded as its attempts are. In a row
+for direct requests it is instead the ticks by which rounding can overstate a stored pair's age.
 
 The last three fields are 0 unless they affect times. A purified hop has a fresh pair's
 `PairErrors` and the `protocol_error` at each end. With a `min_pair_fidelity`, the first hop of a

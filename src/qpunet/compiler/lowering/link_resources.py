@@ -11,7 +11,7 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
 from qpunet.engine.fault_format import NO_SITE, PACKED_SITE, PAIR
-from qpunet.engine.pair_states import combine_errors
+from qpunet.engine.pair_states import combine_errors, purify_pairs
 from qpunet.engine.streams import compute_decay, compute_geometric_scales
 from qpunet.engine.timeline_format import CLAIM, FIRST_POOL_ADDRESS, HOP, LANE_COUNT
 from qpunet.kernels.jit import kernel
@@ -19,6 +19,8 @@ from qpunet.kernels.jit import kernel
 _ATTEMPT_BITS = 14
 """With this many significant bits, float32 holds the time of up to 1,024 attempts exactly."""
 _MAX_DENOMINATOR = 4096
+_FLOAT32_MARGIN = 1e-6
+"""Exceeds the relative rounding error of a pair's infidelity."""
 
 
 @kernel
@@ -27,7 +29,7 @@ def find_max_age(
 ) -> int:
     """Return the most ticks that a pair keeps `min_fidelity`, with a margin for float32."""
     x, z, y = errors[0], errors[1], errors[2]
-    max_loss = max((1 - min_fidelity) * (1 - 1e-6) - (x + z + y), 0.0)
+    max_loss = max((1 - min_fidelity) * (1 - _FLOAT32_MARGIN) - (x + z + y), 0.0)
     dephasing_weight, relaxation_weight = (
         max((1 - x - y) / 2 - z, 0.0),
         max(0.25 - (x + y) / 2, 0.0),
@@ -41,6 +43,31 @@ def find_max_age(
         else:
             unusable_age = age
     return usable_age
+
+
+@kernel
+def compute_fresh_infidelity(hops: Array, errors: Array) -> float:
+    """Return a route's infidelity without ageing. `errors` are those of its `PAIR`."""
+    zero = (0.0, 0.0, 0.0)
+    total = combine_errors(zero, errors)
+    for hop in hops:
+        pair = combine_errors(zero, hop.errors)
+        for _ in range(hop.purification_rounds):
+            _, pair = purify_pairs(pair, pair, hop)
+        total = combine_errors(total, pair)
+    return float(sum(total))
+
+
+@kernel
+def choose_max_infidelity(hops: Array, requests: Array, min_fidelity: float) -> float:
+    """Return `1 - min_fidelity`, with a margin if a fresh pair of `requests` has exactly that."""
+    limit = 1 - min_fidelity
+    for request in requests:
+        route = hops[request.hop_start : request.hop_stop]
+        infidelity = compute_fresh_infidelity(route, route[0].route_errors)
+        if abs(infidelity - limit) < _FLOAT32_MARGIN * limit:
+            return limit * (1 + 2 * _FLOAT32_MARGIN)
+    return limit
 
 
 @kernel
@@ -86,9 +113,9 @@ def _align_cutoffs(hops: Array, requests: Array, ratios: Array, cutoff_ticks: fl
     cutoff, ticks = hops["cutoff"][0], np.c_[hops["attempt_ticks"], hops["purification_time"]]
     is_exact = np.isclose(ticks, ratios * cutoff, 1e-14).all(axis=1) & (hops["attempt_scale"] == 0)
     is_exact = np.logical_and.reduceat(is_exact, starts)[routes]
-    # The attempts may have a common unit even if the purification time does not share it.
-    for hop_counts in np.lcm.accumulate(denominators, axis=1).T:
-        counts = np.lcm.reduceat(hop_counts, starts)[routes]
+    # A hop, or a route's attempts, may have a common unit even if the other durations lack it.
+    hop_counts = np.lcm.accumulate(denominators, axis=1)
+    for counts in (*hop_counts.T, *np.lcm.reduceat(hop_counts, starts)[routes].T):
         units = cutoff // counts.clip(1)
         units -= units % (1 << np.maximum(np.frexp(units)[1].astype(np.int64) - _ATTEMPT_BITS, 0))
         is_aligned = ~is_exact & (units * counts.astype(float) >= 0.998 * cutoff_ticks)
@@ -126,6 +153,11 @@ def build_hops(
     hops["attempt_scale"] = compute_geometric_scales(table["success_probability"])[classes]
     hops["attempt_ticks"] = table["attempt_time"][classes] / tick_s
     hops["attempt_time"] = np.rint(hops["attempt_ticks"])
+    attempt_ticks = table["attempt_time"][classes[:link_count]] / tick_s
+    is_exact = np.allclose(hops["attempt_time"][:link_count], attempt_ticks, 1e-14)
+    if prefetch and cutoff < max_ticks and not is_exact:
+        # An age is a difference of times, each rounded to float32 and then to ticks.
+        hops["purification_time"][:link_count] = 2 + (hops["cutoff"][:link_count] >> 21)
     route_hops, is_purified = hops[link_count:], routes.hop_rounds[repeated, None] > 0
     route_hops["purification_time"] = protocol_ticks * is_purified[:, 0]
     if len(repeated) and 0 < cutoff < max_ticks:

@@ -12,6 +12,7 @@ from qpunet.compiler.lowering.link_resources import (
     build_claims,
     build_hops,
     build_pairs,
+    choose_max_infidelity,
 )
 from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.clocks import TIME, Schedule
@@ -266,9 +267,11 @@ def _add_pair_errors(timeline: Timeline, faults: LinkFaults, problem: TimingProb
     """Copy to `timeline` the errors of repeated pairs, as far as they affect its times."""
     is_repeated, parameters = ~problem.routes.is_direct, timeline.parameters[0]
     if is_repeated.any() and problem.hardware.min_pair_fidelity:
-        parameters["max_infidelity"] = 1 - problem.hardware.min_pair_fidelity
         first_hops = timeline.requests["hop_start"][is_repeated]
         timeline.hops["route_errors"][first_hops] = faults.pairs["errors"][is_repeated]
+        parameters["max_infidelity"] = choose_max_infidelity(
+            timeline.hops, timeline.requests[is_repeated], problem.hardware.min_pair_fidelity
+        )
     if parameters["max_infidelity"] < 1 or problem.routes.hop_rounds.any():
         for name in ("relaxation", "dephasing"):
             parameters[name] = faults.decay_classes[PAIR_CLASS][name]
