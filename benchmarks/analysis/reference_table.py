@@ -1,7 +1,7 @@
-"""Prints the results of the reference sweep as the compact table in docs/reference-sweep.csv.
+"""Prints the results of the reference sweep as a compact CSV table.
 
 qpunet results SWEEP_ID --format json > results.json
-python -m benchmarks.analysis.reference_table results.json > docs/reference-sweep.csv
+python -m benchmarks.analysis.reference_table results.json > reference-sweep.csv
 """
 
 import argparse
