@@ -235,3 +235,18 @@ def test_vary_key_counts_a_negative_index_from_the_end():
     assert [c.seed for c in sweep.vary_key("shots", [(-1, 5), (-2, 5)]).configurations] == [2, 1]
     with pytest.raises(InvalidInputError, match="index = -3"):
         sweep.vary_key("shots", [(-3, 5)])
+
+
+@pytest.mark.parametrize("source_key", ["circuit", "circuit.path"])
+def test_a_table_is_replaced_in_either_spelling(source_key):
+    first, second = stim.Circuit("CX 0 1\nM 0 1"), stim.Circuit("CZ 0 1\nM 0 1")
+    settings = {source_key: first, "circuit.noise": 0.01, "link.fidelity": 0.9}
+    settings["network.qpu_count"] = 2
+
+    def get_values(**tables):
+        [configuration] = Sweep(settings, **tables).configurations
+        return configuration.circuit.noise, configuration.link.fidelity
+
+    assert get_values(link={}) == (0.01, 0.97)
+    assert get_values(circuit=second) == (None, 0.9)
+    assert get_values(circuit={"name": "other"}, link={"cutoff": 1}) == (0.01, 0.9)

@@ -297,19 +297,23 @@ class _FileTable(FrozenModel):
     included_noise: Probability | None = Field(alias="circuit.included_noise")
 
 
-def _has_circuit_source(value: object) -> bool:
-    return not flatten_settings({"circuit": value}).keys().isdisjoint(_CIRCUIT_KINDS)
+def _has_circuit_source(values: Settings) -> bool:
+    return not flatten_settings(values).keys().isdisjoint(_CIRCUIT_KINDS)
 
 
 def _remove_replaced_tables(layers: Iterable[Mapping[str, Any]]) -> list[Settings]:
     """Return `layers` without the tables that a later empty table or another circuit replaces."""
     result = [merge_uniquely((normalize_key(k), v) for k, v in layer.items()) for layer in layers]
     for earlier, later in itertools.combinations(result, 2):
-        for key in earlier.keys() & later.keys():
-            is_empty = isinstance(later[key], Mapping) and not later[key]
-            values = earlier[key], later[key]
-            if is_empty or (key == "circuit" and all(map(_has_circuit_source, values))):
-                del earlier[key]
+        for key, value in later.items():
+            table = {
+                name: item for name, item in earlier.items() if f"{name}.".startswith(f"{key}.")
+            }
+            is_empty = isinstance(value, Mapping) and not value
+            tables = table, {key: value}
+            if is_empty or (key == "circuit" and all(map(_has_circuit_source, tables))):
+                for name in table:
+                    del earlier[name]
     return result
 
 
