@@ -1,3 +1,4 @@
+import json
 import re
 
 import numpy as np
@@ -264,3 +265,48 @@ def test_threshold_of_a_time_has_its_unit():
     text = " ".join(str(sample_results(sweep, compute_rate)).split())
     figure = r"0\.0(49|50)\d* \([\d.]+\) s"
     assert re.search(f"per shot: qpu.t2 = {figure}; with sampling error alone, {figure}", text)
+
+
+@pytest.mark.parametrize("other_axes", [{"case": SIZES[2:]}, {"seed": [1]}, {}])
+@pytest.mark.parametrize(
+    ("key", "values", "threshold"),
+    [
+        ("circuit.noise", np.linspace(0.005, 0.012, 8), 0.0082),
+        ("link.fidelity", np.arange(0.6, 0.97, 0.05), 0.77),
+    ],
+)
+def test_values_that_differ_by_a_rounding_error_are_one_point(key, values, threshold, other_axes):
+    def compute_rate(configuration):
+        circuit, link = configuration.circuit, configuration.link
+        ratio = circuit.noise / threshold
+        if key == "link.fidelity":
+            ratio = (1 - link.fidelity) / (1 - threshold)
+        return 0.01 * ratio ** ((circuit.distance + 1) / 2)
+
+    def fit_results(first_values):
+        first, second = (
+            Sweep(circuit=SURFACE_CODE, sweep={"case": SIZES[:2], key: grid} | axes)
+            for grid, axes in ((first_values, {}), (typed_values, other_axes))
+        )
+        merged = sample_results(first, compute_rate).merge(sample_results(second, compute_rate))
+        assert str(merged) and merged.to_html()
+        return json.loads(json.dumps(merged.fit()), parse_float=lambda text: round(float(text), 9))
+
+    typed_values = values.round(6).tolist()
+    assert typed_values != values.tolist()
+    actual = fit_results(values.tolist())
+    assert actual == fit_results(typed_values)
+    assert actual["fits"][0]["threshold"]["value"] == pytest.approx(threshold, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    ("key", "values", "expected_count"),
+    [
+        ("link.fidelity", [1, 1 - 1e-13, 1 - 2e-13], 3),
+        ("circuit.noise", [0, 1e-20, 1.000001e-20], 3),
+        ("qpu.override", [[{"qpus": [0], "t2": value}] for value in (0.3, 0.1 * 3, 0.4)], 2),
+    ],
+)
+def test_only_rounding_errors_are_merged(key, values, expected_count):
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep={key: values})
+    assert len(build_results(sweep, [(5,)] * 3).merge().configurations) == expected_count

@@ -66,7 +66,7 @@ CONTINUOUS_KEYS = tuple(
 )
 """The physical quantities, in the order of preference for a threshold's key."""
 
-_FLOAT_KEYS = {*CONTINUOUS_KEYS, "plan.effort", "plan.max_imbalance"} | {
+FLOAT_KEYS = {*CONTINUOUS_KEYS, "plan.effort", "plan.max_imbalance"} | {
     key for key in DEFAULT_PARAMETERS if key.startswith("budget.")
 }
 _UNORDERED_KEYS = (*INDEX_LIST_KEYS, "link.override", "qpu.override", "qpus")
@@ -89,7 +89,7 @@ def normalize_parameters(parameters: Mapping[str, Any]) -> dict[str, Any]:
         if type(value) is list:
             normalized[key] = _normalize_nested_value(key, value)
         elif value is not None:
-            normalized[key] = float(value) if type(value) is int and key in _FLOAT_KEYS else value
+            normalized[key] = float(value) if type(value) is int and key in FLOAT_KEYS else value
     file_rounds = normalized.pop("rounds")
     normalized["circuit.rounds"] = normalized["circuit.rounds"] or file_rounds
     return normalized

@@ -11,6 +11,7 @@ from typing import Any
 
 from qpunet.analysis.identity import Result, get_engine_version, identify_plan
 from qpunet.analysis.keys import DIGEST_KEYS, ENGINE_KEY, VARIANT_KEY
+from qpunet.analysis.rounding import create_value_unifier
 from qpunet.analysis.rows import (
     LABEL_SEPARATOR,
     Row,
@@ -255,7 +256,10 @@ def _attach_empty_rows(rows: Sequence[Row]) -> Iterator[Row]:
 
 def build_pooled_rows(results: Iterable[Result]) -> list[Row]:
     """Return a row for each identity among `results`, under the index of its first result."""
-    rows = [*map(_pool_rows, group_by(map(build_row, results), lambda row: row.identity))]
+    rows = [*map(build_row, results)]
+    unify_values = create_value_unifier(rows)
+    groups = group_by(map(unify_values, rows), lambda row: row.identity)
+    rows = [unify_values(_pool_rows(group)) for group in groups]
     requests = group_by(rows, lambda row: row.identify_settings([ENGINE_KEY]))
     # Only the newest engine can still plan a configuration.
     version = max((row.parameters[ENGINE_KEY] or 0 for row in rows), default=0) or None
