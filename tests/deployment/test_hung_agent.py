@@ -1,5 +1,6 @@
 """The watchdog restarts an agent whose event loop stops, but not one that is only slow."""
 
+import asyncio
 import contextlib
 import os
 import subprocess
@@ -10,9 +11,10 @@ import psutil
 import pytest
 
 from qpunet.deployment import launcher
-from qpunet.deployment.heartbeat import HangDetector
+from qpunet.deployment.heartbeat import HEARTBEAT_VARIABLE, HangDetector, send_heartbeats
 from tests.deployment.test_data_directory import IDLE_SIZE
 from tests.support.cluster import RunningCluster, is_alive, wait_until
+from tests.support.ledger_cluster import run_async
 
 WATCHDOG_WITH_SHORT_TIMEOUT = (
     "from qpunet.deployment import watchdog; watchdog.HANG_TIMEOUT_S = 8; watchdog.main()"
@@ -66,3 +68,12 @@ def test_waiting_for_a_core_is_no_hang():
         while time.monotonic() < deadline:
             assert not detector.is_hung(processes[0].pid)
             time.sleep(0.2)
+
+
+@run_async
+async def test_agent_outlives_the_pipe_of_a_stopping_watchdog(monkeypatch):
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    monkeypatch.setenv(HEARTBEAT_VARIABLE, str(write_descriptor))
+    with open(write_descriptor, "wb"), pytest.raises(TimeoutError):
+        await asyncio.wait_for(send_heartbeats(), 0.1)

@@ -24,7 +24,8 @@ async def send_heartbeats() -> None:
     if HEARTBEAT_VARIABLE in os.environ:
         descriptor = int(os.environ.pop(HEARTBEAT_VARIABLE))
         while True:
-            with contextlib.suppress(BlockingIOError):
+            # A watchdog that stops closes the pipe before it signals the agent.
+            with contextlib.suppress(BlockingIOError, BrokenPipeError):
                 os.write(descriptor, b"\0")
             await asyncio.sleep(_HEARTBEAT_INTERVAL_S)
 
