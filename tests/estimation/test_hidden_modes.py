@@ -16,6 +16,7 @@ from qpunet.circuit.parser import parse_circuit
 from qpunet.errors import RefusalError
 from qpunet.estimation.model_file import write_uncut_model
 from qpunet.estimation.runs import Estimator
+from qpunet.spec.estimates import MIN_RUN_COUNT, EstimateInputs, decide_estimate
 from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import compile_text
 
@@ -144,3 +145,23 @@ def test_late_pair_that_cannot_be_sampled_is_refused(tmp_path, monkeypatch):
     text, sections, _ = build_late_code(9, 0.02, 2.8, 5e-5, hop_count=2, has_cutoff=True)
     with pytest.raises(RefusalError, match="rarely late pair"):
         create_estimator(compile_text(text, sections), tmp_path)
+
+
+@pytest.mark.xfail(reason="the check of listed chains cancels the rate", raises=AssertionError)
+def test_postselected_code_with_a_rare_hyperedge_has_a_useful_interval(tmp_path):
+    probabilities = [6e-4, 4e-3, 6e-5, 5e-4, 2e-5, 6e-3, 9e-3, 1.5e-3]
+    lines = ["R 0 1 2 3 4 5 6 7", *(f"X_ERROR({p}) {i}" for i, p in enumerate(probabilities))]
+    lines += ["E(2.5e-9) X0 X1 X2", "MZZ(4e-5) 3 2", "DETECTOR rec[-1]", "M(0.01) 0 1 2 3 4 5 6 7"]
+    lines += [f"DETECTOR rec[-{index}] rec[-{index + 1}]" for index in range(1, 8)]
+    sections = {
+        "decoder": "none",
+        "postselected_detectors": "all",
+        "plan": {"partition": "contiguous"},
+        "network": {"qpu_count": 1},
+        "qpu": {"t1": math.inf, "t2": math.inf},
+    }
+    compiled = compile_text("\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]), sections)
+    estimator = create_estimator(compiled, tmp_path)
+    runs = [estimator.execute_run(5, index) for index in range(MIN_RUN_COUNT)]
+    low, high = decide_estimate(runs, EstimateInputs(precision=1.3)).document["confidence_interval"]
+    assert high < 100 * low
