@@ -29,7 +29,12 @@ def operator(tmp_path, monkeypatch):
     return operator
 
 
-@pytest.mark.parametrize("cache_name", ["cache", "unwritable"])
+LOST_CACHE = pytest.mark.xfail(reason="no record of the revocation remains", strict=True)
+
+
+@pytest.mark.parametrize(
+    "cache_name", ["cache", "unwritable", pytest.param("lost-cache", marks=LOST_CACHE)]
+)
 def test_user_stays_revoked_with_an_unwritable_state_directory(
     operator, tmp_path, monkeypatch, cache_name
 ):
