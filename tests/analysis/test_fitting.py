@@ -310,3 +310,11 @@ def test_values_that_differ_by_a_rounding_error_are_one_point(key, values, thres
 def test_only_rounding_errors_are_merged(key, values, expected_count):
     sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep={key: values})
     assert len(build_results(sweep, [(5,)] * 3).merge().configurations) == expected_count
+
+
+@pytest.mark.xfail(reason="the noisy texts have different digests", raises=AssertionError)
+def test_file_at_two_nearly_equal_noise_values_is_one_result(tmp_path):
+    (path := tmp_path / "circuit.stim").write_text("R 0\nM 0\nOBSERVABLE_INCLUDE(0) rec[-1]")
+    axes = {"circuit.noise": [0.009, 0.009000000000000001]}
+    sweep = Sweep(circuit=str(path), network={"qpu_count": 1}, sweep=axes)
+    assert len(build_results(sweep, [(5,)] * 2).merge().configurations) == 1

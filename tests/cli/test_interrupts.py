@@ -1,9 +1,12 @@
 """Ctrl-C ends `plan` and `export`, whatever a library does with the `KeyboardInterrupt`."""
 
+import signal
 import subprocess
 import sys
 
 import pytest
+
+from tests.support.results import SURFACE_CODE
 
 PROGRAM = """
 import signal
@@ -43,3 +46,16 @@ def test_interrupt_ends_the_command(command, function_name):
     arguments = [sys.executable, "-c", program, command, "sweep.toml"]
     process = subprocess.run(arguments, capture_output=True, text=True, check=False, timeout=60)
     assert process.returncode == 130, process.stderr
+
+
+@pytest.mark.xfail(reason="only the commands repeat an interrupt", strict=True)
+def test_interrupt_ends_planning_in_a_program():
+    definitions = PROGRAM.partition("qpunet.Sweep.from_file")[0]
+    program = f"""{definitions}
+from qpunet.client import planning
+
+planning.plan_sweep = lambda *arguments, **options: bool(Finalizer())
+qpunet.Sweep(circuit={SURFACE_CODE!r}, network=dict(qpu_count=2)).plan()
+"""
+    process = subprocess.run([sys.executable, "-c", program], check=False, timeout=60)
+    assert process.returncode == -signal.SIGINT
