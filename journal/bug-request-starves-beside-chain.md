@@ -15,3 +15,8 @@ circuits without contention were the alternative, but would leave the bug wherev
 **Cost.** In 1,500 random circuits of six qubits, with both fixes, some qubit's exposure halved in 102 and doubled in 33. In those of the 33
 that were read, a gate or a measurement now runs as soon as its qubits allow, and the qubits then wait for their next use. 28 shots became
 over 5% shorter, and one 14% longer.
+
+**Review.** A new tester (a model) found a regression: with one or two slots, a preparation's request moved to the start of the shot, 8 s early, where the order
+that postpones it was rejected. Starvation had kept it late. Such a request now fills no idle slot. A gate on a slower link also still starved, because no slot
+idled for its whole time. With a second slot, the chain's own pair time now suffices. The tests are `test_backfill_does_not_start_a_remote_preparation_early`
+and `test_idle_slot_serves_a_slow_link_beside_a_long_chain`. The doubled exposures fell from 33 to 30.

@@ -7,8 +7,8 @@ communication qubit. A reset beside such a preparation was as early, for up to 5
 slot's rough times are too long, and parallel pairs' are too short. Each guess had moved the error to another case. Separately, a block
 moved as a whole, so a late reset in it shared the error of its longest task, and a task without predecessors did not count as delaying the use.
 
-**Fix.** Measure instead of guessing. A circuit with a preparation of over four remote gates' time is first scheduled as if pairs took no time,
-so that no preparation delays anything. Its pilot gives each request's mean time, and the second schedule goes back by those. A block whose
+**Fix.** Measure instead of guessing. A circuit with a preparation of over four remote gates' time is first scheduled with its long preparations as early as possible,
+so that none delays anything. Its pilot gives each request's mean time, and the second schedule goes back by those. A block whose
 states begin at very different distances from its end is timed in parts.
 
 **Test.** `test_long_preparation_ends_near_its_use`, `test_long_preparation_ends_near_its_use_after_parallel_pairs` and
@@ -19,3 +19,8 @@ slots busy it was 1.6 s late for a delay of 2 s. A rank that counts delays would
 can only move to an earlier time than its rough one. That was not built.
 
 **Cost.** Such a circuit has two schedules and two pilots for each candidate plan. Other circuits have one more pass over their tasks.
+
+**Review.** A new tester (a model) found two regressions and a gap, now fixed. A preparation longer than all earlier pairs started 1.3 s late,
+because a negative rough time became a negative lead. Going back with pairs of no time made 8,000 preparations compile in 29 s, so the first schedule now starts
+them at once. A preparation could not start within a long delay that precedes pairs. `test_preparation_longer_than_preceding_pairs_starts_with_the_shot` and
+`test_long_preparation_counts_the_pairs_after_a_long_delay` show the first and the last. A remote preparation is still up to 1.3 s early after parallel pairs.

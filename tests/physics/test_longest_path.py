@@ -345,3 +345,17 @@ def test_idle_slot_serves_a_gate_beside_a_long_chain(prefetch, comm_qubits, gate
     shots = range(evaluation.pilot.traced_clocks.shape[1])
     end_s = np.mean([get_end_times(evaluation, model.MEASURE, shot)[-1] for shot in shots])
     assert end_s < 3 * gate_count * (0.02 + PROTOCOL_S)
+
+
+@pytest.mark.parametrize(("comm_qubits", "success_probability"), [(2, 0.02), (4, 0.01)])
+def test_idle_slot_serves_a_slow_link_beside_a_long_chain(comm_qubits, success_probability):
+    text = "M 0 1 2 3;REPEAT 600 {;CZ 0 1;H 0 1;};CZ 2 3;M 0 2".replace(";", "\n")
+    plan = {"placement": [0, 1, 1, 2], "schedule": {"prefetch": True}}
+    sections = {
+        "network": {"qpu_count": 3, "comm_qubits": comm_qubits},
+        "link": {"override": [{"qpus": [1, 2], "success_probability": success_probability}]},
+    }
+    evaluation = compile_plan_file(text, plan, sections).plan.evaluation
+    shots = range(evaluation.pilot.traced_clocks.shape[1])
+    end_s = np.mean([get_end_times(evaluation, model.MEASURE, shot)[-1] for shot in shots])
+    assert end_s < 3 * 1e-3 / success_probability

@@ -169,3 +169,52 @@ def test_long_preparation_ends_near_its_use_after_parallel_pairs(gate):
     arguments = (text.replace(";", "\n"), [0, 0, 0, 0, 1, 1, 1, 1, 0, 2], {}, {})
     reset_s = compute_mean_end_times(*arguments, model.RESET)[-1]
     assert reset_s + 2 == pytest.approx(compute_mean_end_times(*arguments)[8], abs=0.3)
+
+
+@pytest.mark.parametrize("delay_s", [4.5, 5, 10])
+def test_preparation_longer_than_preceding_pairs_starts_with_the_shot(delay_s):
+    """The layers take 4.25 s on average, which exceeds their rough time by 1.3 s."""
+    layer = "CZ 0 4 1 5 2 6 3 7;CX 0 1 2 3 4 5 6 7;CX 1 2 3 0 5 6 7 4"
+    text = f"M 0 1 2 3 4 5 6 7;REPEAT 100 {{;{layer};}};M 0;R 8;I[delay={delay_s}s] 8;CX 0 8;M 8"
+    arguments = (text.replace(";", "\n"), [0, 0, 0, 0, 1, 1, 1, 1, 0], {}, {})
+    assert compute_mean_end_times(*arguments, model.RESET)[-1] < 0.1
+    assert compute_mean_end_times(*arguments)[-1] < delay_s + 0.1
+
+
+def test_long_preparation_counts_the_pairs_after_a_long_delay():
+    """The use follows a delay of 2 s and 90 pairs, so the reset is due at about 1.86 s."""
+    text = "M 0 1;I[delay=2s] 0;REPEAT 90 {;CZ 0 1;H 0 1;};M 0;R 2;I[delay=2s] 2;CX 0 2;M 2"
+    arguments = (text.replace(";", "\n"), [0, 1, 0], {}, {})
+    reset_s = compute_mean_end_times(*arguments, model.RESET)[-1]
+    assert reset_s + 2 == pytest.approx(compute_mean_end_times(*arguments)[2], abs=0.3)
+
+
+PARALLEL_LAYER = "CZ 0 4 1 5 2 6 3 7;CX 0 1 2 3 4 5 6 7;CX 1 2 3 0 5 6 7 4"
+
+
+def compute_reset_lead(layer, delay_s, placement, comm_qubits):
+    """Return the mean seconds by which the preparation of qubit 8 ends before its use."""
+    text = f"M 0 1 2 3 4 5 6 7;REPEAT 100 {{;{layer};}};M 0;R 9 8;CZ 8 9;I[delay={delay_s}s] 8"
+    text = f"{text};CX 0 8;M 8".replace(";", "\n")
+    plan = {"placement": [0, 0, 0, 0, 1, 1, 1, 1, *placement], "schedule": {"prefetch": False}}
+    sections = {"network": {"qpu_count": max(placement) + 1, "comm_qubits": comm_qubits}}
+    evaluation = compile_plan_file(text, plan, sections).plan.evaluation
+    shots = range(evaluation.pilot.traced_clocks.shape[1])
+    resets_s, measurements_s = (
+        np.mean([get_end_times(evaluation, kind, shot) for shot in shots], axis=0)
+        for kind in (model.RESET, model.MEASURE)
+    )
+    return measurements_s[8] - resets_s[-1] - delay_s
+
+
+@pytest.mark.parametrize(
+    ("layer", "delay_s", "comm_qubits"),
+    [(PARALLEL_LAYER, 0.05, 1), (PARALLEL_LAYER, 0.1, 2), ("CZ 0 4;H 0 4", 0.2, 2)],
+)
+def test_backfill_does_not_start_a_remote_preparation_early(layer, delay_s, comm_qubits):
+    assert compute_reset_lead(layer, delay_s, [0, 2], comm_qubits) < 0.3
+
+
+@pytest.mark.xfail(reason="a request is never later than its rough time", raises=AssertionError)
+def test_remote_preparation_on_idle_qpus_ends_near_its_use_after_parallel_pairs():
+    assert compute_reset_lead(PARALLEL_LAYER, 2, [2, 3], 4) < 0.3

@@ -96,10 +96,11 @@ def _extend_path(builder: ClockBuilder) -> None:
 @int64_kernel
 def _find_earlier_clock(
     builder: ClockBuilder, clock: int, limit: float, min_overlap: float, max_overlap: float
-) -> tuple[int, int, float, float]:
+) -> tuple[int, int, float, float, int]:
     """Go back from `clock` through what it waits for, to a clock that can be read by `limit`.
 
-    Returns the fields of its `PATH` row, with `overlap` within the given bounds.
+    Returns the fields of its `PATH` row, with `overlap` within the given bounds, and the offset
+    with which the next clock on the path reads it.
     """
     keep_code_compact()
     path, state = builder.path, builder.state[0]
@@ -117,8 +118,9 @@ def _find_earlier_clock(
             _extend_path(builder)
             stop = state.path_length
         index = (start + stop) // 2
-    row = path[start]
-    return row.clock, row.gap, row.deviation, min(max(row.overlap, min_overlap), max_overlap)
+    row, next_row = path[start], path[max(start - 1, 0)]
+    overlap = min(max(row.overlap, min_overlap), max_overlap)
+    return row.clock, row.gap, row.deviation, overlap, row.gap - next_row.gap
 
 
 @int64_kernel
@@ -206,10 +208,14 @@ def _try_preparing(builder: ClockBuilder, block: Array, duration: int, user: int
     is_long = duration > _LONG_PREPARATION_FACTOR * tolerance
     builder.state[0].has_long_preparation |= is_long
     min_overlap, max_overlap = 0.0, float(duration * (is_long and builder.state[0].prefetch))
-    if is_long and builder.state[0].has_mean_times:
+    if is_long and builder.state[0].needs_mean_times:  # It must delay no request.
+        clocks.add_input(builder, 0, 0, False)
+        return clocks.try_block(builder, block, -1, max_lateness)
+    uses_mean_times = is_long and builder.state[0].has_mean_times
+    if uses_mean_times:
         has_earlier_use = limit < use_time - duration - tolerance
         min_overlap, max_overlap = 0.0 if has_earlier_use else -np.inf, np.inf
-    clock, gap, _, overlap = _find_earlier_clock(
+    clock, gap, _, overlap, local_time = _find_earlier_clock(
         builder, use_clock, limit, min_overlap, max_overlap
     )
     # Where pairs take longer than their rough times, a later clock is as early as `limit`.
@@ -218,6 +224,9 @@ def _try_preparing(builder: ClockBuilder, block: Array, duration: int, user: int
     offset, max_offset = gap + use_offset - duration, limit - builder.clock_times[clock]
     if offset > max_offset + 1:  # Only multiples of a duration keep the clock tick long.
         offset = int(max_offset // protocol_time) * protocol_time if protocol_time else 0
+    elif uses_mean_times and protocol_time:  # It may start within the local time before a pair.
+        wait = min(max_offset - max(overlap, 0.0), local_time)
+        offset = max(offset, int(wait // protocol_time) * protocol_time)
     clocks.add_input(builder, clock, max(offset, clocks.get_min_offset(builder, clock)), False)
     is_placed = clocks.try_block(builder, block, -1, max_lateness)
     builder.clock_times[clock] = rough_time
@@ -520,6 +529,7 @@ def assign_clocks(
     times: tuple[int, int, int],
     prefetch: bool,
     mean_times: Array,
+    needs_mean_times: bool,
 ) -> tuple[Schedule, float]:
     """Return the schedule of `graph`, and the rough total time for which it stores qubits' states.
 
@@ -529,6 +539,7 @@ def assign_clocks(
         times: in picoseconds, how long blocks may delay a task, the protocol time and the
             schedule's resolution.
         mean_times: empty, or by pair the picoseconds at which it is consumed on average.
+        needs_mean_times: start long preparations as early as possible, to measure `mean_times`.
     """
     task_count, request_count = len(graph.tasks), len(order.request_tasks)
     input_capacity = len(graph.dependencies) + task_count + 2 * request_count
@@ -541,8 +552,9 @@ def assign_clocks(
         times[2],
     )
     schedule.task_times["clock"], schedule.clocks[0] = PENDING, (0, -1, -1)
+    flags = (prefetch, False, len(mean_times) > 0, needs_mean_times)
     builder = ClockBuilder(
-        np.array([(1, 0, *times[:2], 1, prefetch, False, len(mean_times) > 0)], clocks.STATE),
+        np.array([(1, 0, *times[:2], 1, *flags)], clocks.STATE),
         graph,
         schedule,
         np.zeros(task_count, clocks.PROGRESS),

@@ -36,6 +36,7 @@ STATE = np.dtype(
         ("prefetch", "?"),
         ("has_long_preparation", "?"),
         ("has_mean_times", "?"),
+        ("needs_mean_times", "?"),
     ],
     align=True,
 )
@@ -281,7 +282,7 @@ def start_block(builder: ClockBuilder, block: Array, clock: int) -> None:
     keep_code_compact()
     graph, times = builder.graph, builder.schedule.task_times
     # A clock below the protocol time follows no pair, so its rough time is exact.
-    max_lead = builder.clock_times[clock] * (builder.schedule.clocks[clock].request < 0)
+    max_lead = max(builder.clock_times[clock], 0.0) * (builder.schedule.clocks[clock].request < 0)
     for task in block:
         start = -int(min(builder.progress[task].lead, max_lead))
         for index in range(graph.dependency_offsets[task], graph.dependency_offsets[task + 1]):

@@ -72,12 +72,17 @@ class _Slots(NamedTuple):
 
 
 class _ReadyRequests(NamedTuple):
-    """QPU q has the `tasks[starts[q]:stops[q]]`, oldest first. Some are `is_ordered` by now."""
+    """QPU q has the `tasks[starts[q]:stops[q]]`, oldest first. Some are `is_ordered` by now.
+
+    The masks are by task.
+    """
 
     tasks: Array
     starts: Array
     stops: Array
     is_ordered: Array
+    can_backfill: Array
+    is_backfilled: Array
 
 
 @kernel
@@ -135,7 +140,7 @@ def _find_backfill(
     task: int,
     start: float,
 ) -> int:
-    """Return a request of much lower rank that can end at a QPU of `task` by `start`, or `task`.
+    """Return a request of much lower rank for a slot that idles until `task` starts, or `task`.
 
     Later in the order, it would wait behind requests that start long after it could have.
     """
@@ -146,9 +151,13 @@ def _find_backfill(
         stop = min(ready.stops[qpu], ready.starts[qpu] + _MAX_BACKFILL_CANDIDATE_COUNT)
         for other in ready.tasks[ready.starts[qpu] : stop]:
             is_lower = layer_counts[task] - layer_counts[other] > _MIN_BACKFILL_LAYER_COUNT
-            if is_lower and not ready.is_ordered[other]:
+            if is_lower and ready.can_backfill[other] and not ready.is_ordered[other]:
                 starts = _find_start(slots, tasks[other].pair, times[other])
-                if sum_lanes(starts) / LANE_COUNT + pair_times[tasks[other].pair] <= start:
+                duration = pair_times[tasks[other].pair]
+                if slots.offsets[qpu + 1] - slots.offsets[qpu] > 1:  # `task` has another slot.
+                    duration = min(duration, pair_times[pair])
+                if sum_lanes(starts) / LANE_COUNT + duration <= start:
+                    ready.is_backfilled[other] = True
                     return int(other)
     return task
 
@@ -258,14 +267,15 @@ def _create_slots(routes: Routes, pools: Pools) -> _Slots:
     )
 
 
-def _create_ready_requests(slots: _Slots, task_count: int) -> _ReadyRequests:
+def _create_ready_requests(slots: _Slots, can_backfill: Array) -> _ReadyRequests:
     starts = np.append(0, np.cumsum(np.bincount(slots.route_qpus)))
     tasks = np.empty(len(slots.route_qpus), np.int64)
-    return _ReadyRequests(tasks, starts, starts.copy(), np.zeros(task_count, bool))
+    is_ordered, is_backfilled = np.zeros((2, len(can_backfill)), bool)
+    return _ReadyRequests(tasks, starts, starts.copy(), is_ordered, can_backfill, is_backfilled)
 
 
 def order_requests(
-    graph: TaskGraph, routes: Routes, pools: Pools, mean_times: Array
+    graph: TaskGraph, routes: Routes, pools: Pools, mean_times: Array, can_postpone: bool
 ) -> list[RequestOrder]:
     """Return an order that respects every dependency, and perhaps one that postpones requests.
 
@@ -284,11 +294,10 @@ def order_requests(
     margin_factors = np.where(masks[0], FRESH_MARGIN, QUEUE_MARGIN)
     ranking = (priorities, layer_counts, margin_factors)
     arguments = (graph, successors, slots, pair_times, deviations, *ranking)
-    ready = _create_ready_requests(slots, len(graph.tasks))
-    order = _list_schedule(
-        *arguments, ready, np.zeros(len(graph.tasks)), np.arange(len(graph.tasks))
-    )
-    if len(pair_times) == 0:
+    ready = _create_ready_requests(slots, np.ones(len(graph.tasks), bool))
+    unpostponed = (np.zeros(len(graph.tasks)), np.arange(len(graph.tasks)))
+    order = _list_schedule(*arguments, ready, *unpostponed)
+    if len(pair_times) == 0 or not can_postpone:
         return [order]
     remote_tasks, hold_times = graph.tasks[order.request_tasks], pair_times.copy()
     hold_times[remote_tasks["pair"]] += remote_tasks["durations"][:, 0]
@@ -303,12 +312,16 @@ def order_requests(
     if not earliest_starts.any():
         return [order]
     slots.free_times[:] = 0
-    ready = _create_ready_requests(slots, len(graph.tasks))
-    late_order = _list_schedule(*arguments, ready, earliest_starts, reference_tasks)
+    late_ready = _create_ready_requests(slots, ready.can_backfill)
+    late_order = _list_schedule(*arguments, late_ready, earliest_starts, reference_tasks)
     # Postponed requests can take slots from qubits in use. One pair's delay is sampling noise.
     limits = np.where(np.diff(successors[1]), order.rough_times, order.rough_times.max())
     max_delay = (late_order.rough_times - limits)[~masks[0]].max()
     tolerance = (hold_times + deviations)[graph.tasks["pair"][late_order.is_postponed]].max()
     if max_delay > tolerance + 1:
+        if ready.is_backfilled[late_order.is_postponed].any():  # Their qubits would wait for long.
+            slots.free_times[:] = 0
+            ready = _create_ready_requests(slots, ~late_order.is_postponed)
+            order = _list_schedule(*arguments, ready, *unpostponed)
         return [order]
     return [order, late_order._replace(unpostponed_paths=order.paths)]

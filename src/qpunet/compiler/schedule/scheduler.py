@@ -56,15 +56,15 @@ def _schedule_tasks(
     mean_times: Array,
 ) -> dict[str, Array]:
     """Return the arrays of a `Schedule`. `limits` is the `times` of `assign_clocks`."""
-    orders = order_requests(graph, routes, pools, mean_times)
     pair_times, deviations = routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS
     max_rough_time = _MAX_ROUGH_PAIR_COUNT * (pair_times.min(initial=np.inf) + limits[1])
-    needs_mean_times = len(mean_times) == 0 and compute_longest_preparation(graph) > max_rough_time
-    if needs_mean_times:  # If pairs seem to take no time, no preparation delays a request.
-        orders, mean_times = orders[:1], np.zeros(len(pair_times))
+    needs_mean_times = bool(
+        len(mean_times) == 0 and compute_longest_preparation(graph) > max_rough_time
+    )
+    options = (limits, prefetch, mean_times, needs_mean_times)
     candidates = [
-        assign_clocks(graph, order, pair_times, deviations, limits, prefetch, mean_times)
-        for order in orders
+        assign_clocks(graph, order, pair_times, deviations, *options)
+        for order in order_requests(graph, routes, pools, mean_times, not needs_mean_times)
     ]
     is_long = len(mean_times) > 0 or any(x.has_long_preparation for x, _ in candidates)
     schedule, _ = min(candidates, key=lambda candidate: candidate[1])
