@@ -1,25 +1,24 @@
-# A plug-in's version omitted its libraries, and the data files of a single module
+# A plug-in's version omits its libraries, and the data files of a single module (open)
 
-**Found by** testers (models). A plug-in that wraps another distribution kept its version when that was upgraded. Under a real worker, the
-former code ran on until its node restarted, and one configuration could mix both.
+**Found by** testers (models). A plug-in that wraps another distribution keeps its version when that is upgraded. Under a real worker, the
+former code runs on until its node restarts, and one configuration can mix both.
 
-**Cause.** The digest covered one distribution, and listed data files only under a package's directory.
+**Cause.** The digest covers one distribution, and lists data files only under a package's directory.
 
-**Fix.** It also covers the name and version of each distribution that provides an import of the plug-in's named files. Hashing their files
-had been rejected, since builds differ between machines, but their versions do not. Providers come from `RECORD` or `top_level.txt` beside the plug-in's
-metadata or in site-packages, and never from `sys.path`, on which a node and its agent can disagree. Beside a single module, a file counts if a string is
-exactly its relative path and the code writes no file. Matching words would take a growing `run.log` for an input, and an absolute path could be in `/proc`.
+**A failed attempt.** Commit 4342649 added the name and version of each directly imported distribution, and files that a single module names.
+A new tester (a model) found three regressions, so it was undone:
 
-**Tests.** `test_a_change_under_a_worker_replaces_all_counts` on processes, `test_a_version_covers_an_imported_distribution` and
-`test_a_version_covers_the_data_file_of_a_single_module`.
+- A worker with another patch release of any library had a decoder that no host had, and so audited itself. A faulty one completed with 4,096 errors where the true count is 0.
+- With that difference, each repeated `submit` started another sweep.
+- A lock file beside a single module changed the version in every batch, so the configuration never finished.
 
-**Cost.** Machines with different versions of such a library no longer share a configuration. Each read of the version checks the times of all
-distributions' metadata, if the plug-in imports such a library.
+It also missed editable libraries. Differing patch releases are ordinary, and an upgrade during a sweep is not, so the old bug is the smaller one.
+A fix needs two versions: one for audits and one for mixing.
 
-**Still open**, each with a test that is expected to fail. These fixes were considered and not built:
-
-| Bug | Fix | Why not |
+| Other open bugs | Fix that was considered | Why it was not built |
 |---|---|---|
-| The libraries' own dependencies are omitted | Follow `Requires-Dist` | Any difference in a package such as `certifi` would leave a worker without work. |
-| A plug-in that rewrites an installed file never finishes | Omit a file that the code opens for writing, or use its hash in `RECORD` | A `train` function writes the weights that the decoder reads. Omitting them would turn a visible stall into mixed counts. |
+| A plug-in that rewrites an installed file never finishes | Omit a file that the code opens for writing | A `train` function writes the weights that the decoder reads. |
 | Saving the data file of an unused script restarts the shots | Take names only from named modules | A module that is loaded by a computed name would lose its data files. |
+
+**Tests.** `test_a_version_covers_an_imported_distribution` and those in `tests/spec/test_plugin_data_files.py` are expected to fail.
+`test_a_change_under_a_worker_replaces_all_counts` covers a change of the plug-in's own code.

@@ -20,3 +20,11 @@ With `--qpu-counts 64`, which has enough errors to compare, and alternating like
 
 The median is 7% slower and the worst pair 10%. 9c72a72 includes [the exact measurements](bug-queues-delay-measurements.md), but not the
 last fix of preparations.
+
+| Commit | Wall time, s | CPU time, s | Rates: baseline, state, auto |
+|---|---|---|---|
+| 70e37eb (0.3.0) | 69.6, 64.3, 69.3 | 1,926, 1,817, 1,942 | 6.21e-3, 3.96e-3, 1.31e-3 |
+| c71d1b0 | 75.6, 72.2, 70.1 | 2,082, 2,009, 1,941 | 6.19e-3, 4.24e-3, 1.31e-3 |
+
+The median is 4% slower and the worst pair 12%, mostly in the link nodes. The `state` plan has 7% more errors, about 3 standard errors.
+Its cause was not traced. The default cut is unchanged.

@@ -1,8 +1,6 @@
 """Which changes of a plug-in's files change its version, and which need a new process."""
 
 import importlib
-import os
-import time
 
 import pytest
 
@@ -158,63 +156,14 @@ def test_a_version_covers_a_plugins_inputs_but_not_its_outputs(
     assert len(versions) == 1 + is_covered
 
 
-def install_library(directory, name, version, listing_name="RECORD", listing=None):
-    (metadata := directory / f"{name}.dist-info").mkdir(exist_ok=True)
-    (metadata / "METADATA").write_text(f"Name: {name}\nVersion: {version}\n")
-    (metadata / listing_name).write_text(listing or f"{name}_core.py,,\n")
-
-
-@pytest.fixture
-def package_directory(tmp_path, monkeypatch):
-    (directory := tmp_path / "site-packages" / "first_plugin").mkdir(parents=True)
-    install_plugin(directory.parent, "first", 1, "mine", directory.name)
-    (directory / "__init__.py").write_text("import second_core\n")
-    monkeypatch.syspath_prepend(directory.parent)
-    return directory
-
-
-@pytest.mark.parametrize(
-    ("listing_name", "listing"),
-    [
-        ("RECORD", "second_core.py,,\n"),
-        ("RECORD", "other.py,,\r\nsecond_core/__init__.py,,\r\n"),
-        ("RECORD", "second_core.abi3.so,,\n"),
-        ("top_level.txt", "second_core\n"),
-    ],
-)
-def test_a_version_covers_an_imported_distribution(package_directory, listing_name, listing):
-    versions = []
-    for version in (1, 10, 1):
-        install_library(package_directory.parent, "second", version, listing_name, listing)
-        versions.append(get_decoder_versions()["plugin:mine"])
-    assert versions[0] == versions[2] != versions[1]
-
-
-def test_a_version_omits_the_libraries_of_an_unused_script_and_a_librarys_build(package_directory):
-    (package_directory / "plot.py").write_text("import third_core\n")
-    versions = set()
-    for value in (1, 10):
-        listing = f"second_core.abi3.so,sha256={value},\n"
-        install_library(package_directory.parent, "second", 1, listing=listing)
-        install_library(package_directory.parent, "third", value)
-        versions.add(get_decoder_versions()["plugin:mine"])
-    assert len(versions) == 1
-
-
-def test_a_reinstalled_library_needs_a_new_process(package_directory):
-    install_library(package_directory.parent, "second", 1)
-    decoders, version = ImportedDecoders(), get_decoder_versions()["plugin:mine"]
-    assert decoders.register_use("plugin:mine", version)
-    os.utime(package_directory.parent / "second.dist-info/RECORD", (0, time.time() + 10))
-    assert not decoders.register_use("plugin:mine", version)
-
-
-@pytest.mark.xfail(reason="only direct imports count", strict=True, raises=AssertionError)
-def test_a_version_covers_the_dependency_of_a_library(package_directory):
-    install_library(package_directory.parent, "second", "1\nRequires-Dist: third")
-    (package_directory.parent / "second_core.py").write_text("import third_core\n")
+@pytest.mark.xfail(reason="a version covers one distribution", strict=True, raises=AssertionError)
+def test_a_version_covers_an_imported_distribution(tmp_path, monkeypatch):
+    (site := tmp_path / "site-packages").mkdir()
+    install_plugin(site, "first", 1, "mine", "first_plugin")
+    (site / "first_plugin.py").write_text("import second_core\n")
+    monkeypatch.syspath_prepend(site)
     versions = set()
     for version in (1, 10):
-        install_library(package_directory.parent, "third", version)
+        install_plugin(site, "second", version, f"unused{version}", "second_core")
         versions.add(get_decoder_versions()["plugin:mine"])
     assert len(versions) == 2

@@ -41,31 +41,12 @@ class Plugin:
         (self.metadata / "METADATA").write_text("Name: mine\nVersion: 1\n")
         (self.metadata / "entry_points.txt").write_text("[qpunet.decoders]\nmine = mine:Decoder\n")
 
-    def install_library(self, prediction):
-        """Make the plug-in a wrapper of another distribution, whose version is `prediction`."""
-        directory = self.package.parent
-        for path in directory.glob("library-*.dist-info"):
-            shutil.rmtree(path)
-        (directory / "library_core.py").write_text(PLUGIN_SOURCE.format(prediction=prediction))
-        (metadata := directory / f"library-{prediction}.dist-info").mkdir()
-        (metadata / "METADATA").write_text(f"Name: library\nVersion: {prediction}\n")
-        (metadata / "RECORD").write_text("library_core.py,,\n")
-        path, source = self.package / "__init__.py", "from library_core import Decoder\n"
-        if path.read_text() != source:
-            path.write_text(source)
-
 
 @pytest.fixture
-def install():
-    return Plugin.install
-
-
-@pytest.fixture
-def plugin(tmp_path, monkeypatch, install):
-    (directory := tmp_path / "site-packages").mkdir()
+def plugin(tmp_path, monkeypatch):
+    (directory := tmp_path / "site").mkdir()
     monkeypatch.setenv("PYTHONPATH", str(directory), prepend=":")
     (plugin := Plugin(directory)).install(prediction=0)
-    install(plugin, prediction=0)
     return plugin
 
 
@@ -127,15 +108,12 @@ def test_an_edit_replaces_all_counts_of_a_running_configuration(client, submit_s
 
 
 @pytest.mark.parametrize("core_count", [0])
-@pytest.mark.parametrize("install", [Plugin.install, Plugin.install_library])
-def test_a_change_under_a_worker_replaces_all_counts(
-    client, worker_file, submit_sweep, plugin, install
-):
+def test_a_change_under_a_worker_replaces_all_counts(client, worker_file, submit_sweep, plugin):
     with RunningWorker(worker_file) as worker:
         worker.wait_until_connected(client)
         sweep_id = submit_sweep(shots=ENDLESS_SHOTS, max_errors=1)
         wait_until(lambda: client.get_progress(sweep_id)["committed_shots"] > SHOT_COUNT)
-        install(plugin, prediction=1)
+        plugin.install(prediction=1)
         state, shot_count, error_count = wait_for_counts(client, sweep_id)
         assert (state, error_count) == ("completed", shot_count)
         worker.wait_until_connected(client)

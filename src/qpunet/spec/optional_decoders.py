@@ -13,7 +13,6 @@ from pathlib import Path
 from typing import NamedTuple
 
 from qpunet.errors import UnavailableError
-from qpunet.spec.plugin_libraries import list_plugin_libraries
 from qpunet.spec.plugin_sources import list_plugin_sources
 
 PLUGIN_PREFIX = "plugin:"
@@ -115,13 +114,10 @@ def _read_plugin(distribution_name: str | None, plugin_name: str) -> Installatio
             if _has_new_import_hook(distribution):
                 return Installation(MISSING_VERSION)
             rows = csv.reader((distribution.read_text("RECORD") or "").splitlines())
-            paths, modules = list_plugin_sources(point.value, [row[0] for row in rows if row])
-            libraries = list_plugin_libraries(modules, Path(str(distribution.locate_file(""))))
+            paths = list_plugin_sources(point.value, [row[0] for row in rows if row])
             change_times_ns = tuple(path.stat().st_mtime_ns for path in paths)
-            change_times_ns += tuple(library.change_time_ns for library in libraries)
-            releases = (library.release for library in libraries)
             digest = hashlib.sha256(
-                b"\0".join([point.value.encode(), *map(_read_fingerprint, paths), *releases])
+                b"\0".join([point.value.encode(), *map(_read_fingerprint, paths)])
             )
             version = f"{distribution.version or 'unknown'}+{digest.hexdigest()[:12]}"
             return Installation(version, change_times_ns)

@@ -36,15 +36,6 @@ _WRITING_MODE = re.compile(r"(?i)(open|file)\(.*'([wax][bt+]*|r[bt]?\+[bt]?)'")
 _READ_ONLY_NAMES = frozenset({"cache", "cached_property", "dumps", "lru_cache"})
 """They match `_WRITING_NAMES`, but by themselves write no file that the code names."""
 
-_RELATIVE_PATH = re.compile(r"(\w[\w-]*/)*\w[\w.-]*\.\w+")
-
-
-class PluginSources(NamedTuple):
-    """A plug-in's own files, and the top-level modules that it imports from other libraries."""
-
-    paths: list[Path]
-    library_modules: frozenset[str] = frozenset()
-
 
 class _Source(NamedTuple):
     """What a Python file contains, without its comments. `imports` are top-level names."""
@@ -53,7 +44,6 @@ class _Source(NamedTuple):
     imports: frozenset[str] = frozenset()
     is_dynamic: bool = True
     may_write: bool = False
-    relative_paths: frozenset[str] = frozenset()
 
 
 @functools.lru_cache(maxsize=1024)
@@ -62,7 +52,7 @@ def _parse_source(source: bytes) -> _Source:
         text = ast.unparse(tree := ast.parse(source))
     except (SyntaxError, ValueError, RecursionError):
         return _Source()
-    words, names, strings = frozenset(re.findall(r"\w+", text)), [], []
+    words, names = frozenset(re.findall(r"\w+", text)), []
     for node in ast.walk(tree):
         if isinstance(node, ast.Import):
             names += [alias.name for alias in node.names]
@@ -70,15 +60,12 @@ def _parse_source(source: bytes) -> _Source:
             names.append(node.module)
         elif isinstance(node, ast.Expr) and isinstance(node.value, ast.Constant):
             node.value.value = ""  # A docstring writes no file.
-        elif isinstance(node, ast.Constant) and isinstance(node.value, str):
-            strings.append(node.value)
     code_words = set(re.findall(r"\w+", code := ast.unparse(tree))) - _READ_ONLY_NAMES
     return _Source(
         words,
         frozenset(name.partition(".")[0] for name in names) - _KNOWN_LIBRARIES,
         any(map(_DYNAMIC_NAMES.fullmatch, words)),
         any(map(_WRITING_NAMES.fullmatch, code_words)) or bool(_WRITING_MODE.search(code)),
-        frozenset(filter(_RELATIVE_PATH.fullmatch, strings)),
     )
 
 
@@ -117,32 +104,20 @@ def _is_named(name: str, words: set[str]) -> bool:
     return words.issuperset(re.findall(r"\w+", name))
 
 
-def _list_named_imports(sources: dict[Path, _Source], words: set[str]) -> frozenset[str]:
-    """Return the imports of the files that `words` name, directly or through other such files."""
-    named: dict[Path, _Source] = {}
-    while reached := {
-        p: s for p, s in sources.items() if p not in named and _is_named(p.stem, words)
-    }:
-        named |= reached
-        words = words.union(*(source.words for source in reached.values()))
-    return frozenset[str]().union(*(source.imports for source in named.values()))
-
-
-def list_plugin_sources(entry_point_value: str, installed_names: Collection[str]) -> PluginSources:
+def list_plugin_sources(entry_point_value: str, installed_names: Collection[str]) -> list[Path]:
     """Return the reachable files of an entry point's package and of its imported siblings.
 
     A Python file is reachable if the entry point or a reachable file contains its name, in code or
     in a string. All are if the plug-in may compute a name, or pass it to an unknown library. A data
     file is if it is in `installed_names`, the paths in the distribution's RECORD, or if the code
-    names it and writes no file. Beside a top-level module, a string must be its relative path.
-    Only the libraries of named files count, since machines may lack those of an unused script.
+    names it and writes no file.
     """
     package_name, *other_names = re.findall(r"\w+", entry_point_value)
     locations = _find_package(package_name)
     roots = list(dict.fromkeys(location.parent for location in locations))
     paths, own_names = _list_files(locations), {package_name}
     if not any(path.suffix == ".py" for path in paths):
-        return PluginSources(paths)
+        return paths
     words, is_dynamic = {"__init__", "__main__", package_name, *other_names}, False
     sources: dict[Path, _Source] = {}
     while reached := [
@@ -172,12 +147,4 @@ def list_plugin_sources(entry_point_value: str, installed_names: Collection[str]
         is_named = _is_named(path.name, words)
         return is_named or is_dynamic if path in installed_paths else is_named and not may_write
 
-    data_paths = [
-        path.parent / name
-        for path, source in sources.items()
-        if path.parent in roots and not may_write
-        for name in sorted(source.relative_paths)
-        if os.path.isfile(path.parent / name)
-    ]
-    imports = _list_named_imports(sources, {"__init__", package_name, *other_names})
-    return PluginSources([*filter(is_reachable, paths), *data_paths], imports - own_names)
+    return list(filter(is_reachable, paths))
