@@ -5,6 +5,7 @@ import json
 import pytest
 
 from qpunet.pipeline.compilation import compile_configuration, run_search
+from qpunet.planner import selection
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.search_keys import compute_plan_key, compute_search_key
 
@@ -86,3 +87,22 @@ def test_thread_count_changes_no_bit(sections):
     assert threaded.search_result == single.search_result
     assert threaded.program_digest == single.program_digest
     assert threaded.summary == single.summary
+
+
+def test_a_received_search_result_changes_no_later_plan(tmp_path, monkeypatch):
+    circuit = {"generator": "surface_code:rotated_memory_z", "distance": 3, "noise": 0.002}
+    configuration = Configuration.model_validate({"circuit": circuit, "network": {"qpu_count": 2}})
+    search_candidates = selection.search_candidates
+
+    def search_random_cut(builders, pool):
+        variant = selection.update_section(configuration, "plan", partition="random")
+        builder = selection.CandidateBuilder(builders[0].problem, variant, builders[0].cache)
+        return search_candidates([builder], pool)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(selection, "search_candidates", search_random_cut)
+        wrong_result = run_search(configuration, None)
+    expected = compile_configuration(configuration, None).program_digest
+    wrong = compile_configuration(configuration, None, tmp_path, search_result=wrong_result)
+    assert wrong.program_digest != expected
+    assert compile_configuration(configuration, None, tmp_path).program_digest == expected

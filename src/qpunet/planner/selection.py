@@ -6,7 +6,7 @@ from pathlib import Path
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, pack_arrays
 from qpunet.circuit.coordinates import find_qubit_coordinates
 from qpunet.circuit.model import GATE2, Circuit
 from qpunet.circuit.products import sort_products
@@ -231,7 +231,9 @@ class Planner:
             return encode_ranking(([trial.candidate for trial in trials], rows + refusal_rows))
 
         inputs = describe_plan_inputs(builder.configuration.model_dump())
-        return decode_ranking(builder.cache.get_arrays(("trials", inputs), build_arrays))
+        # `inputs` do not determine the finalists, which may be those of a faulty machine.
+        key_parts = ("trials", inputs, pack_arrays(encode_ranking((finalists, refusal_rows))))
+        return decode_ranking(builder.cache.get_arrays(key_parts, build_arrays))
 
     def _list_plans(self, configuration: Configuration) -> Iterator[SelectedPlan]:
         """Yield the finalists as plans of the input circuit, from the best.
