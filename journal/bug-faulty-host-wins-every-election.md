@@ -15,4 +15,4 @@ The loss of incoming ones lasted until the third fix, and then took 9 s. These a
 **Tests.** `tests/replication/test_failing_candidates.py` and `test_leader_that_gets_only_small_calls_is_replaced`. The order of etcd's members has no test,
 since the simulation has no etcd leader.
 
-**Cost.** If every candidate has failed twice, each further election takes 8 s longer. The leader receives up to 20 kB of probes a second.
+**Cost.** See also [the regression](bug-flapping-network-demotes-every-host.md). The leader receives up to 20 kB of probes a second.

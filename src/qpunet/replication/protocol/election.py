@@ -22,6 +22,7 @@ from qpunet.replication.protocol.messages import (
     POLL_TIMEOUT_S,
     RETRY_DELAY_S,
     ReplicaReport,
+    get_voter_names,
     is_majority,
     list_voters,
 )
@@ -49,6 +50,17 @@ _DEMOTION_S, _DEMOTION_DELAY_S = 120.0, 8.0
 _logger = logging.getLogger(__name__)
 
 
+def _has_undemoted_candidate(poll: Poll) -> bool:
+    """A fault of the whole network demotes each host in turn, and none must wait for the others."""
+    voter_names, needs_admission = get_voter_names(poll.members), poll.has_admitted_majority
+    return any(
+        report.is_intact and report.is_writable and report.disk_state != "stalled"
+        for name, report in poll.reports.items()
+        if name in voter_names and not report.is_demoted
+        if report.admission == "admitted" or not needs_admission
+    )
+
+
 class Election:
     """Stands for election whenever this host has no leader, and leads when it wins.
 
@@ -69,7 +81,7 @@ class Election:
         self._name = host.member.name
         self._failed_etcd_epoch: int | None = None
         self._epoch_failure: str | None = None
-        self._forced_deadline = self._abstention_deadline = self._demotion_deadline = 0.0
+        self._forced_deadline = self._abstention_deadline = 0.0
         self._failure_count = 0
         self._poll_time = self._runner.now
         self._leaderless_time: float | None = None
@@ -100,7 +112,7 @@ class Election:
         """A host whose network passes only polls and promises would win every election."""
         self._failure_count += 1
         if self._failure_count >= _MAX_FAILURE_COUNT:
-            self._demotion_deadline = self._runner.now + _DEMOTION_S
+            self._host.demotion_deadline = self._runner.now + _DEMOTION_S
 
     async def run_elections(self) -> None:
         """Take part in elections until cancelled."""
@@ -142,6 +154,7 @@ class Election:
         return any(
             report.admission == "admitted" or (report.is_intact and not is_admitted)
             for report in reports.values()
+            if not report.is_demoted
         )
 
     def _require_leaderless_majority(self, poll: Poll) -> None:
@@ -189,13 +202,15 @@ class Election:
                 not r.has_space,
                 r.admission != "admitted",
                 r.head.position.index < recent_index,
+                r.is_demoted,
                 r.member.name,
             ),
         )
         rank = min([report.member.name for report in ranking].index(self._name), _PREDECESSOR_COUNT)
         self._leaderless_time = self._leaderless_time or self._runner.now
         delay_s = rank * _CANDIDATE_SPACING_S
-        if self._runner.now < self._demotion_deadline and len(ranking) > 1 and not self._is_forced:
+        is_demoted = poll.reports[self._name].is_demoted and not self._is_forced
+        if is_demoted and _has_undemoted_candidate(poll):
             delay_s += _DEMOTION_DELAY_S
         if not poll.has_admitted_majority and poll.members.keys() - poll.reports.keys():
             # A host that starts in time takes part in the new etcd, and may have later records.

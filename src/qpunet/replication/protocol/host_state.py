@@ -101,6 +101,7 @@ class HostState:
         trim_index: the log below it may be deleted.
         promise: the last request that this incarnation granted.
         has_current_disk: this incarnation began with all that the previous run had synced.
+        demotion_deadline: the end of `ReplicaReport.is_demoted`.
     """
 
     def __init__(
@@ -120,6 +121,7 @@ class HostState:
         self.procedures = ProcedureGroup(runner)
         self.health = HostHealth()
         self.open_snapshot_count = 0
+        self.demotion_deadline = 0.0
         self._relay: Member | None = None
         self._previous_progress = settings.previous_progress
         self.start_incarnation()
@@ -266,4 +268,5 @@ class HostState:
             has_current_disk=self.has_current_disk,
             disk_state=self.health.disk_state,
             can_call_leader=self.health.unreachable_term != self.term,
+            is_demoted=self.runner.now < self.demotion_deadline,
         )

@@ -81,6 +81,7 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
         membership_index: a ledger index that it knows to be durable, even if its replica is older.
         has_current_disk: it restarted, but its high-water mark proves that its disk lost nothing.
         can_call_leader: false once its calls to the leader of `term` have failed for seconds.
+        is_demoted: its last epochs or terms failed, so other candidates stand first.
     """
 
     member: Member
@@ -99,6 +100,7 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
     has_current_disk: bool = False
     disk_state: DiskState = "responsive"
     can_call_leader: bool = True
+    is_demoted: bool = False
 
 
 def find_highest_report(reports: Iterable[ReplicaReport]) -> ReplicaReport:
