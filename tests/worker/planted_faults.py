@@ -14,6 +14,9 @@ from pathlib import Path
 import zstandard
 from msgspec.structs import replace
 
+BAD_PLAN_FAULTS = ("invalid-summary", "wrong-program-digest", "truncated-plan", "truncated-search")
+"""The correct worker plans after the faulty one, since it could win the repetition of a lease."""
+
 
 def get_fault_directory(source):
     return Path(os.environ["FAULT_DIRECTORY"], json.loads(source.configuration_json)["label"])
@@ -120,7 +123,15 @@ def plant_faults():
                 text = lease.source.configuration_json.replace(':"gate"', ':"state"')
                 lease = replace(lease, source=replace(lease.source, configuration_json=text))
                 lease = replace(lease, serialized_plan=None)
-            await super()._find_plan(member, lease)
+            planned_path = self.directory / "planned"
+            while self.directory.name in BAD_PLAN_FAULTS and not (
+                self.fault or planned_path.exists()
+            ):
+                await asyncio.sleep(0.05)
+            try:
+                await super()._find_plan(member, lease)
+            finally:
+                planned_path.touch()
 
         async def _sample_batch(self, key, batches, program, index):
             core_counts = {
