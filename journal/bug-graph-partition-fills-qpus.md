@@ -65,5 +65,9 @@ chooses. The objective cannot rise, and no other option's plan changes.
 
 **Cost.** Such a plan takes two searches, and can start from another cut than that of `remote_gate = "gate"`.
 
+**Regression.** A tester (a model) got 54 ebits for a fidelity of 0.99 alone, and 42 after a fidelity of 1 with the same cache.
+The choice to search both cuts used the placement for the real `link.fidelity`, which the key of a search omits. It now uses the search's own
+first fidelity. Test: `test_balanced_cut_does_not_depend_on_the_fidelity_of_the_shared_search`.
+
 **Still open.** The better of the two still spreads by 2.8 times on 40 QPUs. Annealing would have to price the chains of waits.
 Expected to fail: `test_similar_efforts_give_similar_plans_with_state_teleportation`.

@@ -106,3 +106,18 @@ def test_a_received_search_result_changes_no_later_plan(tmp_path, monkeypatch):
     wrong = compile_configuration(configuration, None, tmp_path, search_result=wrong_result)
     assert wrong.program_digest != expected
     assert compile_configuration(configuration, None, tmp_path).program_digest == expected
+
+
+def test_balanced_cut_does_not_depend_on_the_fidelity_of_the_shared_search():
+    override = [{"qpus": [0, 1], "success_probability": 0.002}]
+    searched, planned = (
+        create_configuration(
+            circuit={"rounds": 2},
+            network={"data_qubits": [17, 19, 19], "topology": "ring"},
+            plan={"partition": "graph", "remote_gate": "state", "effort": 0.1},
+            link={"fidelity": fidelity, "override": override},
+        )
+        for fidelity in (1, 0.99)
+    )
+    compiled = compile_configuration(planned, None, search_result=run_search(searched, None))
+    assert compiled.serialized_plan == compile_configuration(planned, None).serialized_plan

@@ -207,7 +207,7 @@ class Planner:
             builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in variants]
             pool = self._select_pool(builder)
             candidates, refusals = search_candidates(builders, pool)
-            if builder.placer.needs_balanced_cut():
+            if builders[0].placer.needs_balanced_cut():
                 balanced = [update_section(x, "plan", max_imbalance=0.0) for x in variants]
                 builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in balanced]
                 candidates += search_candidates(builders, pool)[0]
