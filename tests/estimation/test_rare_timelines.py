@@ -1,5 +1,6 @@
 """Failures that need rare retries, expiry, the ageing of stored pairs or several late pairs."""
 
+import collections
 import functools
 import itertools
 import math
@@ -8,7 +9,7 @@ import numpy as np
 import pytest
 from scipy.stats import binom, geom
 
-from benchmarks.estimation.exact_rates import build_late_code
+from benchmarks.estimation.exact_rates import build_late_code, compute_majority_failure
 from qpunet.arrays import map_arrays
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.errors import RefusalError
@@ -296,3 +297,33 @@ def test_wait_on_a_longer_branch_of_a_logical_path_is_found(tmp_path):
     compiled = compile_plan_file("\n".join(lines), {"placement": [0] * 26 + [1]}, sections, layer)
     expected_rate = 1e-6 * binom.sf(10, 20, -math.expm1(-10) / 2)
     check_estimate(create_estimator(compiled, tmp_path), expected_rate)
+
+
+def compute_swap_time_distribution(attempt_times, probability, cutoff):
+    """Return the probability of each time at which two unequal hops swap, in integer units."""
+    attempts = [(count, geom.pmf(count, probability)) for count in range(1, 9)]
+    states, distribution = collections.Counter(), collections.Counter()
+    for (count, weight), (other_count, other_weight) in itertools.product(attempts, repeat=2):
+        states[count * attempt_times[0], other_count * attempt_times[1]] = weight * other_weight
+    while states:
+        times = min(states, key=min)
+        state_weight, hop = states.pop(times), int(times[1] < times[0])
+        if max(times) - min(times) <= cutoff:
+            distribution[max(times)] += state_weight
+            continue
+        for count, weight in attempts:
+            time = times[hop] + cutoff + count * attempt_times[hop]
+            if state_weight * weight > 1e-16:
+                states[(times[0], time) if hop else (time, times[1])] += state_weight * weight
+    return distribution
+
+
+def test_repeated_retries_of_unequal_hops_are_estimated(tmp_path):
+    distribution = compute_swap_time_distribution((10, 100), 0.99, 1)
+    waits = np.maximum(np.array(list(distribution)) * 1e-4 - 0.17, 0) + 2e-5
+    failures = compute_majority_failure(9, -np.expm1(-waits / 0.005) / 2)
+    text, sections, _ = build_late_code(9, 0.005, 0.17, 2e-5, hop_count=2)
+    link = {"success_probability": 0.99, "cutoff": 1e-4}
+    link["override"] = [{"qpus": [1, 2], "attempt_time": 1e-2}]
+    estimator = create_estimator(compile_text(text, sections, {"link": link}), tmp_path)
+    check_estimate(estimator, failures @ list(distribution.values()))

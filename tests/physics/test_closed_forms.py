@@ -561,6 +561,7 @@ def test_fixed_pair_times_that_differ_by_the_cutoff_never_expire(rate_hz):
     assert batch.get_mean("link_expired_count") == 0
 
 
+@pytest.mark.xfail(reason="such hops lose their phase", raises=RefusalError, strict=True)
 @pytest.mark.parametrize(
     "link",
     [
@@ -629,35 +630,26 @@ def test_swapped_or_purified_pair_with_exactly_min_pair_fidelity_is_used(fidelit
             simulate_choi_circuit(hop_count, budget=budget, **sections)
 
 
-@pytest.mark.parametrize("probability", [0.5, 0.9, 1])
-@pytest.mark.parametrize(
-    ("steps", "round_count"), [((100, 200), 0), ((123, 100), 0), ((100, 100), 1)]
-)
-def test_synchronized_hops_follow_the_documented_period(steps, round_count, probability):
-    """The reference simulates a swap in integer units of 10 us, with a cutoff of 1 unit."""
-    generator, steps = np.random.default_rng(0), np.array(steps)
-    min_durations = steps + 70 * round_count
-    first_starts = min_durations.max() - min_durations
-    period = -(-(min_durations.max() + 1) // steps.max()) * steps.max()
+def test_fast_hop_is_ready_for_every_attempt_of_a_slow_hop():
+    """The slow hop's pair takes 10 ms on average, and the whole shot about 10.8 ms."""
+    link = {"success_probability": 0.99, "attempt_time": 1e-3, "cutoff": 0.9e-3}
+    link["override"] = [{"qpus": [1, 2], "attempt_time": 5e-3, "success_probability": 0.5}]
+    batch = simulate_cut("CX 0 1", [0, 2], network={"topology": "line"}, link=link)
+    assert get_mean_duration(batch) < 1.5 * 10.8e-3
 
-    def draw_durations():
-        """Both pairs of a purification have to arrive in the same attempt."""
-        attempts = generator.geometric(probability ** (1 + round_count), (SHOT_COUNT, 2))
-        return steps * attempts + 70 * round_count
 
-    times = first_starts + draw_durations()
-    while (is_expired := times[:, ::-1] - times > 1).any():
-        starts = times + 1 + (first_starts - times - 1) % period
-        times = np.where(is_expired, starts + draw_durations(), times)
-    link = {"success_probability": probability, "attempt_time": steps[0] * 1e-5, "cutoff": 1e-5}
-    link["override"] = [{"qpus": [1, 2], "attempt_time": steps[1] * 1e-5}]
-    batch = simulate_cut(
-        "CX 0 1",
-        [0, 2],
-        network={"topology": "line"},
-        link=link | {"purification_rounds": round_count},
-        qpu={"measurement_time": 70e-5},
-    )
-    expected = (times.max(axis=1) + 2 * 70) * 1e-5
-    deviation = 2**0.5 * expected.std()
-    assert get_mean_duration(batch) == approximate_mean(expected.mean(), deviation)
+@pytest.mark.xfail(reason="such hops lose their phase")
+@pytest.mark.parametrize("probability", [0.99, 1])
+def test_purified_hops_run_with_a_cutoff_below_the_protocol_time(probability):
+    link = {"success_probability": probability, "attempt_time": 1e-4, "cutoff": 1e-4}
+    link |= {"purification_rounds": 1, "fidelity": 0.99}
+    sections = {"network": {"topology": "line"}, "qpu": {"measurement_time": 7e-4}}
+    batch = simulate_cut("CX 0 1", [0, 2], 10**6, link=link, **sections)
+    assert batch.get_mean("link_attempt_count") < 8
+
+
+def test_route_with_very_lossy_unequal_hops_is_refused():
+    link = {"success_probability": 3e-8, "attempt_time": 1e-6, "cutoff": 1e-7}
+    link["override"] = [{"qpus": [1, 2], "attempt_time": 2e-6}]
+    with pytest.raises(RefusalError, match="practically never"):
+        simulate_cut("CX 0 1", [0, 2], network={"topology": "line"}, link=link)

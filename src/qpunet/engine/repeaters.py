@@ -8,10 +8,6 @@ stored pair from the moment that it was heralded, purified or swapped.
 A repeater that can attempt only one pair at a time serves its two hops in the order in which they
 need one. Of hops that need one at the same time, those with an even index go first.
 
-Purified or unequal hops with a cutoff below one attempt would rarely have pairs at the same time.
-They are *synchronized*: each starts only when its earliest possible pair would arrive at a multiple
-of a common period after the slowest hop's first one.
-
 Shots take different branches, so each step has a `mask` of the lanes that it applies to, and a loop
 runs until its mask is empty. Other lanes compute values that are never stored. No lane reads
 another's draws, so shots are independent.
@@ -21,7 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array, Row
+from qpunet.arrays import Array
 from qpunet.engine.heralding import count_attempts, to_ticks
 from qpunet.engine.link_totals import mask_lanes
 from qpunet.engine.pair_states import (
@@ -62,9 +58,8 @@ from qpunet.kernels.simd import (
 # the pairs that were swapped into its segment were stored.
 _X, _Z, _Y, _AGE, _SLOT_SIZE = range(SLOT_TIME, SLOT_TIME + 5)
 # Its integer rows. Hop h's pair is a segment of the hops from h to below `_STOP`, made at `_TIME`
-# (-1 if the slot is empty). The hop itself attempts until `_BUSY_UNTIL`. If it is synchronized,
-# `_LATEST_START` is when it last started or will first start.
-_TIME, _STOP, _BUSY_UNTIL, _LATEST_START, _INTEGER_COUNT = range(5)
+# (-1 if the slot is empty). The hop itself attempts until `_BUSY_UNTIL`.
+_TIME, _STOP, _BUSY_UNTIL, _INTEGER_COUNT = range(4)
 
 _STATE = np.dtype(
     [
@@ -73,15 +68,11 @@ _STATE = np.dtype(
         ("draw_count", "i8"),
         ("max_draw_count", "i8"),
         ("outcome_row_count", "i8"),
-        ("period", "i8"),
     ]
 )
 # Addresses in `Route.pair_counts`.
 _SUCCESS_COUNT, _FAILURE_HAZARD = LANE_COUNT, 2 * LANE_COUNT
 _MAX_OUTCOME_ROW_COUNT, _NESTED_RETRY_COUNT = 128, 6
-_MAX_RELIABLE_ATTEMPT_SCALE, _UNRELIABLE_CUTOFF_RATIO = 0.4343, 4
-"""Below a `success_probability` of 0.9, failed attempts shift a hop's phase often. Synchronization
-then only shortens the wait if an attempt takes over 4 cutoffs."""
 
 
 class Route(NamedTuple):
@@ -123,7 +114,7 @@ def create_route(timeline: Timeline, max_draw_count: int) -> Route:
     slots[:] = 0
     integers = allocate_aligned(slot_count * _INTEGER_COUNT * LANE_COUNT, get_time_type(timeline))
     row_count = count_outcome_rows(timeline)
-    state = np.array([(*timeline.parameters.item(), 0, 0, max_draw_count, row_count, 0)], _STATE)
+    state = np.array([(*timeline.parameters.item(), 0, 0, max_draw_count, row_count)], _STATE)
     counts = allocate_aligned(_FAILURE_HAZARD + LANE_COUNT, np.int32)
     return Route(state, slots, integers, slots[:0], counts, timeline.hops[:0])
 
@@ -283,67 +274,15 @@ def _compute_lifetime(route: Route, hop: int) -> Vector:
 
 
 @inline_kernel
-def _are_hops_in_phase(route: Route) -> bool:
-    """Return whether the hops are equal and unpurified, so no pair arrives between attempts."""
+def _compute_segment_lifetime(route: Route) -> Vector:
+    """Return after how long a segment that will expire is generated again.
+
+    Equal hops without purification attempt in phase, so no pair arrives between two attempts.
+    """
     for link in route.hops:
         if link.purification_rounds or link.attempt_ticks != route.hops[0].attempt_ticks:
-            return False
-    return True
-
-
-@inline_kernel
-def _compute_segment_lifetime(route: Route) -> Vector:
-    """Return after how long a segment that will expire is generated again."""
-    if _are_hops_in_phase(route):
-        return _compute_lifetime(route, 0)
-    return _broadcast_integer(route, max(route.hops[0].cutoff, 1))
-
-
-@inline_kernel
-def _compute_min_duration(link: Row) -> int:
-    """Return the ticks that a hop needs for its pair if no attempt or purification round fails."""
-    pair_count = 1 << link.purification_rounds
-    attempt_count = max(pair_count // 2, 1) if link.parallel_attempts > 1 else pair_count
-    return int(attempt_count * link.attempt_time + (pair_count - 1) * link.purification_time)
-
-
-@inline_kernel
-def _needs_synchronization(route: Route) -> bool:
-    """Return whether two hops that attempt at once could keep missing each other's pairs."""
-    slow_hop_count = 0
-    for link in route.hops:
-        factor = 1 if link.attempt_scale < _MAX_RELIABLE_ATTEMPT_SCALE else _UNRELIABLE_CUTOFF_RATIO
-        slow_hop_count += link.attempt_time > factor * link.cutoff
-    return slow_hop_count > 1 and not (route.state[0].has_serial_hops or _are_hops_in_phase(route))
-
-
-@int64_kernel
-def _synchronize_hops(route: Route, start: Vector) -> int:
-    """Set each hop's first start for a request at `start`, and return the period.
-
-    It is the fewest of the longest attempts in which every hop can make a pair and let it expire.
-    """
-    keep_code_compact()
-    duration = attempt_time = 0
-    for link in route.hops:
-        duration = max(duration, _compute_min_duration(link))
-        attempt_time = max(attempt_time, link.attempt_time)
-    for hop, link in enumerate(route.hops):
-        first_start = start + (duration - _compute_min_duration(link))
-        _store_integer(route, hop, _LATEST_START, start >= 0, first_start)
-    return int(-(-(duration + max(route.hops[0].cutoff, 1)) // attempt_time) * attempt_time)
-
-
-@int64_kernel
-def _wait_for_period(route: Route, hop: int, mask: Vector, time: Vector) -> Vector:
-    """Return the first time from `time` on at which a synchronized `hop` may start."""
-    keep_code_compact()
-    while True:
-        start = _load_integer(route, hop, _LATEST_START)
-        is_early = mask & (start < time)
-        if not pack_mask(is_early):
-            return start
-        _store_integer(route, hop, _LATEST_START, is_early, start + route.state[0].period)
+            return _broadcast_integer(route, max(link.cutoff, 1))
+    return _compute_lifetime(route, 0)
 
 
 @inline_int64_kernel
@@ -392,8 +331,6 @@ def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> Non
     if route.state[0].has_serial_hops:
         for neighbour in range(max(hop - 1, 0), min(hop + 2, len(route.hops))):
             time = max(time, _load_integer(route, neighbour, _BUSY_UNTIL))
-    if route.state[0].period:
-        time = _wait_for_period(route, hop, mask, time)
     if route.hops[hop].purification_rounds:
         _purify_hop(route, hop, mask, time)
     else:
@@ -480,7 +417,6 @@ def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vec
     zero = _broadcast_integer(route, 0)
     for hop in range(hop_count * state.has_serial_hops):
         _store_integer(route, hop, _BUSY_UNTIL, mask, 0)
-    state.period = _synchronize_hops(route, start) if _needs_synchronization(route) else 0
     _generate_segments(route, zero, select(mask, hop_count, zero), start)
     time = _load_integer(route, 0, _TIME)
     if hop_count == 1:
