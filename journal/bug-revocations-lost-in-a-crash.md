@@ -14,11 +14,12 @@ worked in the restored cluster.
 in that file and in its machine's records of the predecessors. A former host reports its `join.json` and its log too. It applies the log's
 account entries to a copy of the accounts, since listing them would include a rejected revocation of the last administrator.
 The host that serves a revocation records it before it replies. A host that retires itself waits up to 10 s for a restored
-host's call, because a busy one could miss the former 3 s. That delay has no test of its own.
+host's call, because a busy one could miss the former 3 s.
 
 **Test.** `tests/deployment/test_later_hosts.py`: `test_revocation_fetched_without_a_quorum_survives_a_restart`,
 `test_former_host_reports_a_revocation_after_its_checkpoint`, `test_former_host_reports_the_revocations_that_its_log_would_apply` and
-`test_joining_host_repeats_the_revocations_that_its_machine_recorded`. `tests/deployment/test_revocation_records.py`:
+`test_joining_host_repeats_the_revocations_that_its_machine_recorded`; for the delay,
+`test_retired_host_waits_for_a_restored_host_to_fetch_its_revocations`. `tests/deployment/test_revocation_records.py`:
 `test_revocation_is_recorded_before_it_is_acknowledged`.
 
 **Cost.** A revocation's reply waits for the record, for at most 1 s. A retired host that no restored one calls holds its internal ports

@@ -4,6 +4,7 @@ import asyncio
 import json
 import shutil
 import socket
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -16,6 +17,7 @@ from qpunet.deployment.administration import back_up_cluster
 from qpunet.deployment.backup import restore_backup
 from qpunet.deployment.machine import DataDirectory
 from qpunet.deployment.replaced_authorities import record_revocations
+from qpunet.deployment.successor_monitor import _FETCH_TIMEOUT_S
 from qpunet.ledger.database import Database
 from qpunet.ledger.entries import RevokeUser
 from qpunet.ledger.model import hash_token
@@ -240,3 +242,26 @@ def test_joining_host_repeats_the_revocations_that_its_machine_recorded(tmp_path
     machines.restore_cluster(7420)
     machines.create_host("second", 7430, tmp_path / "restored" / "join.json")
     wait_until_revoked(tmp_path)
+
+
+def retire_unknown_host(root):
+    """Return machines once `second`, which no restored host knows or calls, has retired itself."""
+    machines = Machines(root, ["second"])
+    machines.stop_host("first")
+    machines.restore_cluster(7420)
+    wait_until((root / "second" / "replaced-by").exists)
+    return machines
+
+
+def test_retired_host_waits_for_a_restored_host_to_fetch_its_revocations(tmp_path):
+    """The marker's modification time is the start of the wait. Load only lengthens the wait."""
+    retire_unknown_host(tmp_path).wait_until_retired("second")
+    retirement_time = (tmp_path / "second" / "replaced-by").stat().st_mtime
+    assert time.time() - retirement_time > _FETCH_TIMEOUT_S
+
+
+def test_join_waits_for_the_ports_of_a_retired_host(tmp_path):
+    machines = retire_unknown_host(tmp_path)
+    machines.create_host("successor", 7430, tmp_path / "restored" / "join.json")
+    assert not launcher.is_local_cluster_running(tmp_path / "second")
+    assert launcher.is_local_cluster_running(tmp_path / "successor")

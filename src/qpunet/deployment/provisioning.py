@@ -51,6 +51,9 @@ from qpunet.network import identity
 
 _DEFAULT_HOST_COUNT = 3
 
+_RETIRED_HOST_TIMEOUT_S = 30.0
+"""A replaced host that no restored host calls keeps its ports for 13 s, and then stops."""
+
 
 def _has_join_file(directory: DataDirectory) -> bool:
     return (directory.path / identity.JOIN_FILE_NAME).exists()
@@ -190,9 +193,11 @@ def provision_member(
         )
     validate_host(directory.path, address, port + 1, name)
     _require_no_foreign_files(directory)
+    is_restored = join_file and identity.read_document(join_file, identity.JoinFile).predecessors
+    timeout_s = _RETIRED_HOST_TIMEOUT_S if is_restored else 0.0
     with contextlib.closing(PortReservations()) as reservations:
         for offset in range(1 + identity.PORTS_PER_HOST):
-            reservations.require_port(address, port + offset)
+            reservations.require_port(address, port + offset, timeout_s)
     if join_file is None:
         if not (_has_join_file(directory) or get_bootstrap_directory(directory.path).exists()):
             require_no_ledger(directory.path)
