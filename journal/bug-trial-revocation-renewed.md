@@ -5,12 +5,12 @@ a second trial of the older backup had run.
 
 **Cause.** The second trial repeated the revocation, and its hosts recorded it as their own, with a new time.
 
-**Fix.** `restore` lists the users whom it revokes only because of other copies' records in the ledger directory's `inherited-revocations`,
-and hosts leave those out of their records. The first record stays. A host without that file, such as one that joins, records them as before.
+**Tried and reverted, so this bug is open.** In 1e1d3a7, `restore` listed the users whom it revoked only because of other copies' records in a file of
+the ledger directory, and hosts left those out of their records. That [revived a token](bug-inherited-revocation-not-recorded.md), which is worse.
 
 **Rejected.** Dating a token by its earliest record would miss a second, deliberate revocation in the real cluster.
 
-**Test.** `tests/deployment/test_outdated_restore_inputs.py`: `test_second_trial_does_not_renew_the_first_trials_revocation`.
+**Test.** `tests/deployment/test_outdated_restore_inputs.py`: `test_second_trial_does_not_renew_the_first_trials_revocation`, an expected failure.
 
 ## Still open: a backup from before the trial's revocation
 

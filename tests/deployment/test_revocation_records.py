@@ -1,12 +1,19 @@
 """Restores on a machine whose revocation records are incomplete or come from a trial restore."""
 
+import asyncio
+import fcntl
+import os
 import shutil
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
 
+from qpunet import Client
+from qpunet.deployment import launcher
+from qpunet.deployment.administration import back_up_cluster
 from qpunet.deployment.bootstrap import append_bootstrap_record
 from qpunet.deployment.replaced_authorities import read_recorded_revocations, record_revocations
 from qpunet.deployment.token_revocations import _FLUSH_TIMEOUT_S
@@ -16,7 +23,7 @@ from tests.deployment.test_data_directory import IDLE_SIZE
 from tests.deployment.test_outdated_restore_inputs import list_user_names, write_source_file
 from tests.deployment.test_restore_sequences import Operator
 from tests.deployment.test_revoked_access import read_join_file
-from tests.support.cluster import RunningCluster
+from tests.support.cluster import RunningCluster, wait_until
 
 
 @pytest.fixture
@@ -94,3 +101,49 @@ def test_backup_taken_before_a_revocation_in_a_trial_restore_keeps_the_user(
     append_bootstrap_record(production.ledger_directory / DATABASE_NAME, [])  # It runs on.
     restored_host = operator.create_member(operator.restore_backup(backup, None))
     assert list_user_names(restored_host) == {"admin", name}
+
+
+def test_locked_revocation_record_does_not_block_the_ledger(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    (record_directory := tmp_path / "state/qpunet/replaced").mkdir(parents=True)
+    default_thread_count = min(32, os.cpu_count() + 4)
+    with (
+        RunningCluster(tmp_path / "cluster", IDLE_SIZE) as cluster,
+        (record_directory / "revocations.lock").open("w") as lock,
+    ):
+        paths = [f"/v1/users/{cluster.add_user()[0]}" for _ in range(default_thread_count + 2)]
+        session = cluster.open_session()
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with ThreadPoolExecutor(4) as pool:
+            assert {response.status_code for response in pool.map(session.delete, paths)} == {204}
+        assert session.post("/v1/users", json={"name": "last"}).status_code == 201
+
+
+def test_requested_revocation_is_recorded_even_if_it_is_inherited(tmp_path, monkeypatch):
+    """A restore inherits a trial's revocation, and its administrator then requests the same one."""
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    operator = Operator(tmp_path, 0)  # The fixture's empty cache would make hosts compile kernels.
+    [backup], [name] = operator.backups, operator.revoked_names
+    shutil.rmtree(operator.directories.pop())
+    production, trial = (
+        operator.create_member(operator.restore_backup(backup, None)) for _ in range(2)
+    )
+    record_revocations(trial.credentials.ca_path.read_text(), frozenset({hash_token(name)}))
+    launcher.start_local_cluster(production.data_directory, IDLE_SIZE)
+    try:
+        asyncio.run(back_up_cluster(production.data_directory, tmp_path / "later"))
+    finally:
+        launcher.release_local_cluster(production.data_directory)
+    replacement = operator.create_member(operator.restore_backup(backup, None))
+    assert list_user_names(replacement) == {"admin"}
+    certificate = replacement.credentials.ca_path.read_text()
+    launcher.start_local_cluster(replacement.data_directory, IDLE_SIZE)
+    try:
+        with Client(replacement.data_directory / "client.toml") as client:
+            client.request("DELETE", f"/v1/users/{name}")
+        wait_until(lambda: read_recorded_revocations(certificate))
+    finally:
+        launcher.release_local_cluster(replacement.data_directory)
+    shutil.rmtree(replacement.data_directory)
+    restored_host = operator.create_member(operator.restore_backup(tmp_path / "later", None))
+    assert list_user_names(restored_host) == {"admin"}

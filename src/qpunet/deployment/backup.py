@@ -39,7 +39,6 @@ from qpunet.deployment.replaced_authorities import (
     record_unretired_source,
     require_complete_lineage,
     require_lost_source,
-    write_inherited_revocations,
 )
 from qpunet.durable_files import (
     copy_file_durably,
@@ -398,10 +397,7 @@ def _repeat_revocations(
                 revoked_tokens -= replaced_tokens
         tokens |= revoked_tokens
     if join_file is None:
-        other_tokens = _select_other_revocations(state, source, tokens | replaced_tokens)
-        if inherited_tokens := other_tokens & {user.token_hash for user in state.list_users()}:
-            write_inherited_revocations(directory, inherited_tokens)
-        tokens |= other_tokens
+        tokens |= _select_other_revocations(state, source, tokens | replaced_tokens)
     if entries := list_token_revocations(state, tokens):
         append_bootstrap_record(directory / DATABASE_NAME, entries)
     return list_revoked_tokens(state) | tokens

@@ -36,7 +36,6 @@ from qpunet.network.tls import read_key_id
 from qpunet.paths import get_cache_directory, get_state_directory, list_cache_directories
 
 _RECORD_DIRECTORY_NAME = "replaced"
-_INHERITED_FILE_NAME = "inherited-revocations"
 _LOCK_TIMEOUT_S = 30.0
 _LOCK_POLL_INTERVAL_S = 0.02
 
@@ -171,19 +170,6 @@ def record_first_restore(backup_description: str) -> float:
 def read_all_recorded_revocations(modified_since: float = 0.0) -> set[str]:
     """Return the token hashes of each cluster that revoked one since Unix time `modified_since`."""
     return _read_revocation_records("*", modified_since)
-
-
-def write_inherited_revocations(ledger_directory: Path, token_hashes: Iterable[str]) -> None:
-    """Mark the revocations that a restore has copied from other clusters' records.
-
-    The restored hosts do not record those again, since a record's time dates its revocations.
-    """
-    write_durably(ledger_directory / _INHERITED_FILE_NAME, "\n".join(token_hashes).encode())
-
-
-def read_inherited_revocations(ledger_directory: Path) -> set[str]:
-    """Return the token hashes that `write_inherited_revocations` has stored."""
-    return _read_token_hashes(ledger_directory / _INHERITED_FILE_NAME)
 
 
 def _add_token_hashes(directory: Path, ca_certificate: str, token_hashes: frozenset[str]) -> None:

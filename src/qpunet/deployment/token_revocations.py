@@ -5,15 +5,12 @@ import logging
 import math
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from msgspec.structs import replace
 
-from qpunet.deployment.replaced_authorities import (
-    read_inherited_revocations,
-    read_recorded_revocations,
-    record_revocations,
-)
+from qpunet.deployment.replaced_authorities import read_recorded_revocations, record_revocations
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.ledger.entries import AddUser, AddWorkerCredential, RevokeUser, RevokeWorkerCredential
 from qpunet.ledger.model import Position
@@ -36,6 +33,8 @@ _EXPORT_RETRY_DELAY_S = 10.0
 _FLUSH_TIMEOUT_S = 1.0
 
 _logger = logging.getLogger(__name__)
+_flush_executor = ThreadPoolExecutor(1, "flush-revocations")
+"""A stalled write outlives its timeout, and must not occupy the ledger's default executor."""
 
 
 class _EmptyRowSource:
@@ -85,7 +84,6 @@ def store_fetched_revocations(identity: HostIdentity, tokens: frozenset[str]) ->
 
 def _record_for_lineage(identity: HostIdentity, tokens: frozenset[str]) -> bool:
     """Record `tokens` for the host's cluster and its predecessors. Return whether all succeeded."""
-    tokens -= read_inherited_revocations(identity.ledger_directory)
     certificates, errors = [cluster.ca_certificate for cluster in identity.predecessors], []
     try:
         certificates.append(identity.credentials.ca_path.read_text(errors="replace"))
@@ -103,9 +101,10 @@ def _record_for_lineage(identity: HostIdentity, tokens: frozenset[str]) -> bool:
 
 async def flush_revocations(host: LedgerHost, identity: HostIdentity) -> None:
     """Record the revocations before one is acknowledged. A stalled disk only delays the reply."""
-    with suppress(TimeoutError):
+    loop, tokens = asyncio.get_running_loop(), list_revoked_tokens(host.state)
+    with suppress(TimeoutError):  # The timeout cancels a queued write, which the export repeats.
         async with asyncio.timeout(_FLUSH_TIMEOUT_S):
-            await asyncio.to_thread(_record_for_lineage, identity, list_revoked_tokens(host.state))
+            await loop.run_in_executor(_flush_executor, _record_for_lineage, identity, tokens)
 
 
 async def export_revocations(host: LedgerHost, identity: HostIdentity) -> None:
