@@ -11,7 +11,7 @@ import time
 import pytest
 
 from qpunet.arrays import unpack_arrays
-from qpunet.gangs import node_pool
+from qpunet.gangs import node_blocking, node_pool
 from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
 from qpunet.gangs.node_directory import sample_process
 from qpunet.gangs.node_handle import NodeHandle
@@ -184,6 +184,8 @@ def test_members_beyond_the_memory_share_the_timeline_and_then_wait(
     healthy = [build_program(tmp_path / basis, basis=basis) for basis in "xz"]
     two_batches_bytes = 2 * max(p.estimate_memory_bytes(9001) for p in (hanging, *healthy))
     monkeypatch.setattr(node_pool, "get_memory_bytes", lambda: 4 * two_batches_bytes)
+    # After a kill, `second` would start again, and could block the healthy batches' decoder.
+    monkeypatch.setattr(node_blocking, "_kill_node", lambda node, reason: None)
 
     async def run():
         async with start_pool(tmp_path / "sockets", counts=(4, 1, 3)) as pool:
@@ -191,6 +193,8 @@ def test_members_beyond_the_memory_share_the_timeline_and_then_wait(
             await wait_until(lambda: all(batch.cpu_ns for batch in runs))
             cancelled.task.cancel()
             await asyncio.sleep(4)  # Longer than the timeout of an attempt without progress.
+            decoders = pool._directory.list_usable_nodes("decoder")
+            await wait_until(lambda: sum(node.long_step is not None for node in decoders) == 2)
             assert [batch.decoded_shot_count for batch in runs] == [0, 0]
             first.task.cancel()
             results = await gather_outcomes(runs)
