@@ -1,22 +1,22 @@
-# A remote gate waited behind a chain although slots were idle
+# A remote gate waits behind a chain although slots are idle (open)
 
-**Found** while tracing [a late preparation](bug-rough-times-of-long-preparations.md). One remote gate shared a QPU of four communication
-qubits with an unrelated chain of 600. With prefetching it ended after 5.7 s instead of 0.02 s.
+**Found** while tracing [a late preparation](bug-rough-times-of-long-preparations.md). One remote gate shares a QPU of four communication
+qubits with an unrelated chain of 600. With prefetching it ends after 5.7 s instead of 0.02 s.
 
-**Cause.** A request ranks by its start less its remaining layers. The short one lost to the chain, and each time that its turn came, the
-chain had used every slot in rotation, so its start had moved and it was deferred again, up to 16 times. It was reserved 416th.
+**Cause.** A request ranks by its start less its remaining layers. The short one loses to the chain, and each time that its turn comes, the
+chain has used every slot in rotation, so its start has moved and it is deferred again, up to 16 times. It is reserved 416th.
 
-**Fix.** Before a request is ordered, a ready one at the same QPU goes first if it can end before that request starts, and has over 16 fewer
-layers ahead. The second condition keeps the order of codes, whose requests at one QPU are a few layers apart. Ranks by time alone for
-circuits without contention were the alternative, but would leave the bug wherever a pool is ever contended.
+**A failed attempt.** In e31ffbd, a ready request with over 16 fewer layers ahead went first if it fitted into an idle slot. That fixed this case and
+left single codes unchanged. In 1,500 random circuits, some qubit's exposure halved in 102 and doubled in 33. Two new testers (models) then found regressions:
 
-**Test.** `test_idle_slot_serves_a_gate_beside_a_long_chain`.
+| Version | Regression |
+|---|---|
+| e31ffbd | With one or two slots, a remote preparation ran 8 s early. Starvation had kept it late. |
+| 9807c68, which repaired that | Requests of a slow link took every slot, and a code took 3.0 s instead of 0.84 s. |
+| Both | A code of 3 rounds beside one of 15 started at once and was then starved, for 3.5 times the errors on default hardware. |
 
-**Cost.** In 1,500 random circuits of six qubits, with both fixes, some qubit's exposure halved in 102 and doubled in 33. In those of the 33
-that were read, a gate or a measurement now runs as soon as its qubits allow, and the qubits then wait for their next use. 28 shots became
-over 5% shorter, and one 14% longer.
+A third version still had 14 to 24% more faults from waiting in 3 of 2,000 circuits. Serving one request early is only good if its successors are served too,
+which a local rule does not know. The regressions hit more ordinary circuits than the bug does, so the change was undone.
 
-**Review.** A new tester (a model) found a regression: with one or two slots, a preparation's request moved to the start of the shot, 8 s early, where the order
-that postpones it was rejected. Starvation had kept it late. Such a request now fills no idle slot. A gate on a slower link also still starved, because no slot
-idled for its whole time. With a second slot, the chain's own pair time now suffices. The tests are `test_backfill_does_not_start_a_remote_preparation_early`
-and `test_idle_slot_serves_a_slow_link_beside_a_long_chain`. The doubled exposures fell from 33 to 30.
+**Tests.** `test_idle_slot_serves_a_gate_beside_a_long_chain` with prefetching and `test_idle_slot_serves_a_slow_link_beside_a_long_chain` are expected to fail.
+The regressions' tests remain, and pass.

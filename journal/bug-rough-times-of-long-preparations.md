@@ -14,8 +14,8 @@ states begin at very different distances from its end is timed in parts.
 **Test.** `test_long_preparation_ends_near_its_use`, `test_long_preparation_ends_near_its_use_after_parallel_pairs` and
 `test_reset_beside_a_long_preparation_runs_just_in_time`.
 
-**Still open.** A remote gate that begins such a preparation keeps its rank among the requests, which counts layers and not delays. With all
-slots busy it was 1.6 s late for a delay of 2 s. A rank that counts delays would make it as early instead, because a postponed request
+**Still open.** A remote gate that begins such a preparation keeps its rank among the requests, which counts layers and not delays. Beside other
+requests at its QPU it is 1.6 s late for a delay of 2 s; see [starvation](bug-request-starves-beside-chain.md). A rank that counts delays would make it as early instead, because a postponed request
 can only move to an earlier time than its rough one. That was not built.
 
 **Cost.** Such a circuit has two schedules and two pilots for each candidate plan. Other circuits have one more pass over their tasks.
@@ -24,3 +24,5 @@ can only move to an earlier time than its rough one. That was not built.
 because a negative rough time became a negative lead. Going back with pairs of no time made 8,000 preparations compile in 29 s, so the first schedule now starts
 them at once. A preparation could not start within a long delay that precedes pairs. `test_preparation_longer_than_preceding_pairs_starts_with_the_shot` and
 `test_long_preparation_counts_the_pairs_after_a_long_delay` show the first and the last. A remote preparation is still up to 1.3 s early after parallel pairs.
+A second tester found that the start within a delay lengthened a code with a delay in each round by up to 15%, since it assumed the next pair's mean time.
+It now keeps a margin of 1.5 standard deviations: `test_delay_in_each_round_adds_only_its_own_duration`.

@@ -115,11 +115,14 @@ def test_preparation_after_a_remote_gate_runs_just_in_time():
     assert compute_mean_end_times(*arguments)[-1] - reset_s < 3 * (0.02 + PROTOCOL_S)
 
 
+LOW_RANK = pytest.mark.xfail(reason="a request's rank omits delays", raises=AssertionError)
+
+
 @pytest.mark.parametrize(
     ("gate", "prefetch", "sections"),
     [
         ("", True, {"link": {"cutoff": 1e-3}}),
-        ("CZ 2 3", True, {}),
+        pytest.param("CZ 2 3", True, {}, marks=LOW_RANK),
         ("", False, {"network": {"comm_qubits": 1}}),
     ],
 )
@@ -158,10 +161,7 @@ def test_reset_beside_a_long_preparation_runs_just_in_time(text, partition):
     assert compute_mean_end_times(*arguments)[-1] - reset_s < 3 * (0.02 + PROTOCOL_S)
 
 
-BUSY_SLOTS = pytest.mark.xfail(reason="a request's rank omits delays", raises=AssertionError)
-
-
-@pytest.mark.parametrize("gate", ["", pytest.param("CZ 8 9", marks=BUSY_SLOTS)])
+@pytest.mark.parametrize("gate", ["", pytest.param("CZ 8 9", marks=LOW_RANK)])
 def test_long_preparation_ends_near_its_use_after_parallel_pairs(gate):
     """A layer waits for the slowest of four pairs, which takes twice their mean time."""
     layer = "CZ 0 4 1 5 2 6 3 7;CX 0 1 2 3 4 5 6 7;CX 1 2 3 0 5 6 7 4"
@@ -211,10 +211,76 @@ def compute_reset_lead(layer, delay_s, placement, comm_qubits):
     ("layer", "delay_s", "comm_qubits"),
     [(PARALLEL_LAYER, 0.05, 1), (PARALLEL_LAYER, 0.1, 2), ("CZ 0 4;H 0 4", 0.2, 2)],
 )
-def test_backfill_does_not_start_a_remote_preparation_early(layer, delay_s, comm_qubits):
+def test_remote_preparation_with_few_slots_is_not_early(layer, delay_s, comm_qubits):
     assert compute_reset_lead(layer, delay_s, [0, 2], comm_qubits) < 0.3
 
 
 @pytest.mark.xfail(reason="a request is never later than its rough time", raises=AssertionError)
 def test_remote_preparation_on_idle_qpus_ends_near_its_use_after_parallel_pairs():
     assert compute_reset_lead(PARALLEL_LAYER, 2, [2, 3], 4) < 0.3
+
+
+def compute_code_duration(delay_s, attempt_time_s):
+    """Return the mean seconds of 30 rounds of a repetition code, each followed by `delay_s`."""
+    gates = "CX 0 1 2 3 4 5 6 7;CX 2 1 4 3 6 5 8 7;MR 1 3 5 7"
+    qubits = "0 1 2 3 4 5 6 7 8"
+    text = f"R {qubits};REPEAT 30 {{;{gates};I[delay={delay_s}s] {qubits};}};M 0 2 4 6 8"
+    plan = {"placement": [0, 0, 0, 1, 1, 1, 2, 2, 2], "schedule": {"prefetch": False}}
+    sections = {
+        "network": {"qpu_count": 3},
+        "link": {"override": [{"qpus": [0, 1], "attempt_time": attempt_time_s}]},
+    }
+    evaluation = compile_plan_file(text.replace(";", "\n"), plan, sections).plan.evaluation
+    shots = range(evaluation.pilot.traced_clocks.shape[1])
+    return np.mean([get_end_times(evaluation, model.MEASURE, shot).max() for shot in shots])
+
+
+@pytest.mark.parametrize("attempt_time_s", [1e-3, 2e-3, 5e-3])
+def test_delay_in_each_round_adds_only_its_own_duration(attempt_time_s):
+    expected_s = compute_code_duration(0, attempt_time_s) + 30 * 0.1
+    assert compute_code_duration(0.1, attempt_time_s) == pytest.approx(expected_s, rel=0.025)
+
+
+def build_surface_code(round_count, first_qubit, first_qpu):
+    """Return the lines and the placement of a distance-3 surface code on two QPUs."""
+    circuit = stim.Circuit.generated(
+        "surface_code:rotated_memory_z", distance=3, rounds=round_count
+    )
+    coordinates = circuit.get_final_qubit_coordinates()
+    indices = {qubit: first_qubit + index for index, qubit in enumerate(sorted(coordinates))}
+    lines = [
+        " ".join([line.name, *(str(indices[target.value]) for target in line.targets_copy())])
+        for line in circuit.flattened()
+        if line.name in ("R", "H", "CX", "MR", "M")
+    ]
+    return lines, [first_qpu + int(coordinates[qubit][0] > 2.5) for qubit in indices]
+
+
+@pytest.mark.parametrize(("round_count", "comm_qubits", "max_s"), [(15, 4, 0.5), (60, 3, 1.4)])
+def test_short_code_beside_a_long_one_is_not_stretched(round_count, comm_qubits, max_s):
+    long_lines, long_placement = build_surface_code(round_count, 0, 0)
+    short_lines, short_placement = build_surface_code(3, 17, 1)
+    plan = {"placement": long_placement + short_placement, "schedule": {"prefetch": False}}
+    sections = {"network": {"qpu_count": 3, "comm_qubits": comm_qubits}}
+    text = "\n".join(long_lines + short_lines)
+    evaluation = compile_plan_file(text, plan, sections).plan.evaluation
+    shots = range(evaluation.pilot.traced_clocks.shape[1])
+    resets_s, measurements_s = (
+        np.mean([get_end_times(evaluation, kind, shot) for shot in shots], axis=0)
+        for kind in (model.RESET, model.MEASURE)
+    )
+    data_resets_s = resets_s[17 + 8 * round_count :][:9]
+    assert (measurements_s[-9:] - data_resets_s).mean() < max_s
+
+
+def test_remote_preparation_on_idle_qpus_is_in_time_for_prefetched_pairs():
+    text = "M 0 1;REPEAT 600 {;CZ 0 1;H 0 1;};M 1;R 3 2;CZ 2 3;I[delay=4s] 2;CX 1 2;M 2"
+    plan = {"placement": [0, 1, 2, 3], "schedule": {"prefetch": True}}
+    compiled = compile_plan_file(text.replace(";", "\n"), plan, {"network": {"qpu_count": 4}})
+    evaluation = compiled.plan.evaluation
+    shots = range(evaluation.pilot.traced_clocks.shape[1])
+    resets_s, measurements_s = (
+        np.mean([get_end_times(evaluation, kind, shot) for shot in shots], axis=0)
+        for kind in (model.RESET, model.MEASURE)
+    )
+    assert resets_s[-1] + 4 == pytest.approx(measurements_s[2], abs=0.3)

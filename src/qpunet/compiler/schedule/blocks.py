@@ -19,7 +19,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.schedule import clocks
 from qpunet.compiler.schedule.clocks import PENDING, ClockBuilder, Schedule, collect_block, get_rows
-from qpunet.compiler.schedule.fresh_tasks import UNKNOWN_REQUEST, find_fresh_tasks
+from qpunet.compiler.schedule.fresh_tasks import FRESH_MARGIN, UNKNOWN_REQUEST, find_fresh_tasks
 from qpunet.compiler.schedule.order import QUEUE_MARGIN, RequestOrder
 from qpunet.compiler.schedule.tasks import ORDER_ONLY, TaskGraph
 from qpunet.kernels.hints import keep_code_compact
@@ -215,7 +215,7 @@ def _try_preparing(builder: ClockBuilder, block: Array, duration: int, user: int
     if uses_mean_times:
         has_earlier_use = limit < use_time - duration - tolerance
         min_overlap, max_overlap = 0.0 if has_earlier_use else -np.inf, np.inf
-    clock, gap, _, overlap, local_time = _find_earlier_clock(
+    clock, gap, deviation, overlap, local_time = _find_earlier_clock(
         builder, use_clock, limit, min_overlap, max_overlap
     )
     # Where pairs take longer than their rough times, a later clock is as early as `limit`.
@@ -225,7 +225,7 @@ def _try_preparing(builder: ClockBuilder, block: Array, duration: int, user: int
     if offset > max_offset + 1:  # Only multiples of a duration keep the clock tick long.
         offset = int(max_offset // protocol_time) * protocol_time if protocol_time else 0
     elif uses_mean_times and protocol_time:  # It may start within the local time before a pair.
-        wait = min(max_offset - max(overlap, 0.0), local_time)
+        wait = min(max_offset - max(overlap, 0.0) - FRESH_MARGIN * deviation, local_time)
         offset = max(offset, int(wait // protocol_time) * protocol_time)
     clocks.add_input(builder, clock, max(offset, clocks.get_min_offset(builder, clock)), False)
     is_placed = clocks.try_block(builder, block, -1, max_lateness)

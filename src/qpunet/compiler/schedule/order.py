@@ -23,7 +23,7 @@ from qpunet.compiler.schedule.tasks import ORDER_ONLY, PICOSECONDS, TaskGraph
 from qpunet.engine.pools import replace_earliest
 from qpunet.engine.streams import draw_words, to_coarse_exponential
 from qpunet.engine.timeline_format import LANE_COUNT
-from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
+from qpunet.kernels.jit import inline_int64_kernel, kernel
 from qpunet.kernels.simd import Vector, broadcast, convert, load, sum_lanes
 from qpunet.kernels.sorting import sort_by_key
 
@@ -32,10 +32,6 @@ _PRIORITY_WEIGHT = 1 / 3
 journal/scheduler.md."""
 _MAX_DEFERRAL_COUNT = 16
 """Bounds how often a request returns to the queue, which keeps the work linear."""
-_MIN_BACKFILL_LAYER_COUNT = 16
-"""A request that ranks lower than another by more layers may fill a slot that would stay idle."""
-_MAX_BACKFILL_CANDIDATE_COUNT = 8
-"""Bounds how many of a QPU's oldest ready requests are tried for that."""
 QUEUE_MARGIN = 4.0
 """How long before its slots are expected to be free a request should be ready, in standard
 deviations of its pair's time. It exceeds `FRESH_MARGIN` because idle slots cost more if a qubit
@@ -69,20 +65,6 @@ class _Slots(NamedTuple):
     route_offsets: Array
     route_qpus: Array
     route_slot_counts: Array
-
-
-class _ReadyRequests(NamedTuple):
-    """QPU q has the `tasks[starts[q]:stops[q]]`, oldest first. Some are `is_ordered` by now.
-
-    The masks are by task.
-    """
-
-    tasks: Array
-    starts: Array
-    stops: Array
-    is_ordered: Array
-    can_backfill: Array
-    is_backfilled: Array
 
 
 @kernel
@@ -129,39 +111,6 @@ def _take_slots(slots: _Slots, pair: int, end: Vector) -> None:
             replace_earliest(slots.free_times, first * LANE_COUNT, stop - first, end)
 
 
-@int64_kernel
-def _find_backfill(
-    tasks: Array,
-    slots: _Slots,
-    ready: _ReadyRequests,
-    times: Array,
-    pair_times: Array,
-    layer_counts: Array,
-    task: int,
-    start: float,
-) -> int:
-    """Return a request of much lower rank for a slot that idles until `task` starts, or `task`.
-
-    Later in the order, it would wait behind requests that start long after it could have.
-    """
-    pair = tasks[task].pair
-    for qpu in slots.route_qpus[slots.route_offsets[pair] : slots.route_offsets[pair + 1]]:
-        while ready.is_ordered[ready.tasks[ready.starts[qpu]]]:  # `task` ends this loop.
-            ready.starts[qpu] += 1
-        stop = min(ready.stops[qpu], ready.starts[qpu] + _MAX_BACKFILL_CANDIDATE_COUNT)
-        for other in ready.tasks[ready.starts[qpu] : stop]:
-            is_lower = layer_counts[task] - layer_counts[other] > _MIN_BACKFILL_LAYER_COUNT
-            if is_lower and ready.can_backfill[other] and not ready.is_ordered[other]:
-                starts = _find_start(slots, tasks[other].pair, times[other])
-                duration = pair_times[tasks[other].pair]
-                if slots.offsets[qpu + 1] - slots.offsets[qpu] > 1:  # `task` has another slot.
-                    duration = min(duration, pair_times[pair])
-                if sum_lanes(starts) / LANE_COUNT + duration <= start:
-                    ready.is_backfilled[other] = True
-                    return int(other)
-    return task
-
-
 @kernel
 def _list_schedule(
     graph: TaskGraph,
@@ -170,9 +119,7 @@ def _list_schedule(
     pair_times: Array,
     pair_deviations: Array,
     priorities: Array,
-    layer_counts: Array,
     margin_factors: Array,
-    ready: _ReadyRequests,
     earliest_starts: Array,
     reference_tasks: Array,
 ) -> RequestOrder:
@@ -195,31 +142,16 @@ def _list_schedule(
             task = finished[finished_count]
             paths[task].ready_time = times[task]
             if tasks[task].pair >= 0:
-                pair = tasks[task].pair
                 heapq.heappush(queue, (times[task] - priorities[task], task, 0))
-                for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
-                    ready.tasks[ready.stops[slots.route_qpus[entry]]] = task
-                    ready.stops[slots.route_qpus[entry]] += 1
                 continue
         else:
             rank, task, deferral_count = heapq.heappop(queue)
-            if ready.is_ordered[task]:
-                continue
             pair = tasks[task].pair
             starts = _find_start(slots, pair, times[task])
             start = sum_lanes(starts) / LANE_COUNT
             if start - priorities[task] > rank and deferral_count < _MAX_DEFERRAL_COUNT:
                 heapq.heappush(queue, (start - priorities[task], task, deferral_count + 1))
                 continue
-            other = _find_backfill(
-                tasks, slots, ready, times, pair_times, layer_counts, task, start
-            )
-            if other != task:
-                heapq.heappush(queue, (rank, task, deferral_count))
-                task, pair = other, tasks[other].pair
-                starts = _find_start(slots, pair, times[task])
-                start = sum_lanes(starts) / LANE_COUNT
-            ready.is_ordered[task] = True
             margin = margin_factors[task] * pair_deviations[pair]
             is_queued = start - margin > times[task] + pair_times[pair]
             ready_times[request_count] = start - margin if is_queued else earliest_starts[task]
@@ -267,13 +199,6 @@ def _create_slots(routes: Routes, pools: Pools) -> _Slots:
     )
 
 
-def _create_ready_requests(slots: _Slots, can_backfill: Array) -> _ReadyRequests:
-    starts = np.append(0, np.cumsum(np.bincount(slots.route_qpus)))
-    tasks = np.empty(len(slots.route_qpus), np.int64)
-    is_ordered, is_backfilled = np.zeros((2, len(can_backfill)), bool)
-    return _ReadyRequests(tasks, starts, starts.copy(), is_ordered, can_backfill, is_backfilled)
-
-
 def order_requests(
     graph: TaskGraph, routes: Routes, pools: Pools, mean_times: Array, can_postpone: bool
 ) -> list[RequestOrder]:
@@ -292,11 +217,8 @@ def order_requests(
     deviations = routes.pair_deviations * PICOSECONDS
     masks = find_fresh_tasks(graph.tasks, graph.dependencies)
     margin_factors = np.where(masks[0], FRESH_MARGIN, QUEUE_MARGIN)
-    ranking = (priorities, layer_counts, margin_factors)
-    arguments = (graph, successors, slots, pair_times, deviations, *ranking)
-    ready = _create_ready_requests(slots, np.ones(len(graph.tasks), bool))
-    unpostponed = (np.zeros(len(graph.tasks)), np.arange(len(graph.tasks)))
-    order = _list_schedule(*arguments, ready, *unpostponed)
+    arguments = (graph, successors, slots, pair_times, deviations, priorities, margin_factors)
+    order = _list_schedule(*arguments, np.zeros(len(graph.tasks)), np.arange(len(graph.tasks)))
     if len(pair_times) == 0 or not can_postpone:
         return [order]
     remote_tasks, hold_times = graph.tasks[order.request_tasks], pair_times.copy()
@@ -312,16 +234,11 @@ def order_requests(
     if not earliest_starts.any():
         return [order]
     slots.free_times[:] = 0
-    late_ready = _create_ready_requests(slots, ready.can_backfill)
-    late_order = _list_schedule(*arguments, late_ready, earliest_starts, reference_tasks)
+    late_order = _list_schedule(*arguments, earliest_starts, reference_tasks)
     # Postponed requests can take slots from qubits in use. One pair's delay is sampling noise.
     limits = np.where(np.diff(successors[1]), order.rough_times, order.rough_times.max())
     max_delay = (late_order.rough_times - limits)[~masks[0]].max()
     tolerance = (hold_times + deviations)[graph.tasks["pair"][late_order.is_postponed]].max()
     if max_delay > tolerance + 1:
-        if ready.is_backfilled[late_order.is_postponed].any():  # Their qubits would wait for long.
-            slots.free_times[:] = 0
-            ready = _create_ready_requests(slots, ~late_order.is_postponed)
-            order = _list_schedule(*arguments, ready, *unpostponed)
         return [order]
     return [order, late_order._replace(unpostponed_paths=order.paths)]
