@@ -5,7 +5,7 @@ acknowledged for as long as the fault lasted, which was over 2 minutes in each r
 
 | Cause | Fix |
 |---|---|
-| Candidates rank by name. The faulty host passed polls and promises, and started epoch after epoch. | After two failed epochs or ended terms in a row, a host waits 8 s longer for its turn, for 120 s. It still stands if no other does. |
+| Candidates rank by name. The faulty host passed polls and promises, and started epoch after epoch. | After two failed epochs or ended terms in a row, a host does not stand for 8 s, and ranks last for 120 s. |
 | Its etcd member started first, so it led the etcd of other hosts' epochs too. Heartbeats passed, and writes did not. | The coordinator starts its own member first. |
 | If only its incoming large packets were lost, it kept its term, since the followers' small probes passed. | The probe has 2,000 bytes. |
 

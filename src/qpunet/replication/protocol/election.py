@@ -22,7 +22,6 @@ from qpunet.replication.protocol.messages import (
     POLL_TIMEOUT_S,
     RETRY_DELAY_S,
     ReplicaReport,
-    get_voter_names,
     is_majority,
     list_voters,
 )
@@ -45,20 +44,12 @@ _MAX_FAILURE_COUNT, _STABLE_TERM_S = 2, 30.0
 """This many failed epochs or ended terms in a row demote a host. A longer term resets the count."""
 
 _DEMOTION_S, _DEMOTION_DELAY_S = 120.0, 8.0
-"""A demoted host waits until its promises have expired and every other rank has had its turn."""
+"""How long a demoted host ranks last, and how long it does not stand after each failure.
+
+The delay lets its promises expire and gives every other rank its turn.
+"""
 
 _logger = logging.getLogger(__name__)
-
-
-def _has_undemoted_candidate(poll: Poll) -> bool:
-    """A fault of the whole network demotes each host in turn, and none must wait for the others."""
-    voter_names, needs_admission = get_voter_names(poll.members), poll.has_admitted_majority
-    return any(
-        report.is_intact and report.is_writable and report.disk_state != "stalled"
-        for name, report in poll.reports.items()
-        if name in voter_names and not report.is_demoted
-        if report.admission == "admitted" or not needs_admission
-    )
 
 
 class Election:
@@ -81,7 +72,7 @@ class Election:
         self._name = host.member.name
         self._failed_etcd_epoch: int | None = None
         self._epoch_failure: str | None = None
-        self._forced_deadline = self._abstention_deadline = 0.0
+        self._forced_deadline = self._abstention_deadline = self._backoff_deadline = 0.0
         self._failure_count = 0
         self._poll_time = self._runner.now
         self._leaderless_time: float | None = None
@@ -113,6 +104,7 @@ class Election:
         self._failure_count += 1
         if self._failure_count >= _MAX_FAILURE_COUNT:
             self._host.demotion_deadline = self._runner.now + _DEMOTION_S
+            self._backoff_deadline = self._runner.now + _DEMOTION_DELAY_S
 
     async def run_elections(self) -> None:
         """Take part in elections until cancelled."""
@@ -209,9 +201,8 @@ class Election:
         rank = min([report.member.name for report in ranking].index(self._name), _PREDECESSOR_COUNT)
         self._leaderless_time = self._leaderless_time or self._runner.now
         delay_s = rank * _CANDIDATE_SPACING_S
-        is_demoted = poll.reports[self._name].is_demoted and not self._is_forced
-        if is_demoted and _has_undemoted_candidate(poll):
-            delay_s += _DEMOTION_DELAY_S
+        if self._runner.now < self._backoff_deadline and len(ranking) > 1 and not self._is_forced:
+            return False
         if not poll.has_admitted_majority and poll.members.keys() - poll.reports.keys():
             # A host that starts in time takes part in the new etcd, and may have later records.
             delay_s += _COLD_START_GRACE_S
