@@ -26,3 +26,7 @@ them at once. A preparation could not start within a long delay that precedes pa
 `test_long_preparation_counts_the_pairs_after_a_long_delay` show the first and the last. A remote preparation is still up to 1.3 s early after parallel pairs.
 A second tester found that the start within a delay lengthened a code with a delay in each round by up to 15%, since it assumed the next pair's mean time.
 It now keeps a margin of 1.5 standard deviations: `test_delay_in_each_round_adds_only_its_own_duration`.
+
+A third tester found a regression that remains. Of 64 codes with a long delay in each round, one takes 9% longer than before, with 9% more faults from waiting, and two
+are 5% shorter. It has prefetching and one link that is 20 times slower. The bug that mean times fix is larger, so they stay.
+`test_data_delay_beside_a_slow_link_does_not_lengthen_rounds` is expected to fail.

@@ -16,7 +16,8 @@ from tests.physics.test_longest_path import (
     evaluate_text,
     get_end_times,
 )
-from tests.support.simulation import compile_plan_file
+from tests.support.simulation import compile_plan_file, simulate_batch
+from tests.support.timelines import get_mean_duration
 
 
 def compute_latest_reset_ends(text, partition, pair_time_s):
@@ -284,3 +285,18 @@ def test_remote_preparation_on_idle_qpus_is_in_time_for_prefetched_pairs():
         for kind in (model.RESET, model.MEASURE)
     )
     assert resets_s[-1] + 4 == pytest.approx(measurements_s[2], abs=0.3)
+
+
+@pytest.mark.xfail(reason="a preparation is timed by mean times", raises=AssertionError)
+def test_data_delay_beside_a_slow_link_does_not_lengthen_rounds():
+    """Without the pairs' measured mean times, a shot takes 9.35 s."""
+    gates = "R 1 3 5 7;CX 0 1 2 3 4 5 6 7;CX 2 1 4 3 6 5 8 7;M 1 3 5 7"
+    data = "0 2 4 6 8"
+    text = f"R {data} 1 3 5 7;REPEAT 15 {{;{gates};I[delay=0.3s] {data};}};M {data}"
+    plan = {"placement": [0, 0, 0, 1, 1, 1, 2, 2, 2], "schedule": {"prefetch": True}}
+    sections = {
+        "network": {"qpu_count": 3},
+        "link": {"override": [{"qpus": [0, 1], "attempt_time": 0.02}]},
+    }
+    compiled = compile_plan_file(text.replace(";", "\n"), plan, sections)
+    assert get_mean_duration(simulate_batch(compiled, 8192)) < 1.05 * 9.35
