@@ -9,7 +9,9 @@ purification do.
 
 **Test.** `test_swap_with_a_cutoff_below_one_attempt_needs_simultaneous_pairs`, against the closed form.
 
-## Purified or unequal hops: still open
+## Purified or unequal hops
+
+A [due time](short-cutoffs.md) fixed these later.
 
 **Cause.** Their pairs arrive on no common grid. Purified hops that are one attempt apart also stay so until the next failure, since
 each makes a pair and lets it expire in the same time. So the better link was refused again.

@@ -1,6 +1,5 @@
 """Failures that need rare retries, expiry, the ageing of stored pairs or several late pairs."""
 
-import collections
 import functools
 import itertools
 import math
@@ -299,31 +298,12 @@ def test_wait_on_a_longer_branch_of_a_logical_path_is_found(tmp_path):
     check_estimate(create_estimator(compiled, tmp_path), expected_rate)
 
 
-def compute_swap_time_distribution(attempt_times, probability, cutoff):
-    """Return the probability of each time at which two unequal hops swap, in integer units."""
-    attempts = [(count, geom.pmf(count, probability)) for count in range(1, 9)]
-    states, distribution = collections.Counter(), collections.Counter()
-    for (count, weight), (other_count, other_weight) in itertools.product(attempts, repeat=2):
-        states[count * attempt_times[0], other_count * attempt_times[1]] = weight * other_weight
-    while states:
-        times = min(states, key=min)
-        state_weight, hop = states.pop(times), int(times[1] < times[0])
-        if max(times) - min(times) <= cutoff:
-            distribution[max(times)] += state_weight
-            continue
-        for count, weight in attempts:
-            time = times[hop] + cutoff + count * attempt_times[hop]
-            if state_weight * weight > 1e-16:
-                states[(times[0], time) if hop else (time, times[1])] += state_weight * weight
-    return distribution
-
-
 def test_repeated_retries_of_unequal_hops_are_estimated(tmp_path):
-    distribution = compute_swap_time_distribution((10, 100), 0.99, 1)
-    waits = np.maximum(np.array(list(distribution)) * 1e-4 - 0.17, 0) + 2e-5
+    """Each attempt of 10 ms ends together with one of 1 ms, and both must succeed."""
+    waits = np.maximum(ATTEMPTS * 1e-2 - 0.17, 0) + 2e-5
     failures = compute_majority_failure(9, -np.expm1(-waits / 0.005) / 2)
     text, sections, _ = build_late_code(9, 0.005, 0.17, 2e-5, hop_count=2)
     link = {"success_probability": 0.99, "cutoff": 1e-4}
     link["override"] = [{"qpus": [1, 2], "attempt_time": 1e-2}]
     estimator = create_estimator(compile_text(text, sections, {"link": link}), tmp_path)
-    check_estimate(estimator, failures @ list(distribution.values()))
+    check_estimate(estimator, failures @ geom.pmf(ATTEMPTS, 0.99**2))

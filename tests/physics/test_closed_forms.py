@@ -561,7 +561,6 @@ def test_fixed_pair_times_that_differ_by_the_cutoff_never_expire(rate_hz):
     assert batch.get_mean("link_expired_count") == 0
 
 
-@pytest.mark.xfail(reason="such hops lose their phase", raises=RefusalError, strict=True)
 @pytest.mark.parametrize(
     "link",
     [
@@ -638,7 +637,6 @@ def test_fast_hop_is_ready_for_every_attempt_of_a_slow_hop():
     assert get_mean_duration(batch) < 1.5 * 10.8e-3
 
 
-@pytest.mark.xfail(reason="such hops lose their phase")
 @pytest.mark.parametrize("probability", [0.99, 1])
 def test_purified_hops_run_with_a_cutoff_below_the_protocol_time(probability):
     link = {"success_probability": probability, "attempt_time": 1e-4, "cutoff": 1e-4}

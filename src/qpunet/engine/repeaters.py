@@ -1,24 +1,21 @@
 """Requests that need entanglement swapping or purification, in every lane.
 
-Each hop purifies by recurrence (DEJMPS): a pair of level k + 1 consumes two of level k, and a
-failed round loses both. An intermediate QPU swaps as soon as it holds both of its pairs. Swaps
-overlap in time, so the route pays one swap's duration, after the last. The cutoff applies to each
-stored pair from the moment that it was heralded, purified or swapped.
-
-A repeater that can attempt only one pair at a time serves its two hops in the order in which they
-need one. Of hops that need one at the same time, those with an even index go first.
+The rules and their terms are in "Swapping and purification" of docs/physical-model.md. A hop's
+pair does not depend on other hops once it has started, so it is simulated to its end at once. Only
+swaps and expiries of segments are processed in the order of time.
 
 Shots take different branches, so each step has a `mask` of the lanes that it applies to, and a loop
 runs until its mask is empty. Other lanes compute values that are never stored. No lane reads
 another's draws, so shots are independent.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
-from qpunet.engine.heralding import count_attempts, to_ticks
+from qpunet.arrays import Array, Row
+from qpunet.engine.heralding import count_attempts
 from qpunet.engine.link_totals import mask_lanes
 from qpunet.engine.pair_states import (
     PairErrors,
@@ -27,7 +24,7 @@ from qpunet.engine.pair_states import (
     complete_pair,
     purify_pairs,
 )
-from qpunet.engine.streams import compute_hazards, draw_words, to_coarse_exponential, to_uniform
+from qpunet.engine.streams import compute_hazards, draw_bits, to_coarse_exponential, to_uniform
 from qpunet.engine.timeline_format import (
     ATTEMPTS,
     EBITS,
@@ -45,6 +42,7 @@ from qpunet.kernels.simd import (
     allocate_aligned,
     broadcast,
     convert,
+    get_lane_indices,
     load,
     max_lanes,
     pack_mask,
@@ -58,8 +56,9 @@ from qpunet.kernels.simd import (
 # the pairs that were swapped into its segment were stored.
 _X, _Z, _Y, _AGE, _SLOT_SIZE = range(SLOT_TIME, SLOT_TIME + 5)
 # Its integer rows. Hop h's pair is a segment of the hops from h to below `_STOP`, made at `_TIME`
-# (-1 if the slot is empty). The hop itself attempts until `_BUSY_UNTIL`.
-_TIME, _STOP, _BUSY_UNTIL, _INTEGER_COUNT = range(4)
+# (-1 if the slot is empty). The hop itself attempts until `_BUSY_UNTIL`, and has made the draws
+# that the next two rows count. Only slot 0 has a `_DUE_TIME`, which is the route's.
+_TIME, _STOP, _BUSY_UNTIL, _PAIR_DRAWS, _ROUND_DRAWS, _DUE_TIME, _INTEGER_COUNT = range(7)
 
 _STATE = np.dtype(
     [
@@ -68,6 +67,7 @@ _STATE = np.dtype(
         ("draw_count", "i8"),
         ("max_draw_count", "i8"),
         ("outcome_row_count", "i8"),
+        ("lifetime", "i8"),
     ]
 )
 # Addresses in `Route.pair_counts`.
@@ -114,16 +114,9 @@ def create_route(timeline: Timeline, max_draw_count: int) -> Route:
     slots[:] = 0
     integers = allocate_aligned(slot_count * _INTEGER_COUNT * LANE_COUNT, get_time_type(timeline))
     row_count = count_outcome_rows(timeline)
-    state = np.array([(*timeline.parameters.item(), 0, 0, max_draw_count, row_count)], _STATE)
+    state = np.array([(*timeline.parameters.item(), 0, 0, max_draw_count, row_count, 0)], _STATE)
     counts = allocate_aligned(_FAILURE_HAZARD + LANE_COUNT, np.int32)
     return Route(state, slots, integers, slots[:0], counts, timeline.hops[:0])
-
-
-@inline_kernel
-def _draw_bits(route: Route) -> Vector:
-    state = route.state[0]
-    state.draw_count += 1
-    return draw_words(state.key, state.draw_count)
 
 
 @inline_kernel
@@ -178,6 +171,20 @@ def _add_count(route: Route, hop: int, column: int, mask: Vector, amount: Vector
     _store_field(route, hop, column, mask, _load_field(route, hop, column) + amount)
 
 
+@inline_int64_kernel
+def _draw_next_bits(route: Route, hop: int, field: int, mask: Vector) -> Vector:
+    """Return the hop's next int32 draw of the kind `field`, and count it in the lanes of `mask`.
+
+    Its index in the request's stream does not depend on the draws of other hops or lanes.
+    """
+    state, counts = route.state[0], _load_integer(route, hop, field)
+    state.draw_count += 1
+    _store_integer(route, hop, field, mask, counts + 1)
+    first_index = np.uint64((2 * hop + field - _PAIR_DRAWS) * LANE_COUNT)
+    indices = (convert(counts, np.uint64) << 32) + get_lane_indices(np.uint64) + first_index
+    return convert(draw_bits(state.key, indices), np.int32)
+
+
 @inline_kernel
 def flush_counts(route: Route, shot_count: int, slot_time: int, link_totals: Array) -> None:
     """Add the hops' counters of `shot_count` lanes to `link_totals`, and clear them."""
@@ -194,33 +201,33 @@ def flush_counts(route: Route, shot_count: int, slot_time: int, link_totals: Arr
 @inline_int64_kernel
 def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
     """Return when attempts from `start` succeed, or `start` outside `mask`."""
-    if route.state[0].draw_count == 0:
-        sample, route.state[0].draw_count = load(route.first_draws, 0), 1
+    sample = to_coarse_exponential(_draw_next_bits(route, hop, _PAIR_DRAWS, mask))
+    if route.state[0].draw_count == 1:
+        sample = load(route.first_draws, 0)
         store(route.pair_counts, 0, 1)
         store(route.pair_counts, _SUCCESS_COUNT, 0)
         store(route.pair_counts, _FAILURE_HAZARD, 0)
-    else:
-        sample = to_coarse_exponential(_draw_bits(route))
-        if len(route.first_draws) > LANE_COUNT:
-            counts = load(route.pair_counts, 0)
-            row_count = len(route.first_draws) // LANE_COUNT - route.state[0].outcome_row_count
-            first_row = row_count - max_lanes(select(mask, row_count - counts, 0))
-            for row in range(first_row, min(max_lanes(select(mask, counts, 0)) + 1, row_count)):
-                sample = select(counts == row, load(route.first_draws, row * LANE_COUNT), sample)
-            store(route.pair_counts, 0, select(mask, counts + 1, counts))
+    elif len(route.first_draws) > LANE_COUNT:
+        counts = load(route.pair_counts, 0)
+        row_count = len(route.first_draws) // LANE_COUNT - route.state[0].outcome_row_count
+        first_row = row_count - max_lanes(select(mask, row_count - counts, 0))
+        for row in range(first_row, min(max_lanes(select(mask, counts, 0)) + 1, row_count)):
+            sample = select(counts == row, load(route.first_draws, row * LANE_COUNT), sample)
+        store(route.pair_counts, 0, select(mask, counts + 1, counts))
     attempts = count_attempts(route.hops[hop], sample)
     _add_count(route, hop, ATTEMPTS, mask, attempts)
-    return select(mask, start + to_ticks(route.hops[hop], attempts, route.integers.dtype), start)
+    duration = convert(attempts, route.integers.dtype) * route.hops[hop].attempt_time
+    return select(mask, start + duration, start)
 
 
 @inline_int64_kernel
-def _draw_outcome(route: Route, mask: Vector, success: Vector) -> Vector:
+def _draw_outcome(route: Route, hop: int, mask: Vector, success: Vector) -> Vector:
     """Return the lanes in which a purification round with the probability `success` succeeds.
 
     One sample of `first_draws` decides all rounds up to the next success, as it does for attempts:
     they fail while it exceeds the sum of their hazards.
     """
-    is_successful = to_uniform(_draw_bits(route)) < success
+    is_successful = to_uniform(_draw_next_bits(route, hop, _ROUND_DRAWS, mask)) < success
     if len(route.first_draws) > LANE_COUNT:
         counts = load(route.pair_counts, _SUCCESS_COUNT)
         hazard = reinterpret(load(route.pair_counts, _FAILURE_HAZARD), np.float32)
@@ -261,28 +268,27 @@ def _purify_fresh_pair(
         _add_count(route, hop, EBITS, mask, 2.0 * (level == 0))
         _store_integer(route, slot, _TIME, mask, -1)
         time = select(mask, time + link.purification_time, time)
-        mask &= _draw_outcome(route, mask, success)
+        mask &= _draw_outcome(route, hop, mask, success)
     return mask, time, pair
 
 
-@inline_int64_kernel
-def _compute_lifetime(route: Route, hop: int) -> Vector:
-    """Return the time of the most attempts on `hop` that fit the cutoff."""
-    link = route.hops[hop]
-    attempt_count = np.float32(np.floor((link.cutoff + 0.5) / max(link.attempt_ticks, 1.0)))
-    return to_ticks(link, broadcast(attempt_count), route.integers.dtype)
+@inline_kernel
+def _compute_min_duration(link: Row) -> int:
+    """Return the ticks that a hop needs for its pair if no attempt or purification round fails."""
+    pair_count = 1 << link.purification_rounds
+    attempt_count = pair_count // link.parallel_attempts
+    return int(attempt_count * link.attempt_time + (pair_count - 1) * link.purification_time)
 
 
 @inline_kernel
-def _compute_segment_lifetime(route: Route) -> Vector:
-    """Return after how long a segment that will expire is generated again.
-
-    Equal hops without purification attempt in phase, so no pair arrives between two attempts.
-    """
-    for link in route.hops:
-        if link.purification_rounds or link.attempt_ticks != route.hops[0].attempt_ticks:
-            return _broadcast_integer(route, max(link.cutoff, 1))
-    return _compute_lifetime(route, 0)
+def _compute_lifetime(hops: Array) -> int:
+    """Return the cutoff, rounded down to the unit of time in which all pairs of `hops` arrive."""
+    unit = 0
+    for link in hops:
+        if _compute_min_duration(link) == 0:  # With a lifetime of 0, time would not advance.
+            return max(int(hops[0].cutoff), 1)
+        unit = math.gcd(math.gcd(unit, link.attempt_time), link.purification_time)
+    return int(hops[0].cutoff // unit * unit)
 
 
 @inline_int64_kernel
@@ -293,13 +299,14 @@ def _replace_expired_pairs(
 
     The earlier pair is generated again after the other's last attempt that could have been in time.
     """
-    link, lifetime = route.hops[hop], _compute_lifetime(route, hop)
+    link = route.hops[hop]
     while True:
         first_time, time = min(time, other_time), max(time, other_time)
         mask &= (time - first_time > link.cutoff) & ~is_abandoned(route, time)
         if not pack_mask(mask):
             return first_time, time
         _add_count(route, hop, EXPIRED, mask, 1.0)
+        lifetime = link.cutoff // link.attempt_time * link.attempt_time
         other_time = _herald_pair(route, hop, mask, select(mask, first_time + lifetime, first_time))
 
 
@@ -341,15 +348,39 @@ def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> Non
         _store_integer(route, hop, _BUSY_UNTIL, mask, _load_integer(route, hop, _TIME))
 
 
+@inline_kernel
+def _advance_due_time(route: Route, first_hop: Vector, stop: Vector, time: Vector) -> Vector:
+    """Return when the hops from `first_hop` to below `stop` may start, if they are free at `time`.
+
+    They wait for the expiry of pairs that are due too early for them. Otherwise two reliable hops
+    could alternate indefinitely, each making its pair while the other's expires.
+    """
+    duration, lifetime = _broadcast_integer(route, 0), route.state[0].lifetime
+    for hop, link in enumerate(route.hops):
+        is_member = (first_hop <= hop) & (stop > hop)
+        duration = select(is_member, max(duration, _compute_min_duration(link)), duration)
+    due_time = _load_integer(route, 0, _DUE_TIME)
+    is_too_late = (time < due_time) & (time - due_time + duration > lifetime)
+    time = select(is_too_late, due_time + lifetime, time)
+    _store_integer(route, 0, _DUE_TIME, stop > first_hop, max(due_time, time + duration))
+    return time
+
+
 @int64_kernel
 def _generate_segments(route: Route, first_hop: Vector, stop: Vector, time: Vector) -> None:
     """Generate from `time` a new pair on each hop from `first_hop` to below `stop`."""
     keep_code_compact()
+    state = route.state[0]
+    if not state.has_serial_hops:
+        time = _advance_due_time(route, first_hop, stop, time)
     for parity in range(2):
         for hop in range(parity, len(route.hops), 2):
             mask = (first_hop <= hop) & (stop > hop)
             if pack_mask(mask):
-                _generate_segment(route, hop, mask, time)
+                # The pair of an earlier start could expire before the due time.
+                min_start = max(_load_integer(route, 0, _DUE_TIME) - state.lifetime, 0)
+                min_start -= _compute_min_duration(route.hops[hop])
+                _generate_segment(route, hop, mask, max(time, min_start))
 
 
 @inline_kernel
@@ -417,6 +448,7 @@ def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vec
     zero = _broadcast_integer(route, 0)
     for hop in range(hop_count * state.has_serial_hops):
         _store_integer(route, hop, _BUSY_UNTIL, mask, 0)
+    _store_integer(route, 0, _DUE_TIME, mask, 0)
     _generate_segments(route, zero, select(mask, hop_count, zero), start)
     time = _load_integer(route, 0, _TIME)
     if hop_count == 1:
@@ -429,9 +461,7 @@ def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vec
         time = select(mask, swap[0], time)
         is_expired = mask & (time - oldest_time > cutoff) & ~is_abandoned(route, time)
         if pack_mask(is_expired):
-            _replace_segment(
-                route, is_expired, oldest, oldest_time + _compute_segment_lifetime(route)
-            )
+            _replace_segment(route, is_expired, oldest, oldest_time + state.lifetime)
         if pack_mask(mask & ~is_expired):
             _swap_segments(route, mask & ~is_expired, swap)
     return time + state.protocol_time, _load_field(route, 0, _AGE) + state.protocol_time
@@ -478,7 +508,10 @@ def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, Pa
 
     The other results are its `purified` and its `age` at consumption, for `complete_pair`.
     """
-    mask = start >= 0
+    mask, route.state[0].lifetime = start >= 0, _compute_lifetime(route.hops)
+    for hop in range(len(route.hops)):
+        _store_integer(route, hop, _PAIR_DRAWS, mask, 0)
+        _store_integer(route, hop, _ROUND_DRAWS, mask, 0)
     while True:
         # The slots of a lane outside `mask` keep the pair that it has accepted.
         herald, age = _generate_route_pair(route, mask, start)

@@ -78,7 +78,8 @@ HOP = np.dtype(
     ]
 )
 """One link of a route. Row i serves the direct requests on link i, and the routes of repeated
-requests follow those rows. `attempt_time` is `attempt_ticks` rounded to an integer.
+requests follow those rows. `attempt_time` is `attempt_ticks` rounded to an integer, and is what
+a repeated request uses.
 `purification_time` is the protocol time of a purified hop, rounded as its attempts are. In a row
 for direct requests it is instead the ticks by which rounding can overstate a stored pair's age.
 

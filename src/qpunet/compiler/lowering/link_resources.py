@@ -16,8 +16,6 @@ from qpunet.engine.streams import compute_decay, compute_geometric_scales
 from qpunet.engine.timeline_format import CLAIM, FIRST_POOL_ADDRESS, HOP, LANE_COUNT
 from qpunet.kernels.jit import kernel
 
-_ATTEMPT_BITS = 14
-"""With this many significant bits, float32 holds the time of up to 1,024 attempts exactly."""
 _MAX_DENOMINATOR = 4096
 _FLOAT32_MARGIN = 1e-6
 """Exceeds the relative rounding error of a pair's infidelity."""
@@ -110,15 +108,12 @@ def _align_cutoffs(hops: Array, requests: Array, ratios: Array, cutoff_ticks: fl
     denominators = np.array([_find_denominator(value) for value in values])
     denominators = denominators[value_rows].reshape(ratios.shape)
     _, starts, routes = np.unique(requests, return_index=True, return_inverse=True)
-    cutoff, ticks = hops["cutoff"][0], np.c_[hops["attempt_ticks"], hops["purification_time"]]
-    is_exact = np.isclose(ticks, ratios * cutoff, 1e-14).all(axis=1) & (hops["attempt_scale"] == 0)
-    is_exact = np.logical_and.reduceat(is_exact, starts)[routes]
+    cutoff = hops["cutoff"][0]
     # A hop, or a route's attempts, may have a common unit even if the other durations lack it.
     hop_counts = np.lcm.accumulate(denominators, axis=1)
     for counts in (*hop_counts.T, *np.lcm.reduceat(hop_counts, starts)[routes].T):
         units = cutoff // counts.clip(1)
-        units -= units % (1 << np.maximum(np.frexp(units)[1].astype(np.int64) - _ATTEMPT_BITS, 0))
-        is_aligned = ~is_exact & (units * counts.astype(float) >= 0.998 * cutoff_ticks)
+        is_aligned = units * counts.astype(float) >= 0.998 * cutoff_ticks
         hops["cutoff"][is_aligned] = counts[is_aligned] * units[is_aligned]
         multiples = np.round(ratios * counts[:, None], 6)
         attempt_times, purification_times = np.rint(multiples * units[:, None])[is_aligned].T

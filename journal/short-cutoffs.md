@@ -1,0 +1,60 @@
+# Hops that take longer than the cutoff
+
+**Problem.** Two hops can swap only while both hold a pair. A hop that started again whenever its pair expired kept its phase for as long
+as nothing failed, so two reliable hops could alternate indefinitely, and the better link was refused.
+[An earlier fix](bug-swap-restart-phase.md) gave such routes a fixed period. It needed three thresholds, and was undone because a fast hop
+attempted only once in a period, and so missed the late pairs of a slow one.
+
+**Rule.** A route has a due time: when its latest started hop would finish if nothing failed. A hop starts no pair that could expire before
+then, and one that cannot be in time for the pairs that are due waits until they expire. Once the due time has passed, nothing waits, so
+a fast hop is ready for late pairs as before. The rule has no effect if every hop's shortest time fits in a segment's lifetime, so it needs no threshold.
+
+That lifetime is the cutoff, rounded down to the greatest common divisor of the route's durations. This replaces the special case for equal
+unpurified hops. Without it, each expiry shifts a hop by one cutoff, and only the first attempts after a common start can coincide.
+
+**Rejected without a measurement.**
+
+- Starting every unfinished hop again at an expiry. A fast hop would keep erasing the progress of a slow purified one.
+- A random delay. A cutoff of 1 us with attempts of 1 ms needs exact alignment.
+
+## Against 0.4.0
+
+700 random routes with 4,096 shots each: 1 to 5 hops, attempts of 0.1 to 10 ms, success probabilities of 0.05 to 0.999, 0 to 2 rounds,
+cutoffs of 1 us to 100 ms, a protocol time of 0.7 ms, and attempt limits of none, 1 and 2.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Refused | 280 | 255 |
+| Of the 419 that both run: over 10% faster, slower | | 23, 5 |
+| Over 10% fewer, more attempts | | 49, 3 |
+| Best and worst ratio of durations | | 0.35, 1.64 |
+
+No route is refused that has probabilities of 0.9 or more, at most one round and no attempt limit. Many of the other refusals are physical: two rounds,
+or one attempt at a time, need a cutoff of at least the partner's shortest time. One route is newly refused. Its hops are equal and unpurified,
+so its rule is unchanged. It needs 205 attempts, and the other draws took it past the limit.
+
+**Cost.** The rounded lifetime loses where the cutoff is just below the unit. Hops of 1, 10 and 1 ms with a cutoff of 0.9 ms take 1.64 times as long,
+because a fast hop off the grid could meet a slow pair with either of two attempts. Equal hops already paid that.
+A scalar model of 5,000 routes without an attempt limit had a worst ratio of 1.85. It refused 2,067 instead of 2,366, and 7 of them newly.
+
+## One attempt at a time: still open
+
+With `max_parallel_attempts = 1`, a queued hop's start is not known when it joins the queue, so the due time is too early. In the scalar model:
+
+| Rule for such routes | Routes | Newly refused | Over 1.2 times slower | Worst |
+|---|---|---|---|---|
+| The due time as above | 5,000 | 4 | 41 | 23 |
+| An even hop's time includes its odd neighbours that start with it | 15,000 | 10 | 20 | 2.2 |
+| It includes all odd neighbours | 15,000 | 101 | 308 | 57 |
+| No due time (kept) | 15,000 | 4 | 1 | 1.5 |
+
+The second rule made 32 routes over 20% faster, but left 9 reliable ones refused that run if nothing fails, against 13. So these routes only queue,
+and `test_serial_unequal_hops_recover_from_a_failure` is expected to fail.
+
+## Draws and ticks
+
+A draw's index in the request's stream is now its hop, kind, count and lane. The engine simulates a hop to its end at once, and a simulator
+that follows the order of time can still read the same draws. A scalar model that was written from the documented rules gave equal herald times
+and attempt totals in all 64 lanes of 203 random routes, including attempt limits, prefetching and `min_pair_fidelity`.
+
+A hop's duration is now an integer product, so its ticks no longer need few enough bits for float32.
