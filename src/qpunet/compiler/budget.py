@@ -5,7 +5,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.compiler.lowering.link_resources import find_max_age
 from qpunet.compiler.pilot import Pilot
-from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
+from qpunet.compiler.schedule.durations import PICOSECONDS, get_protocol_time
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.timeline_format import LANE_COUNT

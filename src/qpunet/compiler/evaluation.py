@@ -1,6 +1,6 @@
 """Turns a routing into a scheduled, timed and noisy distributed circuit."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
 
@@ -10,16 +10,17 @@ from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.lowering.link_timeline import TimingProblem
 from qpunet.compiler.pair_times import measure_routes
 from qpunet.compiler.pilot import Pilot, run_pilot
+from qpunet.compiler.policy_choice import schedule_circuit
 from qpunet.compiler.protocols import DistributedCircuit, write_protocols
-from qpunet.compiler.routes import Routes, order_routes
+from qpunet.compiler.routes import Routes
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.schedule.clocks import Schedule
-from qpunet.compiler.schedule.scheduler import schedule_circuit
-from qpunet.compiler.schedule.tasks import PICOSECONDS, TaskGraph
+from qpunet.compiler.schedule.durations import PICOSECONDS
+from qpunet.compiler.schedule.policy import Policy
+from qpunet.compiler.schedule.tasks import TaskGraph
 from qpunet.compiler.waiting_sites import (
     NoisyCircuit,
     PairNoise,
@@ -68,11 +69,25 @@ class Evaluation:
     hardware: Hardware
     routing: Routing
     protocols: DistributedCircuit
-    graph: TaskGraph
-    schedule: Schedule
-    routes: Routes
     waiting: WaitingSites
     pilot: Pilot
+
+    @property
+    def graph(self) -> TaskGraph:
+        return self.pilot.problem.graph
+
+    @property
+    def policy(self) -> Policy:
+        return self.pilot.problem.policy
+
+    @property
+    def schedule(self) -> Schedule:
+        return self.pilot.problem.schedule
+
+    @property
+    def routes(self) -> Routes:
+        """The routes in the order of the schedule's requests."""
+        return self.pilot.problem.routes
 
     @property
     def distributed(self) -> DistributedCircuit:
@@ -82,8 +97,7 @@ class Evaluation:
     @property
     def request_pairs(self) -> Array:
         """The pair index of each request."""
-        pairs: Array = self.graph.tasks["pair"][self.schedule.request_tasks]
-        return pairs
+        return self.pilot.problem.request_pairs
 
     @cached_property
     def noisy(self) -> NoisyCircuit:
@@ -144,7 +158,7 @@ class Evaluation:
         waiting = np.bincount(is_comm, site_counts * self.group_channels.sum(axis=1), 2)
         pairs = self._build_pair_noise()
         delivered = pairs.channels.sum(axis=1)[pairs.rows[self.request_pairs]]
-        sources, destinations = self.graph.tasks["qpus"][self.schedule.request_tasks].T
+        sources, destinations = self.graph.requests["qpus"][self.request_pairs].T
         fresh = np.minimum(self.hardware.pair_infidelity[sources, destinations], delivered)
         return {
             "circuit": float(probabilities[~is_protocol].sum()),
@@ -172,17 +186,6 @@ def _check_operation_times(circuit: Circuit, routing: Routing, hardware: Hardwar
         )
 
 
-def _simulate_waits(
-    protocols: DistributedCircuit, graph: TaskGraph, problem: TimingProblem
-) -> tuple[WaitingSites, Pilot]:
-    schedule, can_age = problem.schedule, problem.routes.is_direct & problem.prefetch
-    herald_clocks = np.empty(len(can_age), np.int64)
-    pairs = graph.tasks["pair"][schedule.request_tasks]
-    herald_clocks[pairs] = np.where(can_age, problem.herald_clocks, -1)
-    waiting = find_waiting_sites(protocols, graph, schedule, herald_clocks, problem.hardware)
-    return waiting, run_pilot(problem, waiting.groups)
-
-
 def evaluate_routing(
     circuit: Circuit,
     routing: Routing,
@@ -201,34 +204,9 @@ def evaluate_routing(
     _check_operation_times(circuit, routing, hardware)
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
-    pair_routes = measure_routes(protocols, hardware)
-    mean_times = np.empty(0)
-    while True:
-        graph, pools, schedule = schedule_circuit(
-            protocols, pair_routes, hardware, options.prefetch, mean_times, cache_directory
-        )
-        pairs = graph.tasks["pair"][schedule.request_tasks]
-        routes = order_routes(protocols, pairs, hardware)._replace(
-            pair_times=pair_routes.pair_times[pairs],
-            pair_deviations=pair_routes.pair_deviations[pairs],
-        )
-        problem = TimingProblem(hardware, graph.tasks, schedule, routes, pools, options.prefetch)
-        waiting, pilot = _simulate_waits(protocols, graph, problem)
-        if not schedule.needs_mean_times:
-            break
-        ticks = pilot.traced_clocks[schedule.task_times["clock"][schedule.request_tasks]]
-        mean_times = ticks.mean(axis=1)[np.argsort(pairs)] * pilot.tick
-    return Evaluation(
-        circuit, hardware, routing, protocols, graph, schedule, routes, waiting, pilot
-    )
-
-
-def change_options(evaluation: Evaluation, options: ScheduleOptions) -> Evaluation:
-    """Return what `evaluate_routing` gives for other `options`, if possible without scheduling."""
-    if evaluation.schedule.has_long_preparation:
-        return evaluate_routing(
-            evaluation.circuit, evaluation.routing, evaluation.hardware, options
-        )
-    problem = replace(evaluation.pilot.problem, prefetch=options.prefetch)
-    waiting, pilot = _simulate_waits(evaluation.protocols, evaluation.graph, problem)
-    return replace(evaluation, waiting=waiting, pilot=pilot)
+    routes = measure_routes(protocols, hardware)
+    problem = schedule_circuit(protocols, routes, hardware, options, cache_directory)
+    herald_clocks = np.empty(len(problem.request_pairs), np.int64)
+    herald_clocks[problem.request_pairs] = np.where(problem.routes.is_direct, problem.herald_clocks, -1)
+    waiting = find_waiting_sites(protocols, problem.graph, problem.schedule, herald_clocks, hardware)
+    return Evaluation(circuit, hardware, routing, protocols, waiting, run_pilot(problem, waiting.groups))

@@ -9,8 +9,8 @@ from qpunet.compiler.pilot import run_pilot
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.routes import Routes, check_links, order_routes
 from qpunet.compiler.schedule.clocks import CLOCK, INPUT, TIME, Schedule
-from qpunet.compiler.schedule.slots import Pools
-from qpunet.compiler.schedule.tasks import TASK
+from qpunet.compiler.schedule.policy import Policy, create_timers
+from qpunet.compiler.schedule.tasks import REQUEST, TASK, TaskGraph
 from qpunet.compiler.waiting_sites import GROUP
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.timeline_format import LANE_COUNT
@@ -22,14 +22,16 @@ def _sample_pair_times(routes: Routes, hardware: Hardware) -> Array:
     # The last clock waits for all requests and ends the shot, so the pilot checks their range.
     clocks, inputs = np.full(count + 2, -1, CLOCK), np.zeros(2 * count, INPUT)
     clocks["input_stop"] = [*range(count + 1), 2 * count]
-    clocks["request"][1:-1] = np.arange(count)
+    clocks["pair"][1:-1] = np.arange(count)
     inputs["clock"][count:] = np.arange(1, count + 1)
     finish_times = np.array([(count + 1, 0)] * hardware.qpu_count, TIME)
-    schedule = Schedule(finish_times, np.arange(count), np.zeros(count), clocks, inputs, 1)
-    tasks = np.zeros(count, TASK)
-    tasks["release_task"] = -1
-    pools = Pools(*np.zeros((3, 2, hardware.qpu_count), np.int64))
-    problem = TimingProblem(hardware, tasks, schedule, routes, pools, prefetch=False)
+    requests, empty = np.zeros(count, REQUEST), np.zeros(0, np.int32)
+    requests["release_task"] = -1
+    graph = TaskGraph(np.zeros(0, TASK), requests, empty, empty, empty, empty)
+    slot_counts, timers = np.zeros((2, hardware.qpu_count), np.int64), create_timers(count)
+    policy = Policy(np.arange(count), slot_counts, 0, 0, 0, 0, timers, timers)
+    schedule = Schedule(finish_times, clocks, inputs)
+    problem = TimingProblem(hardware, graph, policy, schedule, routes, resolution=1)
     pilot = run_pilot(problem, np.zeros(0, GROUP))
     sampler, groups = ClockSampler(pilot.timeline, pilot.faults), []
     for key in range(pilot.shot_count // LANE_COUNT):

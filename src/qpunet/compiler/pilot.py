@@ -1,7 +1,9 @@
 """The fixed-seed run of a plan's timeline, which supplies every predicted or mean value."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import TypeVar
 
 import numpy as np
 
@@ -13,16 +15,17 @@ from qpunet.compiler.lowering.link_timeline import (
     choose_tick,
     lower_timeline,
 )
-from qpunet.compiler.schedule.tasks import PICOSECONDS
+from qpunet.compiler.schedule.durations import PICOSECONDS
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.decoherence import compute_error_probabilities, measure_wait
 from qpunet.engine.fault_format import LinkFaults
 from qpunet.engine.link_statistics import Constants, summarize_totals
+from qpunet.engine.streams import draw_words, to_coarse_exponential
 from qpunet.engine.timeline_format import LANE_COUNT, Timeline
 from qpunet.errors import RefusalError
 from qpunet.kernels.jit import leaf_kernel
-from qpunet.kernels.simd import load, prefetch, sum_lanes
+from qpunet.kernels.simd import load, prefetch, store, sum_lanes
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics
 
 _MIN_SHOT_COUNT, _MAX_SHOT_COUNT = 256, 4096
@@ -32,6 +35,7 @@ _MAX_RETRY_FACTOR = 400
 """A request that needs this many times its minimum of random draws makes no practical progress."""
 _CLOCK_HEADROOM = 8
 _PREFETCH_DISTANCE = 8
+_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True)
@@ -133,37 +137,88 @@ def _add_lanes(rows: Array, sums: Array) -> None:
         sums[index] += sum_lanes(load(rows, index * LANE_COUNT))
 
 
-def _run_with_sum_unit(problem: TimingProblem, groups: Array, sum_unit: int) -> Pilot | None:
-    """Return None if the clock's range is too small."""
-    tick, routes = choose_tick(problem, sum_unit), problem.routes
-    timeline, faults, constants = lower_timeline(problem, tick, sum_unit)
-    min_draw_count = int(routes.hop_counts.max(initial=1)) << int(routes.hop_rounds.max(initial=0))
-    sampler = ClockSampler(timeline, faults, _MAX_RETRY_FACTOR * min_draw_count)
-    totals = sampler.totals
+class _ClockRangeError(Exception):
+    """A swapped or purified pair came near the end of the clock's range."""
+
+
+class _Program:
+    """The link program of `problem` with one `sum_unit`, and its sampler."""
+
+    def __init__(self, problem: TimingProblem, sum_unit: int) -> None:
+        self.problem, self.sum_unit, routes = problem, sum_unit, problem.routes
+        self.tick = choose_tick(problem, sum_unit)
+        self.timeline, self.faults, self.constants = lower_timeline(problem, self.tick, sum_unit)
+        round_count = int(routes.hop_rounds.max(initial=0))
+        self._min_draw_count = int(routes.hop_counts.max(initial=1)) << round_count
+        max_draw_count = _MAX_RETRY_FACTOR * self._min_draw_count
+        self.sampler = ClockSampler(self.timeline, self.faults, max_draw_count)
+
+    def run(self, key: int, first_draws: Array | None = None) -> None:
+        self.sampler.run(key, first_draws)
+        scalars, max_ticks = self.sampler.totals.scalars, self.timeline.parameters[0]["max_ticks"]
+        if self._min_draw_count > 1 and scalars[columns.MAX_DURATION] * _CLOCK_HEADROOM > max_ticks:
+            raise _ClockRangeError
+        if abandoned := int(scalars[columns.ABANDONED]):
+            raise RefusalError(
+                _describe_stalled_request(self.problem, self.timeline, self.faults, abandoned - 1)
+            )
+
+
+def _call_within_clock_range(
+    problem: TimingProblem, function: Callable[[_Program], _Result]
+) -> _Result:
+    sum_unit = choose_sum_unit(problem)
+    while True:
+        try:
+            return function(_Program(problem, sum_unit))
+        except _ClockRangeError:
+            sum_unit *= 10
+
+
+@leaf_kernel
+def _fill_pair_draws(draws: Array, pairs: Array) -> None:
+    for request, pair in enumerate(pairs):
+        values = to_coarse_exponential(draw_words(np.uint64(1), pair))
+        store(draws, request * LANE_COUNT, values * (LANE_COUNT / sum_lanes(values)))
+
+
+def sample_clocks(problem: TimingProblem) -> tuple[Array, int]:
+    """Return the clocks of `LANE_COUNT` shots in ticks, and the picoseconds of a tick.
+
+    A pair's first draw has a mean of exactly 1 and does not depend on the policy, so that these few
+    shots can compare policies. It raises as `run_pilot` does.
+    """
+    draws = np.empty((len(problem.request_pairs), 1, LANE_COUNT), np.float32)
+    _fill_pair_draws(draws, problem.request_pairs)
+
+    def sample(program: _Program) -> tuple[Array, int]:
+        program.run(0, draws)
+        return program.sampler.clocks, program.tick
+
+    return _call_within_clock_range(problem, sample)
+
+
+def _average_shots(program: _Program, groups: Array) -> Pilot:
+    timeline, faults, sampler = program.timeline, program.faults, program.sampler
     shot_count = min(
         max(_TARGET_STEP_COUNT // (len(timeline.steps) + 1), _MIN_SHOT_COUNT), _MAX_SHOT_COUNT
     )
     shot_count -= shot_count % LANE_COUNT
     idle_sums, pair_sums = np.zeros((len(groups), 2)), np.zeros(sampler.pair_errors.shape[:2])
-    offsets = groups["offset"] / tick
+    offsets, totals = groups["offset"] / program.tick, sampler.totals
     for key in range(shot_count // LANE_COUNT):
-        sampler.run(key)
-        longest = totals.scalars[columns.MAX_DURATION]
-        if min_draw_count > 1 and longest * _CLOCK_HEADROOM > timeline.parameters[0]["max_ticks"]:
-            return None
-        if abandoned := int(totals.scalars[columns.ABANDONED]):
-            raise RefusalError(_describe_stalled_request(problem, timeline, faults, abandoned - 1))
+        program.run(key)
         _add_idle_probabilities(groups, offsets, faults.decay_classes, sampler.clocks, idle_sums)
         _add_lanes(sampler.pair_errors, pair_sums.reshape(-1))
     return Pilot(
-        problem,
+        program.problem,
         timeline,
         faults,
-        constants,
-        tick,
-        sum_unit,
+        program.constants,
+        program.tick,
+        program.sum_unit,
         shot_count,
-        summarize_totals(timeline, totals, constants, sampler.sampler_row, shot_count),
+        summarize_totals(timeline, totals, program.constants, sampler.sampler_row, shot_count),
         idle_sums / shot_count,
         pair_sums / shot_count,
         totals.envelopes / shot_count,
@@ -179,7 +234,4 @@ def run_pilot(problem: TimingProblem, groups: Array) -> Pilot:
         RefusalError: a swapped or purified pair is practically never delivered, or the clock
             cannot span the shortest and the longest times.
     """
-    sum_unit = choose_sum_unit(problem)
-    while (pilot := _run_with_sum_unit(problem, groups, sum_unit)) is None:
-        sum_unit *= 10
-    return pilot
+    return _call_within_clock_range(problem, lambda program: _average_shots(program, groups))

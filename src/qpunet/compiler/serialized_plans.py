@@ -3,6 +3,7 @@
 import dataclasses
 import json
 
+import msgspec
 import numpy as np
 import zstandard
 
@@ -11,7 +12,7 @@ from qpunet.compiler.routing_actions import ACTION, Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import QpunetError
 
-SERIALIZED_PLAN_VERSION = 1
+SERIALIZED_PLAN_VERSION = 2
 
 _DELTA_FIELDS = ("position",)
 """Stored as differences, which repeat from round to round and therefore compress."""
@@ -28,14 +29,18 @@ def serialize_plan(routing: Routing, options: ScheduleOptions) -> bytes:
 
 def deserialize_plan(serialized_plan: bytes) -> tuple[Routing, ScheduleOptions]:
     """Invert `serialize_plan`. The array `purification` is optional."""
-    if serialized_plan[0] != SERIALIZED_PLAN_VERSION:
+    if not 1 <= serialized_plan[0] <= SERIALIZED_PLAN_VERSION:
         raise QpunetError(
-            f"the plan has format version {serialized_plan[0]}, expected {SERIALIZED_PLAN_VERSION}"
+            f"the plan has format version {serialized_plan[0]}, expected 1 to "
+            f"{SERIALIZED_PLAN_VERSION}"
         )
     arrays = unpack_arrays(bytearray(zstandard.decompress(serialized_plan[1:])))
     actions = np.zeros(len(arrays["position"]), ACTION)
     for name in ACTION.names or ():
         actions[name] = np.cumsum(arrays[name]) if name in _DELTA_FIELDS else arrays[name]
-    options = ScheduleOptions(**json.loads(arrays["options"].tobytes()))
+    values = json.loads(arrays["options"].tobytes())
+    if serialized_plan[0] == 1:
+        values = {"prefetch_depth": None if values["prefetch"] else 0}
+    options = msgspec.convert(values, ScheduleOptions)
     purification = arrays.get("purification", np.zeros((0, 3), np.int32))
     return Routing(arrays["placement"], actions, purification), options

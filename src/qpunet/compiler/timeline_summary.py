@@ -23,8 +23,9 @@ def _list_occupations(evaluation: Evaluation) -> tuple[Array, Array, Array]:
     entries = np.arange(len(routes.qpus)).repeat(routes.slot_counts)
     trace = pilot.trace[routes.requests[entries]]
     hold_times = to_ticks(np.maximum(pilot.problem.hold_times[entries], 0), pilot.tick)
-    releases = np.flatnonzero(schedule.clocks["released_task"] >= 0)
-    consumptions = schedule.task_times["clock"][schedule.clocks["released_task"][releases]]
+    releases = np.flatnonzero(schedule.clocks["released_pair"] >= 0)
+    tasks = evaluation.graph.requests["task"][schedule.clocks["released_pair"][releases]]
+    consumptions = schedule.task_times["clock"][tasks]
     return (
         np.append(routes.qpus[entries], pilot.timeline.release_qpus),
         np.vstack([trace[:, TRACE_START], pilot.traced_clocks[consumptions]]),

@@ -13,6 +13,7 @@ from qpunet.circuit import model
 from qpunet.circuit.products import enumerate_members
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
+from qpunet.compiler.schedule.durations import compute_durations
 from qpunet.errors import QpunetError
 from qpunet.kernels.jit import kernel, leaf_kernel
 
@@ -196,11 +197,13 @@ def _check_states(evaluation: Evaluation, is_ignored: Array) -> None:
 
 def _check_request_order(evaluation: Evaluation) -> Array:
     """Return the clock of each request."""
-    schedule, tasks = evaluation.schedule, evaluation.graph.tasks
-    request_counts = np.bincount(schedule.request_tasks, minlength=len(tasks))
-    _reject_any(request_counts != (tasks["pair"] >= 0), "task {} has a wrong number of requests")
-    clocks = np.flatnonzero(schedule.clocks["request"] >= 0)
-    times = schedule.task_times[schedule.request_tasks]
+    schedule, graph = evaluation.schedule, evaluation.graph
+    operations = evaluation.protocols.circuit.operations
+    tasks = graph.operation_tasks[operations["kind"] == model.PAIR]
+    clocks = np.flatnonzero(schedule.clocks["pair"] >= 0)
+    pairs = schedule.clocks["pair"][clocks]
+    _reject_any(np.bincount(pairs, minlength=len(tasks)) != 1, "pair {} has no single request")
+    times = schedule.task_times[tasks[pairs]]
     is_displaced = (times["clock"] != clocks) | (times["offset"] != 0)
     _reject_any(is_displaced, "request {} is outside the reservation order")
     return clocks
@@ -225,10 +228,7 @@ def _find_predecessors(
         for side, qubit in enumerate((operation.a, second)):
             if operation.kind == model.PAIR:  # A pair takes whichever slot is free in its shot.
                 qubits[qubit, 0], qubits[qubit, 1] = -1, operation.argument if side else -1
-            if (
-                qubits[qubit, 0] >= 0
-                and operation_tasks[qubits[qubit, 0]] != operation_tasks[index]
-            ):
+            if qubits[qubit, 0] != index:
                 predecessors[index, side] = qubits[qubit, 0]
             qubits[qubit, 0] = index
             if qubits[qubit, 1] >= 0:
@@ -266,17 +266,16 @@ def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Arr
     _find_predecessors(operations, graph.operation_tasks, qubits, predecessors, last_uses)
     later, sides = np.nonzero(predecessors >= 0)
     starts = schedule.task_times.take(graph.operation_tasks[later])
-    is_early = find_early(predecessors[later, sides], starts["clock"], starts["offset"])
+    offsets = starts["offset"] + graph.operation_offsets[later]
+    offsets -= compute_durations(protocols, evaluation.hardware)[later]
+    is_early = find_early(predecessors[later, sides], starts["clock"], offsets)
     _reject_any(is_early, "operation {} can begin before its predecessor ends", later)
 
-    last_uses, release_clocks = (
-        last_uses[evaluation.request_pairs],
-        np.zeros(len(graph.tasks) + 1, int),
-    )
-    release_clocks[schedule.clocks["released_task"]] = diagonal
-    is_kept = graph.operation_tasks[last_uses] != schedule.request_tasks
-    release_clocks = np.where(is_kept, release_clocks[schedule.request_tasks], request_clocks)
-    is_early = is_kept & find_early(last_uses, release_clocks, 0)
+    pairs, release_clocks = evaluation.request_pairs, np.zeros(len(request_clocks) + 1, int)
+    release_clocks[schedule.clocks["released_pair"]] = diagonal
+    is_kept, hold_times = release_clocks[pairs] > 0, graph.requests["hold_times"][pairs, 1]
+    release_clocks = np.where(is_kept, release_clocks[pairs], request_clocks)
+    is_early = find_early(last_uses[pairs], release_clocks, hold_times)
     _reject_any(is_early, "request {} frees its slot before its last use")
     return np.searchsorted(request_clocks, release_clocks, "right") - 1
 

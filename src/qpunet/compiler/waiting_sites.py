@@ -16,12 +16,8 @@ from qpunet.circuit import model
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.schedule.clocks import Schedule
-from qpunet.compiler.schedule.tasks import (
-    TaskGraph,
-    compute_durations,
-    get_second_qubit,
-    is_overwritten,
-)
+from qpunet.compiler.schedule.durations import compute_durations, get_second_qubit, is_overwritten
+from qpunet.compiler.schedule.tasks import TaskGraph
 from qpunet.engine.fault_format import COMM_CLASS, FIRST_DATA_CLASS, PAIR_CLASS
 from qpunet.engine.streams import derive_key
 from qpunet.kernels.jit import inline_kernel, kernel

@@ -7,7 +7,7 @@ from qpunet.engine.error_samplers import ErrorSampler
 from qpunet.engine.fault_format import LinkFaults
 from qpunet.engine.requests import create_workspace
 from qpunet.engine.timeline import simulate_shots
-from qpunet.engine.timeline_format import LANE_COUNT, Timeline, create_totals, get_time_type
+from qpunet.engine.timeline_format import LANE_COUNT, Timeline, create_totals
 
 _TRACE_SIZE = 1 << 18
 
@@ -32,7 +32,7 @@ class ClockSampler:
     ) -> None:
         self._timeline, self._sampler = timeline, ErrorSampler(faults)
         rows = self._sampler.initial_row
-        self._workspace = create_workspace(timeline, get_time_type(timeline), rows, max_draw_count)
+        self._workspace = create_workspace(timeline, rows, max_draw_count)
         self.sampler_row = rows[0]
         traced_lane_count = min(_TRACE_SIZE // (len(timeline.steps) + 1) + 1, LANE_COUNT)
         self.totals = create_totals(timeline, traced_lane_count)

@@ -83,14 +83,13 @@ def draw_packed_errors(
 
 @int64_kernel
 def sample_packed_sites(
-    sampler: Row, registers: Pointer, site_address: int, site_count: int, time_type: Any
+    sampler: Row, registers: Pointer, site_address: int, site_count: int
 ) -> None:
-    """Draw in every lane the error of each site. `time_type` holds any interval of `registers`."""
+    """Draw in every lane the error of each site."""
     keep_code_compact()
     for index in range(site_count):
         site = to_pointer(site_address, IDLE_SITE)[index]
-        interval = convert(load(registers, site.stop_address), time_type)
-        interval -= convert(load(registers, site.start_address), time_type)
+        interval = load(registers, site.stop_address) - load(registers, site.start_address)
         decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[site.decay_class]
         wait = measure_wait(interval, site.offset)
         x, z = compute_error_probabilities(wait, decay.relaxation, decay.dephasing)
@@ -222,9 +221,7 @@ def get_segment_bytes(sampler: Row, index: int) -> Pointer:
 
 
 @int64_kernel
-def sample_segment(
-    samplers: Array, registers: Array, index: int, envelope: Vector, time_type: Any
-) -> None:
+def sample_segment(samplers: Array, registers: Array, index: int, envelope: Vector) -> None:
     """Draw every configuration's errors of segment `index`, whose `envelope` is float32 ticks."""
     keep_code_compact()
     for sampler in samplers:
@@ -232,7 +229,7 @@ def sample_segment(
         sites = sampler.idle_sites + segment.site_start * _SITE_BYTES
         site_count = segment.site_stop - segment.site_start
         if segment.is_packed:
-            sample_packed_sites(sampler, get_pointers(registers), sites, site_count, time_type)
+            sample_packed_sites(sampler, get_pointers(registers), sites, site_count)
         elif site_count:
             exposure = (envelope + segment.margin) * segment.error_rate
             sample_sparse_sites(sampler, get_pointers(registers), sites, site_count, exposure)

@@ -14,7 +14,13 @@ from qpunet.engine.link_totals import (
     get_link_row,
     update_row_maximum,
 )
-from qpunet.engine.pools import Claims, find_interruption, wait_for_idle_slots, wait_for_own_slots
+from qpunet.engine.pools import (
+    Claims,
+    find_interruption,
+    get_max_time,
+    wait_for_idle_slots,
+    wait_for_own_slots,
+)
 from qpunet.engine.streams import draw_words, to_coarse_exponential
 from qpunet.engine.timeline_format import HERALD, READY
 from qpunet.kernels.jit import inline_kernel
@@ -39,36 +45,59 @@ def to_ticks(hop: Row, attempts: Vector, time_type: Any) -> Vector:
 
 
 @inline_kernel
-def herald_pairs(
-    registers: Array, claims: Claims, times: tuple[Vector, Vector, Vector], ticks: tuple[int, int]
-) -> tuple[Vector, Vector]:
-    """Return when a request takes its slots, and when its pair is heralded.
-
-    A borrower stops one protocol time before an owner starts, which leaves time to consume a pair.
-    Every start is known that early. It repeats the broken attempt and continues on its own slots.
-
-    Args:
-        times: its trigger, when its qubits are ready, and how long its attempts take.
-        ticks: the protocol time and the time of one attempt.
-    """
-    (trigger, ready, duration), (protocol_time, attempt_time) = times, ticks
-    borrow_time = wait_for_idle_slots(registers, claims, ready)
-    interruption = find_interruption(registers, claims, borrow_time)
-    own_time = wait_for_own_slots(registers, claims, trigger)
-    start = select(interruption > borrow_time, min(borrow_time, own_time), own_time)
-    interruption = max(interruption, start)  # No difference below can then overflow.
-    remainder = max(start + duration + protocol_time, interruption) - interruption
-    resumed = own_time + min(remainder + attempt_time, duration)
-    return start, select(remainder > 0, resumed, start + duration)
+def subtract_attempts(hop: Row, attempts: Vector, elapsed: Vector) -> Vector:
+    """Return how many of `attempts` are left if they are interrupted after `elapsed` ticks."""
+    scale = np.float32(1) / max(hop.attempt_ticks, np.float32(1))
+    return max(attempts - floor((convert(max(elapsed, 0), np.float32) + 0.5) * scale), 1)
 
 
 @inline_kernel
-def age_pairs(times: Array, hop: Row, key: Any, sums: Array) -> Vector:
+def reserve_slots(
+    registers: Array, claims: Claims, trigger: Vector, ready: Vector, notice: int
+) -> tuple[Vector, Vector, Vector]:
+    """Return when a request starts, when it must yield its qubits, and when it has its own.
+
+    A borrower yields `notice` before an owner starts, which leaves time for its remote gate.
+    """
+    borrow_time = wait_for_idle_slots(registers, claims, ready)
+    interruption = find_interruption(registers, claims, borrow_time)
+    own_time = wait_for_own_slots(registers, claims, trigger)
+    is_borrowing = (interruption > borrow_time) & (borrow_time < own_time)
+    start = select(is_borrowing, borrow_time, own_time)
+    return start, select(is_borrowing, interruption, get_max_time(registers)) - notice, own_time
+
+
+@inline_kernel
+def run_attempts(
+    registers: Array, claims: Claims, hop: Row, interval: tuple[Vector, Vector], attempts: Vector
+) -> tuple[Vector, Vector]:
+    """Make `attempts` within `interval`, whenever earlier requests leave a slot of each claim.
+
+    Returns the time of the herald, and the attempts that are left, which are 0 if there was one.
+    """
+    (time, stop), herald = interval, interval[0]
+    is_active = attempts > 0
+    while pack_mask(is_active):
+        time = wait_for_idle_slots(registers, claims, time)
+        interruption = find_interruption(registers, claims, time)
+        end = min(interruption, stop)
+        herald = select(is_active, time + to_ticks(hop, attempts, registers.dtype), herald)
+        remainder = select(herald > end, subtract_attempts(hop, attempts, end - time), 0)
+        attempts = select(is_active & (interruption > time), remainder, attempts)
+        is_active &= (attempts > 0) & (max(time, end) < stop)
+        time = select(is_active, max(time, end), interval[0])
+    return herald, attempts
+
+
+@inline_kernel
+def age_pairs(
+    times: Array, attempt_pools: tuple[Array, Claims], hop: Row, key: Any, sums: Array
+) -> Vector:
     """Regenerate the pairs that outlive the cutoff, and add the ages of all pairs to `sums`.
 
     `times` holds the registers `READY` and `HERALD`. Returns the ages as float32.
     """
-    ready, herald = load(times, READY), load(times, HERALD)
+    ready, herald, (registers, claims) = load(times, READY), load(times, HERALD), attempt_pools
     retry_count = 0
     while pack_mask(ready - herald > hop.cutoff):
         # A pair that exceeds the cutoff only by the rounding of its times has exactly that age.
@@ -77,7 +106,9 @@ def age_pairs(times: Array, hop: Row, key: Any, sums: Array) -> Vector:
         herald += select(is_expired, 0, max(excess, 0))
         attempts = count_attempts(hop, to_coarse_exponential(draw_words(key, retry_count)))
         attempts = select(is_expired, attempts, 0)
-        herald += select(is_expired, max(to_ticks(hop, attempts, times.dtype) + hop.cutoff, 1), 0)
+        interval = (herald + hop.cutoff, get_max_time(times))
+        next_herald, _ = run_attempts(registers, claims, hop, interval, attempts)
+        herald = select(is_expired, max(next_herald, herald + 1), herald)
         add_to_row(sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
         add_to_row(sums, get_link_row(hop.link, EXPIRED_SUM), min(attempts, 1))
         retry_count += 1

@@ -16,7 +16,6 @@ import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.clock_window import can_use_window, get_window_type
 from qpunet.engine.error_samplers import SAMPLER, ErrorSampler
 from qpunet.engine.fault_format import LinkFaults
 from qpunet.engine.link_statistics import Constants, summarize_totals
@@ -29,8 +28,6 @@ from qpunet.spec.batches import LinkStatistics
 
 GROUPS_PER_TILE = TILE_SHOTS // LANE_COUNT
 _NO_DRAW_LIMIT = 1 << 62
-_WINDOW_FAILURE_COST = 3
-"""A run that has to start again with full-width registers loses what this many others gain."""
 
 
 class LinkOutput(NamedTuple):
@@ -47,7 +44,6 @@ class LinkProgram:
         packed_offsets, sparse_offsets: each QPU's range of sites.
         site_digest: equal for programs with equal `idle_sites`.
         event_capacity: the sparse events of one tile for which a run allocates memory.
-        window_credit: positive while the registers of `engine.clock_window` are worth a try.
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
@@ -58,7 +54,6 @@ class LinkProgram:
         self.sparse_offsets: list[int] = arrays["sparse_offsets"].tolist()
         self.site_digest = arrays["site_digest"].tobytes()
         self.event_capacity = int(arrays["expected_event_count"] * TILE_SHOTS * 1.25) + 1024
-        self.window_credit = int(can_use_window(self.timeline))
         self._timeline_key_mask = int(arrays["timeline_key_mask"])
 
     def derive_timeline_key(self, batch_key: int) -> int:
@@ -142,7 +137,6 @@ class LinkRun:
         self._members = sorted(members, key=lambda member: member.program.site_digest)
         self._program, self._timeline_key = members[0].program, keys.pop()
         self._time_type = get_time_type(self._program.timeline)
-        self._uses_window = self._program.window_credit > 0
         self._restart()
 
     @property
@@ -172,7 +166,6 @@ class LinkRun:
                 break
             if self.is_finished or (rounds_sums and end % TILE_SHOTS == 0):
                 self._add_statistics()
-        self._program.window_credit += self.is_finished and self._uses_window
         return -((start - stop) // LANE_COUNT)
 
     def _simulate_until(self, end_shot: int) -> bool:
@@ -181,11 +174,7 @@ class LinkRun:
         is_last = end_shot == self.first_shot + self.shot_count
         simulate_shots(self._program.timeline, self._workspace, shots, is_last, self._totals)
         self._next_shot = end_shot
-        if self._totals.scalars[columns.OUT_OF_WINDOW] and self._uses_window:
-            self._uses_window = False
-            self._program.window_credit -= _WINDOW_FAILURE_COST
-            return False
-        if self._totals.scalars[columns.ABANDONED] or self._totals.scalars[columns.OUT_OF_WINDOW]:
+        if self._totals.scalars[columns.ABANDONED]:
             raise QpunetError("a swapped or purified pair took longer than the clock's range")
         samplers = self._workspace.samplers
         overflowed = np.flatnonzero(samplers["event_count"] > samplers["event_capacity"])
@@ -218,8 +207,7 @@ class LinkRun:
                 program.event_capacity,
             )
         samplers = np.concatenate([member.sampler.initial_row for member in self._members])
-        register_type = get_window_type(timeline) if self._uses_window else self._time_type
-        self._workspace = create_workspace(timeline, register_type, samplers, _NO_DRAW_LIMIT)
+        self._workspace = create_workspace(timeline, samplers, _NO_DRAW_LIMIT)
         self._totals = create_totals(timeline)
         self._next_shot = self._summarized_shot = self.first_shot
 
@@ -234,7 +222,6 @@ def load_kernels() -> None:
     dtypes = (columns.STEP, columns.INPUT, columns.REQUEST, columns.CLAIM, columns.HOP, np.int32)
     rows = [parameters, *(np.zeros(0, dtype) for dtype in dtypes)]
     timeline = Timeline._make([*rows, np.zeros(1, columns.INPUT)])
-    for register_type in (np.int16, np.int32):
-        workspace = create_workspace(timeline, register_type, np.zeros(0, SAMPLER), _NO_DRAW_LIMIT)
-        simulate_shots(timeline, workspace, (0, 0, 0), True, create_totals(timeline))
+    workspace = create_workspace(timeline, np.zeros(0, SAMPLER), _NO_DRAW_LIMIT)
+    simulate_shots(timeline, workspace, (0, 0, 0), True, create_totals(timeline))
     ErrorSampler(LinkFaults._make(rows[:4])).serialize_sites((0, 0), (0, 0))

@@ -1,24 +1,32 @@
-"""When the communication qubits (or units of attempt capacity) of a QPU are free, in every lane.
+"""When the slots of a pool are free, in every lane.
 
-Requests reserve slots in program order, and a slot is idle while its owner waits for something
-else. A later request may borrow it until the owner starts. The owner never waits for a borrower, so
-a request depends only on earlier ones, and no decision depends on the simulated future.
+Requests take slots in program order, and a slot is idle while the request that reserves it has not
+started. A later request may use it until then. No request waits for a later one, so each depends
+only on earlier steps.
 
 A pool is the `size + depth` latest times at which earlier requests end, followed by the `depth`
-latest times at which they start. Both lists ascend in each lane. From `ends[depth]` on, a slot is
+latest times at which they start. Both lists ascend in each lane. A kept slot has no end before its
+release, and instead shifts the indices below by a claim's `rank`. From `ends[depth]` on, a slot is
 unreserved. From `ends[0]` on, one is idle except during the intervals [starts[i], ends[i + 1]).
 """
 
 from typing import Any
 
+import numpy as np
+
 from qpunet.arrays import Array, Row
-from qpunet.engine.clock_window import get_max_time
 from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.kernels.jit import inline_int64_kernel, inline_kernel
-from qpunet.kernels.simd import Vector, load, select, store
+from qpunet.kernels.simd import Vector, broadcast, load, select, store
 
 Claims = Any
 """An array or a tuple of rows with the fields of `CLAIM`."""
+
+
+@inline_kernel
+def get_max_time(registers: Array) -> Vector:
+    """Return a time after every clock."""
+    return broadcast(registers.dtype.type(np.iinfo(registers.dtype).max))
 
 
 @inline_int64_kernel
@@ -35,18 +43,18 @@ def _load_start(registers: Array, pool: Row, index: int) -> Vector:
 def wait_for_own_slots(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Return the first time from `time` on at which every claim has an unreserved slot."""
     for claim in claims:
-        time = max(time, _load_end(registers, claim, claim.depth + claim.rank))
+        time = max(time, _load_end(registers, claim, claim.rank + claim.depth))
     return time
 
 
 @inline_kernel
 def wait_for_idle_slots(registers: Array, claims: Claims, time: Vector) -> Vector:
-    """Wait from `time` for an idle slot of each claim in turn. A slot to keep is not borrowed."""
+    """Wait from `time` until the request may overtake, and then for each claim's slot in turn."""
     for claim in claims:
-        time = max(time, _load_end(registers, claim, claim.depth if claim.hold_time < 0 else 0))
+        time = max(time, _load_end(registers, claim, claim.borrow_rank))
     for claim in claims:
         for index in range(claim.depth):
-            end = max(time, _load_end(registers, claim, index + 1))
+            end = max(time, _load_end(registers, claim, claim.rank + index + 1))
             time = select(_load_start(registers, claim, index) <= time, end, time)
     return time
 
@@ -58,7 +66,7 @@ def find_interruption(registers: Array, claims: Claims, time: Vector) -> Vector:
     for claim in claims:
         for index in range(claim.depth):
             start = _load_start(registers, claim, index)
-            is_ahead = _load_end(registers, claim, index + 1) > max(start, time)
+            is_ahead = _load_end(registers, claim, claim.rank + index + 1) > max(start, time)
             interruption = select(is_ahead, min(interruption, start), interruption)
     return interruption
 
@@ -75,22 +83,17 @@ def replace_earliest(registers: Array, address: int, count: int, time: Vector) -
 
 
 @inline_kernel
-def record_claims(registers: Array, claims: Claims, start: Vector, consume: Vector) -> None:
-    """Add a request that takes its slots at `start` and whose pair is consumed at `consume`."""
-    for claim in claims:
-        end = consume + claim.hold_time if claim.hold_time >= 0 else get_max_time(registers)
-        end_count = claim.size + claim.depth
-        replace_earliest(registers, claim.address, end_count, end)
-        if claim.depth:
-            replace_earliest(registers, claim.address + end_count * LANE_COUNT, claim.depth, start)
+def record_end(registers: Array, pool: Row, time: Vector) -> None:
+    """Add the end of a use of one slot."""
+    replace_earliest(registers, pool.address, pool.size + pool.depth, time)
 
 
 @inline_kernel
-def release_slot(registers: Array, pool: Row, time: Vector) -> None:
-    """Replace the pool's last end, which is `get_max_time`, by `time`."""
-    if pool.depth:  # The pool has forgotten which slots were idle before its first end.
-        time = max(time, _load_end(registers, pool, 0))
-    for index in range(pool.size + pool.depth):
-        entry = _load_end(registers, pool, index)
-        store(registers, pool.address + index * LANE_COUNT, min(time, entry))
-        time = max(time, entry)
+def record_claims(registers: Array, claims: Claims, start: Vector, end: Vector) -> None:
+    """Add a use of each claim's slot, from `start` until its `hold_time` after `end`."""
+    for claim in claims:
+        if claim.hold_time >= 0:
+            record_end(registers, claim, end + claim.hold_time)
+        if claim.depth:
+            address = claim.address + (claim.size + claim.depth) * LANE_COUNT
+            replace_earliest(registers, address, claim.depth, start)

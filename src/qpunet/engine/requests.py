@@ -7,34 +7,40 @@ import numpy as np
 from qpunet.arrays import Array, Row
 from qpunet.engine import stored_pairs
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.clock_window import get_max_time, widen_time
-from qpunet.engine.heralding import count_attempts, herald_pairs, to_ticks
+from qpunet.engine.heralding import (
+    count_attempts,
+    reserve_slots,
+    run_attempts,
+    subtract_attempts,
+    to_ticks,
+)
 from qpunet.engine.link_totals import ATTEMPT_SUM, add_to_row, get_link_row
-from qpunet.engine.pools import Claims, record_claims, wait_for_own_slots
+from qpunet.engine.pools import get_max_time, record_claims, record_end, wait_for_own_slots
 from qpunet.engine.repeaters import Route, create_route
 from qpunet.engine.stored_pairs import START, PairScratch
 from qpunet.engine.streams import derive_key, fill_exponentials
 from qpunet.engine.timeline_format import HERALD, LANE_COUNT, READY, Timeline, TimelineTotals
-from qpunet.kernels.jit import inline_kernel
-from qpunet.kernels.simd import Vector, allocate_aligned, convert, get_rows, load, pack_mask, store
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, leaf_kernel
+from qpunet.kernels.simd import Vector, allocate_aligned, get_rows, load, pack_mask, select, store
 
 DRAW_BLOCK = 16
 """The requests whose first draws are made together."""
 
 
 class _Claim(NamedTuple):
+    hold_time: int
     address: int
     size: int
-    hold_time: int
-    rank: int
     depth: int
+    rank: int
+    borrow_rank: int
 
 
 class Workspace(NamedTuple):
     """Scratch space.
 
     Attributes:
-        bases: see `clock_window`.
         draws: float32, the first exponential samples of `DRAW_BLOCK` requests.
         first_draws: float32, empty or the same number of rows for each request, which replace the
             stream's exponential samples for its first elementary pairs.
@@ -43,7 +49,6 @@ class Workspace(NamedTuple):
     """
 
     registers: Array
-    bases: Array
     draws: Array
     first_draws: Array
     samplers: Array
@@ -51,16 +56,14 @@ class Workspace(NamedTuple):
     route: Route
 
 
-def create_workspace(
-    timeline: Timeline, register_type: type, samplers: Array, max_draw_count: int
-) -> Workspace:
+def create_workspace(timeline: Timeline, samplers: Array, max_draw_count: int) -> Workspace:
     """Allocate scratch space.
 
     A swapped or purified request stops after `max_draw_count` draws.
     """
+    size = timeline.parameters[0]["register_file_size"]
     return Workspace(
-        allocate_aligned(timeline.parameters[0]["register_file_size"], register_type),
-        allocate_aligned(LANE_COUNT, columns.get_time_type(timeline)),
+        allocate_aligned(size, columns.get_time_type(timeline)),
         allocate_aligned(DRAW_BLOCK * LANE_COUNT, np.float32),
         np.empty(0, np.float32),
         samplers,
@@ -83,61 +86,99 @@ def prepare_draws(timeline: Timeline, workspace: Workspace, stream: tuple[Any, i
 
 
 @inline_kernel
-def _draw_duration(workspace: Workspace, hop: Row, index: int) -> Vector:
-    """Return how long the attempts of direct request `index` take, and count them."""
+def _draw_attempts(workspace: Workspace, hop: Row, index: int) -> Vector:
+    """Return the attempts for the first pair of direct request `index`, and count them."""
     attempts = count_attempts(hop, load(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT))
     add_to_row(workspace.pairs.sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
-    return convert(to_ticks(hop, attempts, workspace.bases.dtype), workspace.registers.dtype)
+    return attempts
 
 
 @inline_kernel
 def _unroll_claim(claim: Row) -> _Claim:
-    return _Claim(
-        claim.address, columns.PLAIN_SIZE, max(claim.hold_time, 0), 0, columns.PLAIN_DEPTH
-    )
+    sizes = columns.PLAIN_SIZE, columns.PLAIN_DEPTH
+    return _Claim(claim.hold_time, claim.address, *sizes, claim.rank, claim.borrow_rank)
+
+
+@inline_kernel
+def _store_direct_pair(
+    workspace: Workspace, claims: Array, hop: Row, stream: tuple[Any, int], times: tuple[Any, Any]
+) -> Vector:
+    """Return the herald of the pair that is consumed, given `times` = (ready, first herald)."""
+    (ready, herald), scratch = times, workspace.pairs
+    if not pack_mask(herald < ready):
+        return herald
+    store(scratch.times, READY, ready)
+    store(scratch.times, HERALD, herald)
+    pools = (workspace.registers, claims)
+    stored_pairs.store_direct_pair(scratch, workspace.samplers, pools, hop, stream)
+    return load(scratch.times, HERALD)
 
 
 @inline_kernel
 def serve_plain_request(
-    timeline: Timeline, workspace: Workspace, claims: Array, index: int, ready: Vector
+    timeline: Timeline,
+    workspace: Workspace,
+    step: tuple[bool, Array],
+    stream: tuple[Any, int],
+    ready: Vector,
 ) -> tuple[Vector, Vector, Vector]:
-    """Return the times of `TimelineTotals.trace`."""
-    hop = timeline.hops[np.uint64(timeline.requests[np.uint64(index)].hop_start)]
-    duration = _draw_duration(workspace, hop, index)
-    unrolled = (_unroll_claim(claims[0]), _unroll_claim(claims[1]))
-    ticks = (timeline.parameters[0].protocol_time, hop.attempt_time)
-    start, herald = herald_pairs(workspace.registers, unrolled, (ready, ready, duration), ticks)
-    record_claims(workspace.registers, unrolled, start, herald)
-    return herald - duration, herald, herald
+    """Serve the request of `step` = (whether it is early, claims) and `stream` = (key, request).
+
+    Returns the times of `TimelineTotals.trace`.
+    """
+    (is_early, rows), registers = step, workspace.registers
+    request = timeline.requests[np.uint64(stream[1])]
+    hop, trigger = timeline.hops[np.uint64(request.hop_start)], ready
+    if is_early:
+        trigger = min(load(registers, request.trigger_address) + request.trigger_offset, ready)
+    claims = (_unroll_claim(rows[0]), _unroll_claim(rows[1]))
+    notice, attempts = timeline.parameters[0].notice, _draw_attempts(workspace, hop, stream[1])
+    start, stop, own_time = reserve_slots(registers, claims, trigger, ready, notice)
+    duration = to_ticks(hop, attempts, registers.dtype)
+    remainder = to_ticks(hop, subtract_attempts(hop, attempts, stop - start), registers.dtype)
+    first_herald = herald = select(start + duration > stop, own_time + remainder, start + duration)
+    if is_early:
+        herald = _store_direct_pair(workspace, get_rows(rows, 0, 0), hop, stream, (ready, herald))
+        store(registers, request.herald_address, herald)
+    consume = max(herald, ready)
+    record_claims(registers, claims, start, consume)
+    return first_herald - duration, herald, consume
+
+
+@inline_int64_kernel
+def _get_claim_rows(request: Row, kind: int) -> slice:
+    return slice(request.claim_stops[kind - 1] if kind else 0, request.claim_stops[kind])
 
 
 @inline_kernel
 def _herald_direct_pair(
     timeline: Timeline,
     workspace: Workspace,
-    claims: Claims,
+    claims: Array,
     stream: tuple[Any, int],
     trigger: Vector,
 ) -> tuple[Vector, Vector, Vector]:
-    """Return when the request takes its slots, its traced start, and its heralding time."""
-    (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
-    request = timeline.requests[np.uint64(index)]
-    hop, ready = timeline.hops[np.uint64(request.hop_start)], load(registers, request.ready_address)
-    duration = _draw_duration(workspace, hop, index)
-    ticks = (timeline.parameters[0].protocol_time, hop.attempt_time)
-    start, herald = herald_pairs(registers, claims, (trigger, ready, duration), ticks)
-    if not pack_mask(herald < ready):
-        return start, herald - duration, herald
-    store(times, READY, widen_time(workspace.bases, ready))
-    store(times, HERALD, widen_time(workspace.bases, herald))
-    stored_pairs.store_direct_pair(
-        workspace.pairs, workspace.samplers, hop, index, derive_key(key, -1 - index)
-    )
-    return (
-        start,
-        herald - duration,
-        convert(load(times, HERALD) - load(workspace.bases, 0), registers.dtype),
-    )
+    """Return when the request takes its qubits, its traced start, and its heralding time."""
+    registers, request = workspace.registers, timeline.requests[np.uint64(stream[1])]
+    hop, ready = timeline.hops[np.uint64(request.hop_start)], load(registers, READY)
+    comm_claims, notice = claims[_get_claim_rows(request, columns.COMM_POOL)], timeline.parameters[0].notice
+    start, stop, own_time = reserve_slots(registers, comm_claims, trigger, ready, notice)
+    claims = claims[_get_claim_rows(request, columns.ATTEMPT_POOL)]
+    attempts = remainder = _draw_attempts(workspace, hop, stream[1])
+    interval, first_herald = (start, stop), start
+    while pack_mask(remainder > 0):
+        is_active = remainder > 0
+        time, remainder = run_attempts(registers, claims, hop, interval, remainder)
+        interval = (own_time, get_max_time(registers))
+        first_herald = select(is_active, time, first_herald)
+    herald = _store_direct_pair(workspace, claims, hop, stream, (ready, first_herald))
+    record_claims(registers, claims, start, first_herald)
+    # An age that exceeds the cutoff only by rounding moves the herald without an expiry.
+    is_expired = herald - first_herald > hop.purification_time
+    if pack_mask(is_expired):
+        expiry, end = select(is_expired, first_herald + hop.cutoff, 0), max(herald, ready)
+        record_claims(registers, claims, expiry, select(is_expired, end, 0))
+    return start, first_herald - to_ticks(hop, attempts, registers.dtype), herald
 
 
 @inline_kernel
@@ -149,11 +190,11 @@ def _herald_repeated_pair(
     totals: TimelineTotals,
     shot_count: int,
 ) -> Vector:
-    """Return the heralding time, or `get_max_time` after a failure that `totals` names."""
+    """Return the heralding time, unless `totals` says that the request was abandoned."""
     (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
     request = timeline.requests[np.uint64(index)]
-    store(times, START, widen_time(workspace.bases, start))
-    store(times, READY, widen_time(workspace.bases, load(registers, request.ready_address)))
+    store(times, START, start)
+    store(times, READY, load(registers, READY))
     draws = get_rows(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
     if len(workspace.first_draws):
         stride = len(workspace.first_draws) // len(timeline.requests)
@@ -166,54 +207,45 @@ def _herald_repeated_pair(
         route, times, index, workspace.samplers, totals, shot_count
     ):
         totals.scalars[columns.ABANDONED] = index + 1
-    elif pack_mask(
-        load(times, HERALD) - load(workspace.bases, 0)
-        >= np.iinfo(registers.dtype).max - timeline.parameters[0].max_offset
-    ):
-        totals.scalars[columns.OUT_OF_WINDOW] = 1
-    else:
-        return convert(load(times, HERALD) - load(workspace.bases, 0), registers.dtype)
-    return get_max_time(registers)
+    return load(times, HERALD)
 
 
-@inline_kernel
-def _consume_pair(
-    registers: Array, request: Row, claims: Claims, start: Vector, herald: Vector
-) -> Vector:
-    """Return when the request's pair is consumed, and record its times."""
-    consume = max(herald, load(registers, request.ready_address))
-    store(registers, request.herald_address, herald)
-    record_claims(registers, claims, start, consume)
-    return consume
-
-
-@inline_kernel
+@leaf_kernel
 def serve_request(
     timeline: Timeline,
     workspace: Workspace,
-    step: tuple[int, Array],
+    step: tuple[bool, Array],
     stream: tuple[Any, int],
     totals: TimelineTotals,
     shot_count: int,
-) -> tuple[Vector, Vector, Vector]:
-    """Serve the request of `step` = (kind, claims) and `stream` = (key, request).
+) -> None:
+    """Serve the request of `step` = (whether it is direct, claims) and `stream` = (key, request).
 
-    Returns the times of `TimelineTotals.trace`.
+    It reads the register `READY`, and writes `START` and `HERALD` of `workspace.pairs.times`.
     """
-    (kind, claims), registers = step, workspace.registers
-    request = timeline.requests[np.uint64(stream[1])]
+    keep_code_compact()
+    (is_direct, claims), registers = step, workspace.registers
+    request, ready = timeline.requests[np.uint64(stream[1])], load(registers, READY)
+    comm_claims = claims[_get_claim_rows(request, columns.COMM_POOL)]
+    route_claims = claims[_get_claim_rows(request, columns.ROUTE_POOL)]
+    permits = claims[_get_claim_rows(request, columns.PREFETCH_POOL)]
     trigger = load(registers, request.trigger_address) + request.trigger_offset
-    if kind == columns.EARLY_PLAIN_REQUEST:
-        unrolled = (_unroll_claim(claims[0]), _unroll_claim(claims[1]))
-        start, traced_start, herald = _herald_direct_pair(
-            timeline, workspace, unrolled, stream, trigger
-        )
-        return traced_start, herald, _consume_pair(registers, request, unrolled, start, herald)
-    if kind == columns.DIRECT_REQUEST:
-        start, traced_start, herald = _herald_direct_pair(
+    trigger = min(wait_for_own_slots(registers, permits, trigger), ready)
+    if is_direct:
+        start, attempt_start, herald = _herald_direct_pair(
             timeline, workspace, claims, stream, trigger
         )
     else:
-        start = traced_start = wait_for_own_slots(registers, claims, trigger)
-        herald = _herald_repeated_pair(timeline, workspace, stream, start, totals, shot_count)
-    return traced_start, herald, _consume_pair(registers, request, claims, start, herald)
+        start = wait_for_own_slots(registers, comm_claims, trigger)
+        attempt_start = wait_for_own_slots(registers, route_claims, start)
+        herald = _herald_repeated_pair(timeline, workspace, stream, attempt_start, totals, shot_count)
+        attempt_claims = claims[_get_claim_rows(request, columns.ATTEMPT_POOL)]
+        record_claims(registers, attempt_claims, attempt_start, max(herald, ready))
+    record_claims(registers, comm_claims, start, max(herald, ready))
+    for claim in route_claims:
+        record_end(registers, claim, max(herald, ready))
+    for claim in permits:
+        record_end(registers, claim, ready)
+    store(registers, request.herald_address, herald)
+    store(workspace.pairs.times, START, attempt_start)
+    store(workspace.pairs.times, HERALD, herald)

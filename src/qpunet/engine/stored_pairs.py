@@ -1,7 +1,7 @@
 """Pairs that wait in memory: early direct pairs, and swapped or purified ones.
 
-These run outside the loop over steps, in the program's time type whatever the type of its
-registers. Each function first finds the pair's times, and then draws every configuration's errors.
+These run outside the loop over steps. Each function first finds the pair's times, and then draws
+every configuration's errors.
 """
 
 from typing import Any, NamedTuple
@@ -17,7 +17,7 @@ from qpunet.engine.heralding import age_pairs
 from qpunet.engine.link_totals import count_sum_rows, mask_lanes, sum_ticks, update_maximum
 from qpunet.engine.pair_states import complete_pair
 from qpunet.engine.repeaters import Route, deliver_pair, flush_counts, is_abandoned
-from qpunet.engine.streams import compute_decay
+from qpunet.engine.streams import compute_decay, derive_key
 from qpunet.engine.timeline_format import (
     DECAY_CLASS,
     HERALD,
@@ -91,11 +91,19 @@ def flush_infidelities(sampler: Row, shot_count: int) -> None:
 
 @leaf_kernel
 def store_direct_pair(
-    scratch: PairScratch, samplers: Array, hop: Row, request_index: int, key: Any
+    scratch: PairScratch,
+    samplers: Array,
+    attempt_pools: tuple[Array, Array],
+    hop: Row,
+    stream: tuple[Any, int],
 ) -> None:
-    """Keep a request's pair from `HERALD` until `READY`, and draw its ageing."""
+    """Keep the pair of `stream` = (key, request) from `HERALD` until `READY`, and draw its ageing.
+
+    `attempt_pools` has the registers, and the request's claims of attempt slots.
+    """
     keep_code_compact()
-    age = age_pairs(scratch.times, hop, key, scratch.sums)
+    key, request_index = derive_key(stream[0], -1 - stream[1]), stream[1]
+    age = age_pairs(scratch.times, attempt_pools, hop, key, scratch.sums)
     times, sites = get_pointers(scratch.times), scratch.ageing_site.ctypes.data
     dephasing_rate, dephasing = np.float32(0), age * 0
     for sampler in samplers:
@@ -112,7 +120,7 @@ def store_direct_pair(
         _update_max_infidelities(sampler, loss + (x + z + y))
         scratch.ageing_site[0].site = pair.site
         if pair.site_kind == PACKED_SITE:
-            sample_packed_sites(sampler, times, sites, 1, scratch.times.dtype)
+            sample_packed_sites(sampler, times, sites, 1)
         elif pair.site_kind == SPARSE_SITE:
             sample_sparse_sites(sampler, times, sites, 1, age * decay.error_rate)
 

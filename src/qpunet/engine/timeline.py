@@ -5,18 +5,15 @@ from typing import Any
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.engine import clock_window
 from qpunet.engine import timeline_format as columns
-from qpunet.engine.clock_window import get_max_time, is_behind_window
 from qpunet.engine.decoherence import (
     accept_candidates,
-    get_segment_bytes,
     sample_segment,
     start_lane_group,
 )
 from qpunet.engine.error_samplers import finish_tile
 from qpunet.engine.link_totals import flush_sums, sum_ticks, update_maximum
-from qpunet.engine.pools import release_slot
+from qpunet.engine.pools import record_end
 from qpunet.engine.requests import (
     DRAW_BLOCK,
     Workspace,
@@ -24,7 +21,7 @@ from qpunet.engine.requests import (
     serve_plain_request,
     serve_request,
 )
-from qpunet.engine.stored_pairs import flush_infidelities
+from qpunet.engine.stored_pairs import START, flush_infidelities
 from qpunet.engine.streams import PAIR_STREAMS, TILE_SHOTS, derive_key
 from qpunet.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, Timeline, TimelineTotals
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
@@ -42,8 +39,6 @@ from qpunet.kernels.simd import (
 _CACHED_REGISTER_BYTES = 1 << 19
 """Beyond this size, the registers of upcoming steps are prefetched."""
 _INPUT_LOOKAHEAD = 24
-_SITE_LINES_PER_STEP = 2
-"""Cache lines of the segment's sites that each step prefetches."""
 
 
 @inline_kernel
@@ -79,81 +74,88 @@ def _prefetch_inputs(timeline: Timeline, registers: Array, start: int, stop: int
 
 
 @inline_kernel
+def _run_gate_joins(
+    timeline: Timeline, registers: Array, steps: tuple[int, int], index: int, envelope: Vector
+) -> tuple[int, Vector]:
+    """Run the gate joins from the first of `steps` = (first, stop), whose first input is `index`.
+
+    Returns the next step, and `envelope` with their waits.
+    """
+    step_index, stop = steps
+    while step_index < stop and timeline.steps[np.uint64(step_index)].kind == columns.GATE_JOIN:
+        first, second = timeline.inputs[np.uint64(index)], timeline.inputs[np.uint64(index + 1)]
+        first_time = load(registers, first.address) + first.offset
+        second_time = load(registers, second.address & -LANE_COUNT) + second.offset
+        time = max(first_time, second_time)
+        store(registers, timeline.steps[np.uint64(step_index)].address, time)
+        envelope = max(envelope, time - min(first_time, second_time))
+        step_index, index = step_index + 1, index + 2
+    return step_index, envelope
+
+
+@inline_kernel
 def _run_steps(
     timeline: Timeline, workspace: Workspace, key: Any, shot_count: int, totals: TimelineTotals
 ) -> bool:
-    """Run every step, or return False after a failure that `totals` names.
+    """Run every step, or return False after abandoning a request.
 
     A step does not store where its rows are in the other tables. Those are in step order, so each
     has a cursor at its first unused row: `input_index` in `inputs`, `claim_start` in `claims`,
     `request_index` in `requests` and `release_index` in `release_qpus`.
     """
-    time_type = workspace.bases.dtype
-    registers, parameters, scalars = workspace.registers, timeline.parameters[0], totals.scalars
-    window_end, traced_count = (
-        clock_window.get_window_end(registers, parameters),
-        totals.trace.shape[2],
-    )
+    registers, scalars, traced_count = workspace.registers, totals.scalars, totals.trace.shape[2]
     is_large = registers.nbytes > _CACHED_REGISTER_BYTES
-    input_index = claim_start = request_index = release_index = 0
+    input_index = claim_start = request_index = release_index = step_index = 0
     for segment_index in range(len(totals.envelopes)):
-        earliest_read = get_max_time(registers)
-        envelope, first_step = ~earliest_read, segment_index * SEGMENT_STEPS
-        site_bytes = get_segment_bytes(workspace.samplers[0], segment_index)
-        for step_index in range(first_step, min(first_step + SEGMENT_STEPS, len(timeline.steps))):
+        envelope = broadcast(registers.dtype.type(0))
+        stop = min(step_index + SEGMENT_STEPS, len(timeline.steps))
+        while step_index < stop:
             step = timeline.steps[np.uint64(step_index)]
-            for line in range(_SITE_LINES_PER_STEP):
-                prefetch(site_bytes, 64 * ((step_index - first_step) * _SITE_LINES_PER_STEP + line))
+            if step.kind == columns.GATE_JOIN:
+                next_index, envelope = _run_gate_joins(
+                    timeline, registers, (step_index, stop), input_index, envelope
+                )
+                step_index, input_index = next_index, input_index + 2 * (next_index - step_index)
+                continue
             time, earliest, input_stop = _read_inputs(registers, timeline.inputs, input_index)
             if is_large:
                 _prefetch_inputs(timeline, registers, input_index, input_stop)
-            input_index = input_stop
+            step_index, input_index = step_index + 1, input_stop
             if step.kind >= columns.PLAIN_REQUEST:
                 request, stream = timeline.requests[np.uint64(request_index)], (key, request_index)
-                claims = get_rows(timeline.claims, claim_start, request.claim_count)
+                claim_count = request.claim_stops[columns.POOL_KIND_COUNT - 1]
+                claims = get_rows(timeline.claims, claim_start, claim_count)
                 if request_index & DRAW_BLOCK - 1 == 0:
                     prepare_draws(timeline, workspace, stream)
-                if step.kind == columns.PLAIN_REQUEST:
-                    times = serve_plain_request(timeline, workspace, claims, request_index, time)
+                if step.kind <= columns.EARLY_PLAIN_REQUEST:
+                    is_early = step.kind == columns.EARLY_PLAIN_REQUEST
+                    times = serve_plain_request(timeline, workspace, (is_early, claims), stream, time)
                 else:
-                    store(registers, request.ready_address, time)
-                    earliest_read = min(earliest_read, load(registers, request.trigger_address))
-                    times = serve_request(
-                        timeline, workspace, (step.kind, claims), stream, totals, shot_count
-                    )
+                    store(registers, columns.READY, time)
+                    is_direct = step.kind == columns.DIRECT_REQUEST
+                    serve_request(timeline, workspace, (is_direct, claims), stream, totals, shot_count)
+                    if scalars[columns.ABANDONED]:
+                        return False
+                    herald = load(workspace.pairs.times, columns.HERALD)
+                    times = load(workspace.pairs.times, START), herald, max(herald, time)
                 if traced_count:  # Each row overwrites the surplus lanes of the one before.
                     for column, traced in enumerate(times):
                         row = request_index * columns.TRACE_COLUMN_COUNT + column
-                        store(totals.trace, row * traced_count, convert(traced, time_type))
-                time, claim_start, request_index = (
-                    times[2],
-                    claim_start + len(claims),
-                    request_index + 1,
-                )
+                        store(totals.trace, row * traced_count, traced)
+                time = times[2]
+                claim_start, request_index = claim_start + claim_count, request_index + 1
             elif step.kind == columns.RELEASE:
-                release_slot(registers, timeline.claims[claim_start], time)
+                if timeline.claims[claim_start].size:
+                    record_end(registers, timeline.claims[claim_start], time)
                 qpu = timeline.release_qpus[release_index]
-                hold_time = convert(time, time_type) - convert(earliest, time_type)
-                totals.hold_times[qpu] += sum_ticks(hold_time, shot_count)
-                update_maximum(scalars, columns.MAX_HOLD, hold_time, shot_count)
-                claim_start, release_index = claim_start + 1, release_index + 1
+                totals.hold_times[qpu] += sum_ticks(time - earliest, shot_count)
+                update_maximum(scalars, columns.MAX_HOLD, time - earliest, shot_count)
+                claim_start, release_index, earliest = claim_start + 1, release_index + 1, time
             store(registers, step.address, time)
-            interval = clock_window.measure_biased(registers, earliest, time)
-            envelope, earliest_read = max(envelope, interval), min(earliest_read, earliest)
-            if pack_mask(time > window_end):
-                if scalars[columns.ABANDONED] or scalars[columns.OUT_OF_WINDOW]:
-                    return False
-                shift = clock_window.find_shift(registers, time, window_end)
-                earliest_read = clock_window.subtract_shift(registers, earliest_read, shift)
-                clock_window.move_window(registers, workspace.bases, step.address, window_end)
-        if is_behind_window(workspace.registers, earliest_read, parameters.max_offset):
-            scalars[columns.OUT_OF_WINDOW] = 1
-            return False
-        envelope_ticks = clock_window.remove_bias(registers, workspace.bases, envelope)
+            envelope = max(envelope, time - earliest)
         if traced_count:
-            totals.envelopes[segment_index] += sum_ticks(envelope_ticks, LANE_COUNT)
-        bound = convert(envelope_ticks, np.float32)
-        sample_segment(workspace.samplers, registers, segment_index, bound, time_type)
+            totals.envelopes[segment_index] += sum_ticks(envelope, LANE_COUNT)
+        sample_segment(workspace.samplers, registers, segment_index, convert(envelope, np.float32))
     return True
 
 
@@ -161,13 +163,9 @@ def _run_steps(
 def _add_durations(
     timeline: Timeline, workspace: Workspace, shot_count: int, totals: TimelineTotals
 ) -> None:
-    duration = broadcast(workspace.bases.dtype.type(0))
+    duration = broadcast(workspace.registers.dtype.type(0))
     for qpu, finish in enumerate(timeline.finish_times):
-        time = broadcast(finish.offset)
-        if finish.address != timeline.parameters[0].zero_address:
-            clock = load(workspace.registers, finish.address)
-            totals.scalars[columns.OUT_OF_WINDOW] += is_behind_window(workspace.registers, clock, 0)
-            time += clock_window.widen_time(workspace.bases, clock)
+        time = load(workspace.registers, finish.address) + finish.offset
         totals.finish_times[qpu] += sum_ticks(time, shot_count)
         duration = max(duration, time)
     totals.scalars[columns.DURATION] += sum_ticks(duration, shot_count)
@@ -186,14 +184,13 @@ def simulate_shots(
 
     Errors go to the workspace's samplers. With `is_last`, their last tile ends with these shots.
     An abandoned request sets `ABANDONED` to its index plus 1. The results are also invalid if
-    `OUT_OF_WINDOW` is set, or if a sampler dropped events.
+    a sampler dropped events.
     """
     timeline_key, first_shot, total_shot_count = shots
     end_shot = first_shot + total_shot_count
     for shot in range(first_shot, end_shot, LANE_COUNT):
         for address in range(0, timeline.parameters[0].zero_address + 1, LANE_COUNT):
             store(workspace.registers, address, 0)
-        store(workspace.bases, 0, 0)
         for sampler in workspace.samplers:
             start_lane_group(sampler, shot)
         shot_count = min(end_shot - shot, LANE_COUNT)

@@ -5,8 +5,7 @@ configurations share them. The errors are in `engine.fault_format`.
 
 Times are ticks. A register holds one time for each of `LANE_COUNT` shots, and its address is the
 offset of that row in the register file. The file holds two scratch registers, the pools, the start
-of the shot, and the other clocks. It has the program's time type, which is int32 or int64, or half
-that width as in `engine.clock_window`.
+of the shot, and the other clocks. It has the program's time type, which is int32 or int64.
 
 The program is a list of steps. A step takes the latest of its inputs, may serve a request or
 release a slot, and writes one clock. After each segment of `SEGMENT_STEPS` steps, the errors of the
@@ -29,11 +28,13 @@ MAX_INT32_TICKS = 1 << 30
 READY, HERALD, FIRST_POOL_ADDRESS = range(0, 3 * LANE_COUNT, LANE_COUNT)
 """Scratch registers: when the current request's qubits are ready, and its pair is heralded."""
 
-JOIN, RELEASE, PLAIN_REQUEST, EARLY_PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = range(6)
-"""Kinds of steps. A repeated request swaps or purifies. A release has two inputs, the start and the
-end of a cat copy's or temporarily moved qubit's stay, and takes the next `CLAIM` row as its pool.
-A plain request is a direct one whose loops are unrolled: it has two claims of `PLAIN_SIZE` and
-`PLAIN_DEPTH` that it does not keep. Only an early one has a trigger of its own."""
+GATE_JOIN, JOIN, RELEASE, PLAIN_REQUEST, EARLY_PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = (
+    range(7)
+)
+"""Kinds of steps. A gate join has exactly two inputs, and measures both. A repeated request swaps
+or purifies. A release's first input is the start of a cat copy's or temporarily moved qubit's stay,
+and it takes the next `CLAIM` row as its pool. A plain request is a direct one whose loops are
+unrolled: it has only two claims of `PLAIN_SIZE` and `PLAIN_DEPTH`. Only an early one prefetches."""
 PLAIN_SIZE, PLAIN_DEPTH = 4, 2
 """The default `comm_qubits` and `borrow_depth`."""
 
@@ -49,18 +50,28 @@ ENDS_MEASURED, ENDS_STEP, IS_UNMEASURED = 1, 2, 4
 
 REQUEST = np.dtype(
     [("trigger_offset", "i8")]
-    + [(name, "i4") for name in ("ready_address", "herald_address", "trigger_address")]
-    + [(name, "i4") for name in ("claim_count", "hop_start", "hop_stop")]
+    + [(name, "i4") for name in ("herald_address", "trigger_address", "hop_start", "hop_stop")]
+    + [("claim_stops", "i4", 4)]
 )
-"""One end-to-end pair, which is consumed at its step's clock. It attempts on its own slots from the
-trigger on."""
+"""One end-to-end pair, which is consumed at its step's clock. It may start on its own slots from the
+trigger on, which is `READY` unless it prefetches. Its claims follow those of the previous step,
+and are grouped by the kind of their pool. `claim_stops` ends each group, from its first claim."""
+
+COMM_POOL, ATTEMPT_POOL, ROUTE_POOL, PREFETCH_POOL, POOL_KIND_COUNT = range(5)
+"""A request takes a slot of each kind of pool for a different interval:
+
+- a communication qubit, from its start until `hold_time` after its consumption;
+- an attempt slot, for as long as it needs one; later requests yield it and take it in between;
+- an attempt slot as seen by repeated requests, which cannot yield one, until its consumption;
+- one of the `prefetch_depth` permits to start early, until it is ready."""
 
 CLAIM = np.dtype(
-    [("address", "i4"), ("size", "i4"), ("hold_time", "i8"), ("rank", "i2"), ("depth", "i2")]
+    [("hold_time", "i8")]
+    + [(name, "i4") for name in ("address", "size", "depth", "rank", "borrow_rank", "padding")]
 )
-"""One of the `size` slots of the pool at `address`; see `engine.pools`. The request waits for the
-slot that is free `rank`-th (from 0), and returns it `hold_time` after consumption, or through a
-release if `hold_time` is -1."""
+"""One of the `size` slots of the pool at `address`; see `engine.pools`. `rank` counts the slots that
+are kept for now, and the request's earlier claims of this pool. `borrow_rank` is `rank` if it may
+borrow, and otherwise `rank + depth`. A `hold_time` of -1 keeps the slot until a release."""
 
 HOP = np.dtype(
     [
@@ -91,15 +102,13 @@ DECAY_CLASS = np.dtype([("relaxation", "f4"), ("dephasing", "f4"), ("error_rate"
 """1 / T1, 1 / T2 and the rate of all Pauli flips, per tick."""
 
 PARAMETERS = np.dtype(
-    [(name, "i8") for name in ("protocol_time", "zero_address", "register_file_size", "link_count")]
-    + [(name, "i8") for name in ("max_offset", "max_advance", "max_ticks")]
+    [(name, "i8") for name in ("protocol_time", "notice", "zero_address", "register_file_size")]
+    + [(name, "i8") for name in ("link_count", "max_ticks")]
     + [("has_serial_hops", "i4")]
     + [(name, "f4") for name in ("max_infidelity", "relaxation", "dephasing")]
 )
-"""`protocol_time` is a two-qubit gate and a measurement: a swap, a purification round, and the
-least time for which a consumed pair keeps its slots. No offset or hold time exceeds `max_offset`.
-No step computes a time over `max_advance` after the latest clock, except for a repeated request.
-No clock exceeds `max_ticks`. With `has_serial_hops`, a repeater attempts on one hop at a time.
+"""`protocol_time` is a two-qubit gate and a measurement: a swap or a purification round. `notice`
+is the policy's. No clock exceeds `max_ticks`. With `has_serial_hops`, a repeater attempts on one hop at a time.
 The last three fields describe repeated pairs, and are 1, 0 and 0 unless they affect times."""
 
 
@@ -135,7 +144,7 @@ def count_segments(timeline: Timeline) -> int:
 EBITS, ATTEMPTS, EXPIRED, SLOT_TIME, LINK_COLUMN_COUNT = range(5)
 # Entries of `TimelineTotals.scalars`. A request is abandoned when it exceeds the pilot's limit on
 # draws.
-DURATION, AGE, MAX_DURATION, MAX_AGE, MAX_HOLD, ABANDONED, OUT_OF_WINDOW, SCALAR_COUNT = range(8)
+DURATION, AGE, MAX_DURATION, MAX_AGE, MAX_HOLD, ABANDONED, SCALAR_COUNT = range(7)
 # Columns of `TimelineTotals.trace`.
 TRACE_START, TRACE_HERALD, TRACE_CONSUME, TRACE_COLUMN_COUNT = range(4)
 

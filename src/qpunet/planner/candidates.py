@@ -13,7 +13,7 @@ import xxhash
 from qpunet.arrays import Array
 from qpunet.compiler.budget import check_budget
 from qpunet.compiler.cache import StageCache
-from qpunet.compiler.evaluation import Evaluation, change_options, evaluate_routing
+from qpunet.compiler.evaluation import Evaluation, evaluate_routing
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
@@ -260,17 +260,14 @@ class CandidateBuilder:
         routing = self.route_candidate(candidate, problem.interactions, assignment)
         return evaluate_routing(problem.planning.circuit, routing, self.hardware, options)
 
-    def run_trial(self, candidate: Candidate, prefetch_values: list[bool]) -> Trial:
-        """Pilot the candidate with each of `prefetch_values`, and return the best trial.
+    def run_trial(self, candidate: Candidate, options: list[ScheduleOptions]) -> Trial:
+        """Pilot the candidate with each of `options`, and return the best trial.
 
         Raises:
             RefusalError: the network cannot run the candidate.
         """
-        options = [ScheduleOptions(prefetch=value) for value in prefetch_values]
-        evaluation = self.evaluate_candidate(candidate, options[0])
-        trials = [self._create_trial(candidate, options[0], evaluation)]
-        trials += [
-            self._create_trial(candidate, x, change_options(evaluation, x)) for x in options[1:]
+        trials = [
+            self._create_trial(candidate, x, self.evaluate_candidate(candidate, x)) for x in options
         ]
         return min(trials, key=lambda trial: trial.rank)
 

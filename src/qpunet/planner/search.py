@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import RefusalError
 from qpunet.planner.candidates import Candidate, CandidateBuilder, Refinement, Trial
 from qpunet.planner.generators import (
@@ -96,7 +97,8 @@ class Search:
 
     def run_trials(self, candidates: Sequence[Candidate]) -> None:
         """Pilot `candidates`. They prefetch if the best trial so far does; the first try both."""
-        values = [trial.options.prefetch for trial in self.list_trials()[:1]] or [False, True]
+        values = [trial.options for trial in self.list_trials()[:1]]
+        values = values or [ScheduleOptions(prefetch_depth=0), ScheduleOptions()]
 
         def run_trial(candidate: Candidate) -> Trial | str:
             try:

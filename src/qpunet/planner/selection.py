@@ -59,7 +59,7 @@ def _describe_outcome(generator: Generator, outcome: str, trial: Trial | None = 
         "packing": packing,
         "purification_rounds": generator.purification_rounds,
         "refinement_count": trial and trial.candidate.refinement_count,
-        "prefetch": trial and trial.options.prefetch,
+        "prefetch": trial and trial.options.prefetch_depth != 0,
         "pair_count": trial and trial.pair_count,
         "mean_duration_s": trial and trial.mean_duration_s,
         "expected_faults": trial and trial.expected_faults,
@@ -260,7 +260,7 @@ class Planner:
             routing = builder.route_candidate(
                 candidate, extract_interactions(sorted_circuit), assignment
             )
-            options = ScheduleOptions(prefetch=row["prefetch"])
+            options = ScheduleOptions(prefetch_depth=None if row["prefetch"] else 0)
             selected = [item | {"outcome": "selected"} if item is row else item for item in rows]
             yield self._create_plan(routing, builder, options, selected)
 

@@ -45,7 +45,7 @@ def reuse_registers(timeline: Timeline, sites: Array) -> Timeline:
     indices = np.arange(len(steps), dtype=np.int32) // SEGMENT_STEPS
     segment_count = count_segments(timeline)
     request_segments = indices[steps["kind"] >= PLAIN_REQUEST]
-    writes = [(steps["address"], indices), (requests["ready_address"], request_segments)]
+    writes = [(steps["address"], indices)]
     reads = [
         (timeline.inputs["address"], indices.repeat(np.diff(steps["input_stop"], prepend=0))),
         (requests["trigger_address"], request_segments),

@@ -1,4 +1,4 @@
-"""The hops that each request uses, and the slots that it claims along them."""
+"""The hops that each request uses, and the errors of their pairs."""
 
 import math
 from fractions import Fraction
@@ -6,14 +6,13 @@ from fractions import Fraction
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routes import Routes
-from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
+from qpunet.compiler.schedule.durations import PICOSECONDS, get_protocol_time
 from qpunet.engine.fault_format import NO_SITE, PACKED_SITE, PAIR
 from qpunet.engine.pair_states import combine_errors, purify_pairs
 from qpunet.engine.streams import compute_decay, compute_geometric_scales
-from qpunet.engine.timeline_format import CLAIM, FIRST_POOL_ADDRESS, HOP, LANE_COUNT
+from qpunet.engine.timeline_format import HOP
 from qpunet.kernels.jit import kernel
 
 _MAX_DENOMINATOR = 4096
@@ -170,33 +169,3 @@ def build_hops(
     first_links = routes.hop_links[routes.offsets[:-1] - np.arange(len(row_counts))]
     route_starts = link_count + np.cumsum(row_counts) - row_counts
     return hops, np.where(routes.is_direct, first_links, route_starts)
-
-
-def allocate_pools(sizes: Array, borrow_depth: int) -> tuple[Array, int]:
-    """Return a `CLAIM` row for each pool of `sizes`, and the address that follows the pools."""
-    pools = np.zeros(sizes.shape, CLAIM)
-    pools["size"], pools["depth"] = sizes, np.where(sizes > 0, borrow_depth, 0)
-    lengths = (sizes + 2 * pools["depth"]) * LANE_COUNT
-    pools["address"] = FIRST_POOL_ADDRESS + np.cumsum(lengths).reshape(sizes.shape) - lengths
-    return pools, FIRST_POOL_ADDRESS + int(lengths.sum())
-
-
-def build_claims(
-    routes: Routes, pools: Array, hold_times: Array, protocol_time: int
-) -> tuple[Array, Array]:
-    """Claim every slot and unit of attempt capacity that a request can need, all at once.
-
-    Args:
-        pools: the rows of `allocate_pools`, shape (2, qpu_count). One of size 0 needs no claims.
-        hold_times: by entry of `routes`, the `hold_time` of its first communication qubit.
-
-    Returns:
-        The `CLAIM` rows, and the request of each.
-    """
-    counts = np.stack([routes.slot_counts, routes.attempt_counts])
-    runs, ranks = enumerate_members((counts * (pools["size"][:, routes.qpus] > 0)).T.ravel())
-    entries, is_attempt = np.divmod(runs, 2)
-    claims = pools[is_attempt, routes.qpus[entries]]
-    claims["rank"] = ranks
-    claims["hold_time"] = np.where(ranks + is_attempt == 0, hold_times[entries], protocol_time)
-    return claims, routes.requests[entries]

@@ -107,7 +107,7 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
     rows = order[offsets[1] :]
     groups = waiting.groups.take(waiting.sites["group"][rows])
     is_ageing = groups["decay_class"] == PAIR_CLASS
-    aged_requests = evaluation.schedule.clocks["request"][groups["stop"][is_ageing]]
+    aged_requests = np.searchsorted(evaluation.schedule.request_clocks, groups["stop"][is_ageing])
     rows, groups = np.append(rows[~is_ageing], rows[is_ageing]), groups.compress(~is_ageing)
 
     sites, zero_address = np.zeros(len(groups), IDLE_SITE), timeline.parameters[0]["zero_address"]

@@ -7,17 +7,14 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.lowering.link_resources import (
-    allocate_pools,
-    build_claims,
-    build_hops,
-    build_pairs,
-    choose_max_infidelity,
-)
+from qpunet.compiler.lowering.link_claims import allocate_pools, build_claims
+from qpunet.compiler.lowering.link_resources import build_hops, build_pairs, choose_max_infidelity
 from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.clocks import TIME, Schedule
-from qpunet.compiler.schedule.slots import Pools
-from qpunet.compiler.schedule.tasks import PICOSECONDS, get_protocol_time
+from qpunet.compiler.schedule.durations import PICOSECONDS, get_protocol_time
+from qpunet.compiler.schedule.policy import NO_TIMER, Policy
+from qpunet.compiler.schedule.slots import list_hold_times
+from qpunet.compiler.schedule.tasks import TaskGraph
 from qpunet.compiler.waiting_sites import classify_decay
 from qpunet.engine import timeline_format as formats
 from qpunet.engine.fault_format import IDLE_SITE, PAIR_CLASS, SEGMENT, LinkFaults
@@ -39,37 +36,40 @@ _MIN_TICKS_PER_DURATION = 500
 """Rounding to such ticks changes no duration by more than 0.1% of the shortest one."""
 _MAX_TICKS_PER_SUM_UNIT = 10**8
 """Keeps the sum of a lane group's int64 clocks within 63 bits."""
-_MAX_PAIR_TIME_RATIO, _MAX_QUEUEING_RATIO = 2, 4
-"""A prefetch does not overlap a request whose pair, or whose wait for slots, is expected to take
-longer than this many times its own pair."""
 
 
 @dataclass(frozen=True)
 class TimingProblem:
     """What a link program is lowered from.
 
-    With `prefetch`, two more clocks for each request follow the schedule's: first the times at
-    which their qubits are ready, then those at which their pairs are heralded.
+    One more clock for each request that prefetches follows the schedule's: its pair's herald.
 
     Attributes:
-        tasks: `TASK` rows.
-        prefetch: whether generation may start before a request's qubits are ready.
+        routes: in the order of the schedule's requests, as is every array by request.
+        resolution: the picoseconds of which every duration is a multiple.
     """
 
     hardware: Hardware
-    tasks: Array
+    graph: TaskGraph
+    policy: Policy
     schedule: Schedule
     routes: Routes
-    pools: Pools
-    prefetch: bool
+    resolution: int
 
-    @property
-    def ready_clocks(self) -> Array:
-        return len(self.schedule.clocks) + np.arange(len(self.schedule.request_tasks))
+    @cached_property
+    def request_pairs(self) -> Array:
+        return self.schedule.request_pairs
+
+    @cached_property
+    def is_prefetched(self) -> Array:
+        """By request, whether it may start before it is ready."""
+        return np.asarray(self.policy.prefetch_timers["pair"][self.request_pairs] != NO_TIMER)
 
     @property
     def herald_clocks(self) -> Array:
-        return self.ready_clocks + len(self.schedule.request_tasks)
+        """By request, or -1 unless it prefetches."""
+        clocks = len(self.schedule.clocks) + np.cumsum(self.is_prefetched) - 1
+        return np.where(self.is_prefetched, clocks, -1)
 
     @property
     def finish_times(self) -> Array:
@@ -79,31 +79,29 @@ class TimingProblem:
     @cached_property
     def hold_times(self) -> Array:
         """By entry of `routes`: picoseconds from consumption until its slot is free, or -1."""
-        tasks, offsets = self.tasks[self.schedule.request_tasks], self.routes.offsets
-        times = np.zeros(len(self.routes.qpus), np.int64)
-        times[offsets[:-1]], times[offsets[1:] - 1] = tasks["durations"].T
-        times = np.maximum(times, get_protocol_time(self.hardware))
-        times += -times % self.schedule.resolution
-        times[offsets[1:][tasks["release_task"] >= 0] - 1] = -1
-        return times
+        return list_hold_times(self.graph.requests[self.request_pairs], self.routes)
 
 
 @kernel
 def _run_serially(
-    schedule: Schedule, routes: tuple[Array, Array], pair_times: Array, shares_qpus: bool
+    schedule: Schedule, routes: tuple[Array, Array, Array], pair_times: Array, shares_qpus: bool
 ) -> Array:
     """Return the clocks for constant `pair_times`, with one request at a time on a shared QPU."""
-    offsets, qpus = routes
+    offsets, qpus, destinations = routes
     times, qpu_times = np.zeros(len(schedule.clocks)), np.zeros(qpus.max() + 1 if len(qpus) else 0)
+    request = 0
     for clock in range(1, len(times)):
         row, time = schedule.clocks[clock], 0.0
         for source in schedule.inputs[schedule.clocks[clock - 1].input_stop : row.input_stop]:
             time = max(time, times[source.clock] + source.offset)
-        if row.request >= 0:
-            route = qpus[offsets[row.request] : offsets[row.request + 1]]
+        if row.released_pair >= 0 and shares_qpus:
+            qpu = destinations[row.released_pair]
+            qpu_times[qpu] = max(qpu_times[qpu], time)
+        if row.pair >= 0:
+            route = qpus[offsets[request] : offsets[request + 1]]
             for qpu in route:
                 time = max(time, qpu_times[qpu])
-            time += pair_times[row.request]
+            time, request = time + pair_times[request], request + 1
             for qpu in route:
                 qpu_times[qpu] = time * shares_qpus
         times[clock] = time
@@ -111,7 +109,8 @@ def _run_serially(
 
 
 def _compute_finish_times(problem: TimingProblem, pair_times: Array, shares_qpus: bool) -> Array:
-    routes, finish_times = (problem.routes.offsets, problem.routes.qpus), problem.finish_times
+    routes = (problem.routes.offsets, problem.routes.qpus, problem.graph.requests["qpus"][:, 1].copy())
+    finish_times = problem.finish_times
     times = _run_serially(problem.schedule, routes, pair_times, shares_qpus)
     return np.asarray(times[finish_times["clock"]] + finish_times["offset"])
 
@@ -119,17 +118,17 @@ def _compute_finish_times(problem: TimingProblem, pair_times: Array, shares_qpus
 def choose_sum_unit(problem: TimingProblem) -> int:
     """Return the picoseconds in which statistics add up times: a shot has at most 2^30 of them.
 
-    It is the schedule's resolution or a higher power of ten.
+    It is the problem's resolution or a higher power of ten.
     The bound is strict without swapping and purification. With them, the pilot checks it.
     """
-    slowest = np.zeros(len(problem.routes.pair_times))
+    slowest = np.full(len(problem.routes.pair_times), float(problem.policy.notice))
     np.maximum.at(slowest, problem.routes.requests, problem.hold_times.astype(float))
     # A purification round that overflowed the clock would escape the pilot's check.
     round_times = problem.routes.hop_rounds * float(get_protocol_time(problem.hardware))
     slowest += np.bincount(problem.routes.hop_requests, round_times, len(slowest))
     slowest += problem.routes.pair_times * (_MAX_EXPONENTIAL * PICOSECONDS)
     bound = float(_compute_finish_times(problem, slowest, True).max())
-    unit = problem.schedule.resolution
+    unit = problem.resolution
     while bound > unit * MAX_INT32_TICKS:
         unit *= 10
     return unit
@@ -148,15 +147,12 @@ def choose_tick(problem: TimingProblem, sum_unit: int) -> int:
     if len(routes.links) == 0:  # Every wait is then a constant, which no clock measures.
         return sum_unit
     link_times = hardware.link_table["attempt_time"][np.unique(routes.hop_classes)]
-    exact_times = (
-        problem.schedule.inputs["offset"],
-        problem.hold_times,
-        [get_protocol_time(hardware)],
-    )
+    tasks = problem.graph.tasks
+    exact_times = (tasks["duration"], tasks["lead"], [get_protocol_time(hardware)])
     durations = np.append(link_times, hardware.link.cutoff) * PICOSECONDS
     durations = np.concatenate([np.rint(durations), *exact_times])
     durations = durations[(durations > 0) & (durations < np.inf)]
-    tick, shortest = problem.schedule.resolution, durations.min(initial=np.inf)
+    tick, shortest = problem.resolution, durations.min(initial=np.inf)
     while tick < sum_unit and (
         10 * tick * _MIN_TICKS_PER_DURATION <= shortest or not (durations % (10.0 * tick)).any()
     ):
@@ -177,44 +173,13 @@ def to_ticks(picoseconds: Array | int, tick: int) -> Array:
     return np.asarray(np.floor(np.divide(picoseconds, float(tick)) + 0.5), np.int64)
 
 
-@kernel
-def _find_triggers(
-    schedule: Schedule, pair_times: Array, leads: Array, protocol_time: int
-) -> Array:
-    """Return for each request a `TIME` about its lead before its qubits are ready.
-
-    The search goes back through the inputs that are expected to be latest. If it meets a request,
-    the result is the time at which that one's qubits were ready, unless that is far too early.
-    """
-    clocks, triggers = schedule.clocks, np.zeros(len(leads), TIME)
-    origins, times = np.zeros(len(clocks), TIME), np.zeros(len(clocks))
-    queueing_times = np.zeros(len(leads))
-    for clock in range(1, len(clocks)):
-        request, origin = clocks[clock].request, origins[clock]
-        for source in schedule.inputs[clocks[clock - 1].input_stop : clocks[clock].input_stop]:
-            if times[source.clock] + source.offset >= times[clock]:
-                times[clock] = times[source.clock] + source.offset
-                origin.clock = origins[source.clock].clock
-                origin.offset = origins[source.clock].offset + source.offset
-        if request < 0:
-            continue
-        trigger, notice = triggers[request], protocol_time * (origin.clock > 0)
-        lead, previous = leads[request], clocks[origin.clock].request
-        if lead == 0:
-            trigger.clock = len(clocks) + request
-        elif (
-            origin.clock == 0
-            or origin.offset >= lead
-            or pair_times[previous] > _MAX_PAIR_TIME_RATIO * lead
-            or queueing_times[previous] > _MAX_QUEUEING_RATIO * lead
-        ):
-            trigger.clock = origin.clock
-            trigger.offset = max(origin.offset - lead, min(origin.offset, notice))
-        else:
-            trigger.clock = len(clocks) + previous
-        queueing_times[request] = schedule.rough_times[request] - times[clock] - pair_times[request]
-        origin.clock, origin.offset = clock, 0
-        times[clock] = max(times[clock], schedule.rough_times[request])
+def _list_triggers(problem: TimingProblem) -> Array:
+    """Return the `TIME` from which each request that prefetches may start."""
+    timers = problem.policy.prefetch_timers[problem.request_pairs[problem.is_prefetched]]
+    clocks = problem.schedule.task_times["clock"][problem.graph.requests["task"]]
+    triggers, has_pair = np.zeros(len(timers), TIME), timers["pair"] >= 0
+    triggers["clock"] = clocks[timers["pair"]] * has_pair
+    triggers["offset"] = np.maximum(timers["delay"], problem.policy.notice * has_pair)
     return triggers
 
 
@@ -277,93 +242,78 @@ def _add_pair_errors(timeline: Timeline, faults: LinkFaults, problem: TimingProb
             parameters[name] = faults.decay_classes[PAIR_CLASS][name]
 
 
+def _classify_steps(problem: TimingProblem, requests: Array, claims: Array, owners: Array) -> Array:
+    """Return the kind of each step. `owners` has the request of each row of `claims`."""
+    clocks, has_state = problem.schedule.clocks[1:], problem.schedule.inputs["has_state"]
+    stops = clocks["input_stop"]
+    is_gate = (np.diff(stops, prepend=0) == 2) & has_state[stops - 1] & has_state[stops - 2]
+    kinds = np.where(is_gate, formats.GATE_JOIN, formats.JOIN)
+    kinds[clocks["released_pair"] >= 0] = formats.RELEASE
+    is_usual = (claims["size"] == PLAIN_SIZE) & (claims["depth"] == PLAIN_DEPTH)
+    is_plain = (np.bincount(owners, is_usual, len(requests)) == 2) & problem.routes.is_direct
+    is_plain &= (requests["claim_stops"] == 2).all(axis=1)
+    kinds[clocks["pair"] >= 0] = np.select(
+        [is_plain & problem.is_prefetched, is_plain, problem.routes.is_direct],
+        [formats.EARLY_PLAIN_REQUEST, formats.PLAIN_REQUEST, formats.DIRECT_REQUEST],
+        formats.REPEATED_REQUEST,
+    )
+    return kinds
+
+
 def lower_timeline(
     problem: TimingProblem, tick: int, sum_unit: int
 ) -> tuple[Timeline, LinkFaults, Constants]:
     """Return a link program without waiting sites, in which every clock has its own register."""
     max_ticks = sum_unit // tick * MAX_INT32_TICKS
     schedule, routes, hardware = problem.schedule, problem.routes, problem.hardware
-    has_pool = problem.pools.is_reused if problem.prefetch else problem.pools.is_contended
-    pools, zero_address = allocate_pools(problem.pools.sizes * has_pool, hardware.link.borrow_depth)
+    pools, zero_address = allocate_pools(problem.policy, routes)
 
     def lower_times(times: Array) -> Array:
         inputs = np.zeros(len(times), formats.INPUT if tick == sum_unit else formats.WIDE_INPUT)
-        inputs["address"] = zero_address + times["clock"] * LANE_COUNT
+        inputs["address"] = zero_address + times["clock"].astype(np.int64) * LANE_COUNT
         inputs["offset"] = to_ticks(times["offset"], tick)
         return inputs
 
-    clocks = schedule.clocks[1:]
-    request_steps = np.flatnonzero(clocks["request"] >= 0)
-    release_steps = np.flatnonzero(clocks["released_task"] >= 0)
-    release_qpus = problem.tasks["qpus"][clocks["released_task"][release_steps], 1]
-    steps = np.zeros(len(clocks), formats.STEP)
-    steps["kind"][request_steps] = np.where(
-        routes.is_direct, formats.DIRECT_REQUEST, formats.REPEATED_REQUEST
+    clocks, request_steps = schedule.clocks[1:], schedule.request_clocks - 1
+    release_steps = np.flatnonzero(clocks["released_pair"] >= 0)
+    released_pairs = clocks["released_pair"][release_steps]
+    release_qpus = problem.graph.requests["qpus"][released_pairs, 1]
+    pair_release_steps = np.zeros(len(request_steps), np.int64)
+    pair_release_steps[released_pairs] = release_steps
+
+    protocol_time, notice = (
+        min(int(to_ticks(time, tick)), max_ticks)
+        for time in (get_protocol_time(hardware), problem.policy.notice)
     )
-    steps["kind"][release_steps] = formats.RELEASE
-    steps["address"] = zero_address + np.arange(1, len(steps) + 1) * LANE_COUNT
-    steps["input_stop"] = clocks["input_stop"]
-
-    protocol_time = min(int(to_ticks(get_protocol_time(hardware), tick)), max_ticks)
     hold_times = np.where(problem.hold_times < 0, -1, to_ticks(problem.hold_times, tick))
-    claims, claim_requests = build_claims(routes, pools, hold_times, protocol_time)
-    claim_order = np.argsort(np.append(request_steps[claim_requests], release_steps), kind="stable")
-
-    requests = np.zeros(len(request_steps), formats.REQUEST)
+    requests, is_prefetched = np.zeros(len(request_steps), formats.REQUEST), problem.is_prefetched
+    claims, owners, requests["claim_stops"] = build_claims(
+        routes, pools, hold_times, notice, (request_steps, pair_release_steps[problem.request_pairs])
+    )
+    claim_order = np.argsort(np.append(request_steps[owners], release_steps), kind="stable")
     hops, requests["hop_start"] = build_hops(
-        routes, hardware, tick / PICOSECONDS, max_ticks, protocol_time, prefetch=problem.prefetch
+        routes, hardware, tick / PICOSECONDS, max_ticks, protocol_time, prefetch=is_prefetched.any()
     )
     requests["hop_stop"] = requests["hop_start"] + routes.hop_counts
-    requests["claim_count"] = np.bincount(claim_requests, minlength=len(requests))
-    requests["ready_address"] = requests["trigger_address"] = formats.READY
-    requests["herald_address"] = formats.HERALD
-    if problem.prefetch:
-        requests["ready_address"] = zero_address + problem.ready_clocks * LANE_COUNT
-        requests["herald_address"] = zero_address + problem.herald_clocks * LANE_COUNT
-        pair_times = routes.pair_times * PICOSECONDS
-        # An early pair that is far more likely to expire than to be used only wastes attempts.
-        leads = pair_times * (4.0 * tick * hops["cutoff"][requests["hop_start"]] >= pair_times)
-        triggers = lower_times(
-            _find_triggers(schedule, pair_times, leads, get_protocol_time(hardware))
-        )
-        requests["trigger_address"], requests["trigger_offset"] = (
-            triggers["address"],
-            triggers["offset"],
-        )
+    herald_addresses = zero_address + problem.herald_clocks * LANE_COUNT
+    requests["herald_address"] = np.where(is_prefetched, herald_addresses, formats.HERALD)
+    requests["trigger_address"], triggers = formats.READY, lower_times(_list_triggers(problem))
+    requests["trigger_address"][is_prefetched] = triggers["address"]
+    requests["trigger_offset"][is_prefetched] = triggers["offset"]
 
-    clock_count = len(schedule.clocks) + 2 * len(requests) * problem.prefetch
-    inputs = _flag_inputs(lower_times(schedule.inputs), schedule)
-    is_plain = (
-        (claims["size"] == PLAIN_SIZE)
-        & (claims["depth"] == PLAIN_DEPTH)
-        & (claims["hold_time"] >= 0)
-    )
-    is_plain = routes.is_direct & (np.bincount(claim_requests, is_plain, len(requests)) == 2)
-    is_plain &= requests["claim_count"] == 2
-    plain_kind = formats.EARLY_PLAIN_REQUEST if problem.prefetch else formats.PLAIN_REQUEST
-    steps["kind"][request_steps[is_plain]] = plain_kind
-    offsets = (inputs["offset"], requests["trigger_offset"], hold_times)
-    max_offset = max(int(array.max(initial=0)) for array in offsets)
-    longest_s = (routes.pair_times * np.where(routes.is_direct, 1, 0.5)).max(initial=0)
-    max_advance = (
-        2 * max_offset + int(to_ticks(longest_s * _MAX_EXPONENTIAL * PICOSECONDS, tick)) + 1
-    )
-    register_file_size = zero_address + clock_count * LANE_COUNT
-    sizes = (
-        zero_address,
-        register_file_size,
-        len(routes.links),
-        max_offset,
-        max_advance,
-        max_ticks,
-    )
+    steps = np.zeros(len(clocks), formats.STEP)
+    steps["kind"] = _classify_steps(problem, requests, claims, owners)
+    steps["address"] = zero_address + np.arange(1, len(steps) + 1) * LANE_COUNT
+    steps["input_stop"] = clocks["input_stop"]
+    register_file_size = zero_address + (len(schedule.clocks) + len(triggers)) * LANE_COUNT
+    sizes = (zero_address, register_file_size, len(routes.links), max_ticks)
     has_serial_hops = hardware.link.max_parallel_attempts == 1 and (routes.hop_counts > 1).any()
     timeline = Timeline(
-        np.array([(protocol_time, *sizes, has_serial_hops, 1, 0, 0)], formats.PARAMETERS),
+        np.array([(protocol_time, notice, *sizes, has_serial_hops, 1, 0, 0)], formats.PARAMETERS),
         steps,
-        inputs,
+        _flag_inputs(lower_times(schedule.inputs), schedule),
         requests,
-        np.append(claims, pools[0, release_qpus])[claim_order],
+        np.append(claims, pools[formats.COMM_POOL, release_qpus])[claim_order],
         hops,
         release_qpus,
         lower_times(problem.finish_times),

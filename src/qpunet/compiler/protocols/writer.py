@@ -180,8 +180,7 @@ def _write_pair_protocol(writer: Writer, action: Row) -> None:
     _emit_protocol(writer, (model.GATE2, code, model.TWO_QUBIT_GATE_TIME, primary_qubit, near, -1))
     _measure_and_correct(writer, (near, PAULI_Z, model.MEASUREMENT_TIME, far, PAULI_X))
     if is_teleport:
-        # Both halves of the Bell measurement run at once.
-        _measure_and_correct(writer, (primary_qubit, PAULI_X, model.INSTANT, far, PAULI_Z))
+        _measure_and_correct(writer, (primary_qubit, PAULI_X, model.MEASUREMENT_TIME, far, PAULI_Z))
         writer.primary_qubits[qubit] = far
     else:
         slots.qubits[far].basis, slots.qubits[far].next = basis, writer.first_copies[qubit]

@@ -5,10 +5,13 @@ from dataclasses import dataclass
 
 @dataclass(frozen=True)
 class ScheduleOptions:
-    """Choices that trade duration against the age of pairs.
+    """The choices from which `choose_policy` derives a plan's policy.
 
     Attributes:
-        prefetch: whether a request may start about one pair's time before its qubits are ready.
+        prefetch_depth: how many requests of a QPU may start before they are ready. None sets no
+            limit besides the communication qubits.
+        order: a name of `order.ORDER_NAMES`, or the number of every pair in reservation order.
     """
 
-    prefetch: bool = True
+    prefetch_depth: int | None = None
+    order: str | tuple[int, ...] = "ready"

@@ -1,72 +1,36 @@
-"""Expresses the start of every task as a clock plus a constant.
+"""Expresses the start of every task exactly, as a clock plus a constant.
 
 Clocks are the times that vary by shot. Clock 0 is the start of the shot, and clock i + 1 belongs to
 step i of the link program: the latest of its inputs or, for a request, the pair's consumption.
+A task needs no clock of its own if one predecessor provably never ends before the others.
 
-The tasks of a block share a clock, so each waits for the inputs of all. `blocks` chooses them.
-
-No input follows a consumption by less than the protocol time. Every other clock is therefore known
-that long ahead. Borrowers rely on this, and a short preparation starts before its clock.
+A time is *known* from the last consumption that it depends on. A task starts at least its `lead`
+after that, and a request is ready at least the policy's `notice` after it. Further clocks hold that
+last consumption where it is recent enough to matter.
 """
 
-import math
 from typing import NamedTuple
 
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.compiler.schedule.tasks import ORDER_ONLY, TaskGraph
-from qpunet.kernels.hints import keep_code_compact
-from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
+from qpunet.circuit.products import enumerate_members
+from qpunet.compiler.schedule.policy import NO_TIMER, Policy
+from qpunet.compiler.schedule.tasks import TaskGraph, get_dependency_rows
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
+from qpunet.kernels.sorting import sort_by_key
 
-CLOCK = np.dtype([("input_stop", "i4"), ("request", "i4"), ("released_task", "i4")])
-"""A clock's inputs start at the previous clock's stop. `request` is the one that it consumes, and
-`released_task` the remote task whose kept slot it frees. Either is -1 if there is none."""
+CLOCK = np.dtype([("input_stop", "i4"), ("pair", "i4"), ("released_pair", "i4")])
+"""A clock's inputs start at the previous clock's stop. `pair` is the one that it consumes, and
+`released_pair` the one whose kept qubit it frees. Either is -1 if there is none."""
 TIME = np.dtype([("clock", "i8"), ("offset", "i8")])
 """A clock plus picoseconds."""
-INPUT = np.dtype([*TIME.descr, ("has_state", "?")], align=True)
+INPUT = np.dtype([("offset", "i8"), ("clock", "i4"), ("has_state", "?")], align=True)
 """A time that a clock waits for, and whether a qubit's state waits from the one to the other."""
 
-PENDING = -1
-"""The clock of a task that has no time yet."""
-STATE = np.dtype(
-    [
-        *((name, "i8") for name in ("clock_count", "input_count", "tolerance", "protocol_time")),
-        ("path_length", "i8"),
-        ("prefetch", "?"),
-        ("has_long_preparation", "?"),
-        ("has_mean_times", "?"),
-        ("needs_mean_times", "?"),
-    ],
-    align=True,
-)
-PATH = np.dtype([("clock", "i8"), ("gap", "i8"), ("deviation", "f8"), ("overlap", "f8")])
-"""A clock that a later one waits for. Between the two are `gap` picoseconds and some pairs, whose
-largest standard deviation is `deviation`. Their rough time exceeds the real one by `overlap`."""
-PROGRESS = np.dtype(
-    [
-        *((name, "i8") for name in ("depth", "preparation_time", "lead", "ready_offset")),
-        *((name, "i8") for name in ("remaining_time", "max_offset")),
-        *((name, "f8") for name in ("deadline", "block_deadline", "use_time")),
-        *((name, "f8") for name in ("earliest_start", "latest_start")),
-        *((name, "i4") for name in ("cursor", "next_release", "first_release", "ready_clock")),
-        ("is_preparation", "?"),
-    ],
-    align=True,
-)
-"""By task, in picoseconds.
-
-- `depth`: the longest chain of pending tasks up to its end.
-- `preparation_time`: the longest chain of preparations up to its end.
-- `lead`: how long before its clock it may start.
-- `deadline`: the rough time until which it can wait. `block_deadline` is the earliest among it and
-  its pending ancestors.
-- `use_time`: the rough start of the task or, for a preparation, of the last task that uses it.
-- `earliest_start`: its rough start if it had a clock of its own.
-- `latest_start`: for a preparation, the last rough start that delays none of its uses.
-- `ready_clock`, `ready_offset`: a time before which the qubits of its request need not be ready.
-
-The other integer fields serve passes over a block and a linked list."""
+_STATE = np.dtype([(name, "i8") for name in ("clock_count", "input_count", "horizon")])
+_NEVER = 1 << 62
+_MAX_SCANNED_INPUT_COUNT = 16
 
 
 class Schedule(NamedTuple):
@@ -74,317 +38,260 @@ class Schedule(NamedTuple):
 
     Attributes:
         task_times: `TIME`, the start of each task.
-        request_tasks: int64, the remote tasks in reservation order.
-        rough_times: by request, its consumption in picoseconds if every pair took its mean time.
         clocks: `CLOCK` rows, from clock 0.
         inputs: `INPUT` rows.
-        resolution: the picoseconds of which every input's offset is a multiple.
-        has_long_preparation: if not, the schedule is the same with and without prefetching.
-        needs_mean_times: whether it serves only to measure the requests' mean times.
     """
 
     task_times: Array
-    request_tasks: Array
-    rough_times: Array
     clocks: Array
     inputs: Array
-    resolution: int
-    has_long_preparation: bool = False
-    needs_mean_times: bool = False
+
+    @property
+    def request_clocks(self) -> Array:
+        """The clock of each request, in the order of the link program."""
+        return np.flatnonzero(self.clocks["pair"] >= 0)
+
+    @property
+    def request_pairs(self) -> Array:
+        """The pair of each request, in the order of the link program."""
+        return self.clocks["pair"][self.request_clocks].astype(np.int64)
 
 
-class ClockBuilder(NamedTuple):
-    """The schedule so far, and scratch space.
+class _ClockBuilder(NamedTuple):
+    """The schedule so far. The inputs after the last clock's are those of the next one.
 
     Attributes:
-        clock_times: float64, each clock's rough time, which includes the delays of earlier blocks.
-        mean_times: float64, each clock's mean time, if the requests' times have been measured.
-        pair_times, pair_deviations: by pair, the mean and the standard deviation of its time.
-        last_reads, previous_reads: the inputs that read each clock, as linked lists, latest first.
-        shifts: by dependency, the least time from its first task's clock to its second task's.
-        block: room for three nested blocks.
-        path: `PATH` rows, from the last clock that a search went back from.
+        state: one `_STATE` row. No task or request needs more notice than `horizon`.
+        open_inputs: by clock, the index of the open input that reads it, if there is one.
+        last_reads: by clock, the last input of an existing clock that reads it.
+        known_times: `TIME` by clock: the clock is at least the offset after that other clock, which
+            is the last of its consumptions within the horizon. Without one, the offset is `_NEVER`.
     """
 
     state: Array
-    graph: TaskGraph
     schedule: Schedule
-    progress: Array
-    clock_times: Array
-    mean_times: Array
-    pair_times: Array
-    pair_deviations: Array
+    open_inputs: Array
     last_reads: Array
-    previous_reads: Array
-    shifts: Array
-    block: Array
-    stack: Array
-    path: Array
+    known_times: Array
 
 
 @inline_int64_kernel
-def get_rows(graph: TaskGraph, task: int) -> slice:
-    """Return the task's rows of `graph.dependencies`."""
-    return slice(graph.dependency_offsets[task], graph.dependency_offsets[task + 1])
+def _get_first_open_input(builder: _ClockBuilder) -> int:
+    return int(builder.schedule.clocks[builder.state[0].clock_count - 1].input_stop)
 
 
 @inline_int64_kernel
-def _get_input_rows(schedule: Schedule, clock: int) -> slice:
-    return slice(schedule.clocks[clock - 1].input_stop, schedule.clocks[clock].input_stop)
+def _get_open_rows(builder: _ClockBuilder) -> slice:
+    return slice(_get_first_open_input(builder), builder.state[0].input_count)
 
 
 @inline_int64_kernel
-def get_min_offset(builder: ClockBuilder, clock: int) -> int:
-    """Return the least offset of an input that reads `clock`."""
-    return int(builder.state[0].protocol_time * (builder.schedule.clocks[clock].request >= 0))
+def _append_input(builder: _ClockBuilder, clock: int, offset: int, has_state: bool) -> None:
+    row = builder.schedule.inputs[builder.state[0].input_count]
+    row.clock, row.offset, row.has_state = clock, offset, has_state
+    builder.state[0].input_count += 1
 
 
 @int64_kernel
-def add_input(builder: ClockBuilder, clock: int, offset: int, has_state: bool) -> None:
+def _add_input(builder: _ClockBuilder, clock: int, offset: int, has_state: bool) -> None:
     """Make the next clock wait for a time."""
-    state, inputs = builder.state[0], builder.schedule.inputs
-    first_input = builder.schedule.clocks[state.clock_count - 1].input_stop
-    index = builder.last_reads[clock]
-    if index >= first_input:
-        inputs[index].offset = max(inputs[index].offset, offset)
-        return
-    builder.previous_reads[state.input_count], builder.last_reads[clock] = index, state.input_count
-    inputs[state.input_count].clock, inputs[state.input_count].offset = clock, offset
-    inputs[state.input_count].has_state = has_state
-    state.input_count += 1
+    index, count = builder.open_inputs[clock], builder.state[0].input_count
+    row = builder.schedule.inputs[index]
+    if _get_first_open_input(builder) <= index < count and row.clock == clock:
+        row.offset, row.has_state = max(row.offset, offset), row.has_state or has_state
+    else:
+        builder.open_inputs[clock] = count
+        _append_input(builder, clock, offset, has_state)
 
 
 @int64_kernel
-def find_latest_input(builder: ClockBuilder, clock: int) -> tuple[int, int]:
-    """Return the clock and the offset of the input of `clock` whose rough time is latest."""
-    latest, latest_offset = 0, 0
-    for source in builder.schedule.inputs[_get_input_rows(builder.schedule, clock)]:
-        time = builder.clock_times[source.clock] + source.offset
-        if time >= builder.clock_times[latest] + latest_offset:
-            latest, latest_offset = source.clock, source.offset
-    return latest, latest_offset
+def _require_notice(builder: _ClockBuilder, notice: int) -> None:
+    """Make the next clock wait for `notice` after each consumption that its inputs depend on."""
+    for row in builder.schedule.inputs[_get_open_rows(builder)]:
+        known = builder.known_times[row.clock]
+        if known.offset + row.offset < notice:
+            _add_input(builder, known.clock, notice, False)
 
 
 @int64_kernel
-def add_clock(builder: ClockBuilder, request: int, released_task: int) -> int:
-    """Return a new clock, whose inputs are rounded up to the resolution.
-
-    A block's clock is first moved back to the tick before its latest input. Its tasks add the
-    remainder again, so that a long series of blocks does not add up rounding errors.
-    """
-    state, resolution = builder.state[0], builder.schedule.resolution
+def _close_clock(builder: _ClockBuilder, pair: int, released_pair: int) -> int:
+    """Return a new clock with the open inputs, which is known only when it happens."""
+    state = builder.state[0]
+    for index in range(_get_first_open_input(builder), state.input_count):
+        builder.last_reads[builder.schedule.inputs[index].clock] = index
     clock = int(state.clock_count)
     row = builder.schedule.clocks[clock]
-    row.input_stop, row.request, row.released_task = state.input_count, request, released_task
+    row.input_stop, row.pair, row.released_pair = state.input_count, pair, released_pair
+    builder.known_times[clock].clock, builder.known_times[clock].offset = clock, 0
     state.clock_count += 1
-    latest, offset = find_latest_input(builder, clock)
-    remainder = offset % resolution if request < 0 and released_task < 0 else 0
-    builder.clock_times[clock] = builder.clock_times[latest] + (offset - remainder)
-    builder.mean_times[clock] = 0
-    for source in builder.schedule.inputs[_get_input_rows(builder.schedule, clock)]:
-        source.offset += (remainder - source.offset) % resolution - remainder
-        mean_time = builder.mean_times[source.clock] + source.offset
-        builder.mean_times[clock] = max(builder.mean_times[clock], mean_time)
     return clock
 
 
-@inline_int64_kernel
-def discard_inputs(builder: ClockBuilder) -> None:
-    """Remove the inputs that were added since the last clock."""
-    state, schedule = builder.state[0], builder.schedule
-    while state.input_count > schedule.clocks[state.clock_count - 1].input_stop:
-        state.input_count -= 1
-        clock = schedule.inputs[state.input_count].clock
-        builder.last_reads[clock] = builder.previous_reads[state.input_count]
-
-
-@inline_int64_kernel
-def _find_input(builder: ClockBuilder, earlier: int, later: int) -> int:
-    """Return the input through which clock `later` waits for `earlier`, or -1."""
-    clocks, index = builder.schedule.clocks, int(builder.last_reads[earlier])
-    while index >= clocks[later].input_stop:
-        index = builder.previous_reads[index]
-    return index if index >= clocks[later - 1].input_stop else -1
+@int64_kernel
+def _add_join(builder: _ClockBuilder) -> int:
+    """Return a new clock that is the latest of the open inputs, and find when it is known."""
+    state, inputs = builder.state[0], builder.schedule.inputs[_get_open_rows(builder)]
+    clock = _close_clock(builder, -1, -1)
+    for row in inputs:
+        known = builder.known_times[row.clock]
+        if known.offset + row.offset < state.horizon:
+            _add_input(builder, known.clock, known.offset + row.offset, False)
+    known, consumptions = builder.known_times[clock], builder.schedule.inputs[_get_open_rows(builder)]
+    known.offset = _NEVER
+    for row in consumptions:
+        known.clock, known.offset, row.offset = row.clock, min(known.offset, row.offset), 0
+    if len(consumptions) > 1:
+        known.clock = _close_clock(builder, -1, -1)
+    state.input_count = _get_first_open_input(builder)
+    return clock
 
 
 @int64_kernel
-def collect_block(builder: ClockBuilder, root: int, start: int) -> slice:
-    """Put `root` and its pending ancestors in `block[start:]` in dependency order."""
-    keep_code_compact()
-    graph, stack, progress = builder.graph, builder.stack, builder.progress
-    stack[0], stack_size, stop = root, 1, start
-    while stack_size:
-        task = stack[stack_size - 1]
-        index = graph.dependency_offsets[task] + progress[task].cursor
-        progress[task].cursor += 1  # A task with a positive cursor is in the block.
-        if index == graph.dependency_offsets[task + 1]:
-            builder.block[stop] = task
-            stop, stack_size = stop + 1, stack_size - 1
-            continue
-        row = graph.dependencies[index]
-        is_pending = builder.schedule.task_times[row.before].clock == PENDING
-        if is_pending and progress[row.before].cursor == 0:
-            stack[stack_size] = row.before
-            stack_size += 1
-    for task in builder.block[start:stop]:
-        progress[task].cursor = 0
-    return slice(start, stop)
+def _find_input(builder: _ClockBuilder, earlier: int, later: int) -> int:
+    """Return the input through which clock `later` waits for `earlier`, or -1 if none is found."""
+    clocks, last_read = builder.schedule.clocks, int(builder.last_reads[earlier])
+    start, stop = int(clocks[later - 1].input_stop), int(clocks[later].input_stop)
+    if start <= last_read < stop:
+        return last_read
+    for index in range(start, min(stop, start + _MAX_SCANNED_INPUT_COUNT)):
+        if builder.schedule.inputs[index].clock == earlier:
+            return index
+    return -1
 
 
 @int64_kernel
-def find_covering_clock(builder: ClockBuilder, block: Array) -> int:
-    """Return the clock of a predecessor of `block` that never ends before the others, or -1."""
-    keep_code_compact()
-    graph, times, latest, latest_end = builder.graph, builder.schedule.task_times, 0, 0
-    for task in block:
-        for row in graph.dependencies[get_rows(graph, task)]:
-            clock, end = times[row.before].clock, times[row.before].offset + row.offset
-            if (clock, end) > (latest, latest_end):
-                latest, latest_end = clock, end
-    for task in block:
-        for row in graph.dependencies[get_rows(graph, task)]:
-            clock, end = times[row.before].clock, times[row.before].offset + row.offset
-            if PENDING != clock != latest:
-                index = _find_input(builder, clock, latest)
-                if index < 0 or end > builder.schedule.inputs[index].offset + latest_end:
-                    return -1
-    return latest
+def _reuse_clock(builder: _ClockBuilder, task: int, lead: int) -> bool:
+    """Give `task` the time of an open input that is never before the others, if there is one."""
+    inputs = builder.schedule.inputs[_get_open_rows(builder)]
+    latest = inputs[0]
+    for row in inputs:
+        latest = row if row.clock > latest.clock else latest
+    if builder.known_times[latest.clock].offset + latest.offset < lead:
+        return False
+    for row in inputs:
+        if row.clock != latest.clock:
+            index = _find_input(builder, row.clock, latest.clock)
+            if index < 0 or builder.schedule.inputs[index].offset + latest.offset < row.offset:
+                return False
+    for row in inputs:
+        if row.clock != latest.clock and row.has_state:
+            builder.schedule.inputs[_find_input(builder, row.clock, latest.clock)].has_state = True
+    time = builder.schedule.task_times[task]
+    time.clock, time.offset = latest.clock, latest.offset
+    builder.state[0].input_count = _get_first_open_input(builder)
+    return True
 
 
 @int64_kernel
-def add_block_inputs(builder: ClockBuilder, block: Array) -> None:
-    """Make the next clock wait for the predecessors of `block`, as far as its tasks need them.
-
-    Each task's `offset` becomes its start if only the tasks of `block` delay it.
-    """
-    keep_code_compact()
-    times = builder.schedule.task_times
-    for task in block:
-        dependencies, start = (
-            builder.graph.dependencies[get_rows(builder.graph, task)],
-            -builder.progress[task].lead,
-        )
-        for row in dependencies:
-            if times[row.before].clock == PENDING:
-                start = max(start, times[row.before].offset + row.offset)
-        times[task].offset = start
-        for row in dependencies:
-            before = times[row.before]
-            if before.clock != PENDING and row.offset != ORDER_ONLY:
-                offset = before.offset + row.offset - start
-                offset = max(offset, get_min_offset(builder, before.clock))
-                add_input(builder, before.clock, offset, False)
+def _add_task_inputs(builder: _ClockBuilder, graph: TaskGraph, timers: Array, task: int) -> None:
+    times, lead, timer = builder.schedule.task_times, graph.tasks[task].lead, timers[task]
+    for row in graph.dependencies[get_dependency_rows(graph, task)]:
+        before = times[row.before]
+        _add_input(builder, before.clock, before.offset + row.offset, row.has_state)
+    if timer.pair != NO_TIMER or len(builder.schedule.inputs[_get_open_rows(builder)]) == 0:
+        clock = times[graph.requests[timer.pair].task].clock if timer.pair >= 0 else 0
+        _add_input(builder, clock, timer.delay, False)
+    for row in builder.schedule.inputs[_get_open_rows(builder)]:
+        if row.clock == 0 or builder.schedule.clocks[row.clock].pair >= 0:
+            row.offset = max(row.offset, lead)
 
 
-@int64_kernel
-def start_block(builder: ClockBuilder, block: Array, clock: int) -> None:
-    """Start each task of `block` as soon after `clock` as its predecessors allow."""
-    keep_code_compact()
-    graph, times = builder.graph, builder.schedule.task_times
-    # A clock below the protocol time follows no pair, so its rough time is exact.
-    max_lead = max(builder.clock_times[clock], 0.0) * (builder.schedule.clocks[clock].request < 0)
-    for task in block:
-        start = -int(min(builder.progress[task].lead, max_lead))
-        for index in range(graph.dependency_offsets[task], graph.dependency_offsets[task + 1]):
-            row = graph.dependencies[index]
-            if row.offset == ORDER_ONLY:
-                continue
-            before, builder.shifts[index] = times[row.before], 0
-            if before.clock != clock:
-                source = builder.schedule.inputs[_find_input(builder, before.clock, clock)]
-                builder.shifts[index] = source.offset
-                source.has_state |= row.has_state
-            start = max(start, before.offset + row.offset - builder.shifts[index])
-        times[task].clock, times[task].offset = clock, start
-
-
-@int64_kernel
-def postpone_preparations(builder: ClockBuilder, block: Array, max_offset: int) -> None:
-    """Move preparations that are early for a last task of `block` at `max_offset`.
-
-    `postpone_tasks` comes too late for one that a further use reads from another clock.
-    """
-    keep_code_compact()
-    times, progress = builder.schedule.task_times, builder.progress
-    for task in block:
-        progress[task].max_offset = max_offset
-    for task in block[::-1]:
-        own, time = progress[task], times[task]
-        offset = own.max_offset
-        excess = builder.clock_times[time.clock] + offset - own.latest_start
-        if excess > 1:
-            unit = max(builder.state[0].protocol_time, builder.schedule.resolution)
-            offset -= math.ceil(excess / unit) * unit
-        if own.is_preparation and offset > time.offset + builder.state[0].tolerance:
-            time.offset = offset
-        for row in builder.graph.dependencies[get_rows(builder.graph, task)]:
-            before = progress[row.before]
-            before.max_offset = min(before.max_offset, time.offset - max(row.offset, 0))
-
-
-@int64_kernel
-def try_block(builder: ClockBuilder, block: Array, clock: int, max_lateness: float) -> bool:
-    """Start `block` on `clock`, or for -1 on a new clock with the inputs that were just added.
-
-    Returns False and leaves `block` pending if a task would miss its deadline by over
-    `max_lateness`.
-    """
-    keep_code_compact()
-    times, is_new = builder.schedule.task_times, clock < 0
-    clock = add_clock(builder, -1, -1) if is_new else clock
-    start_block(builder, block, clock)
-    lateness = -np.inf
-    for task in block:
-        start = builder.clock_times[clock] + times[task].offset
-        lateness = max(lateness, start - builder.progress[task].deadline)
-    if lateness <= max_lateness + 1:  # Rough times are not whole picoseconds.
-        postpone_preparations(builder, block, times[block[-1]].offset)
-        return True
-    for task in block:
-        times[task].clock = PENDING
-    if is_new:
-        builder.state[0].clock_count -= 1
-        discard_inputs(builder)
-    return False
-
-
-@leaf_kernel
-def _move_to_latest_starts(
-    graph: TaskGraph, times: Array, shifts: Array, is_moved: Array, latest_starts: Array
+@kernel
+def _assign_clocks(
+    builder: _ClockBuilder,
+    graph: TaskGraph,
+    sequence: Array,
+    releases: tuple[Array, Array],
+    timers: Array,
+    notice: int,
 ) -> None:
-    for task in range(len(times) - 1, -1, -1):
-        if is_moved[task]:
-            times[task].offset = latest_starts[task]
-        for index in range(graph.dependency_offsets[task], graph.dependency_offsets[task + 1]):
-            before, offset = graph.dependencies[index].before, graph.dependencies[index].offset
-            if offset != ORDER_ONLY:
-                latest = times[task].offset + shifts[index] - offset
-                latest_starts[before] = min(latest_starts[before], latest)
+    times, (released_pairs, release_offsets) = builder.schedule.task_times, releases
+    for task in sequence:
+        row, time = graph.tasks[task], times[task]
+        _add_task_inputs(builder, graph, timers, task)
+        if row.pair >= 0:
+            _require_notice(builder, notice)
+            time.clock = _close_clock(builder, row.pair, -1)
+        elif not _reuse_clock(builder, task, row.lead):
+            _require_notice(builder, row.lead)
+            time.clock = _add_join(builder)
+        for pair in released_pairs[release_offsets[task + 1] : release_offsets[task + 2]]:
+            # The first input, which is the only measured one, is the start of the qubit's stay.
+            _append_input(builder, times[graph.requests[pair].task].clock, 0, True)
+            _append_input(builder, time.clock, time.offset + row.duration, False)
+            known = builder.known_times[time.clock]
+            if known.offset + time.offset + row.duration < notice:
+                _append_input(builder, known.clock, notice, False)
+            _close_clock(builder, -1, pair)
 
 
-@leaf_kernel
-def _enforce_dependencies(
-    dependencies: Array, times: Array, shifts: Array, is_moved: Array
-) -> None:
-    for index, row in enumerate(dependencies):
-        if is_moved[row.after] and row.offset != ORDER_ONLY:
-            start = times[row.before].offset + row.offset - shifts[index]
-            times[row.after].offset = max(times[row.after].offset, start)
+@kernel
+def find_last_requests(graph: TaskGraph, ranks: Array, timers: Array) -> Array:
+    """Return by task the highest of the pairs' `ranks` that it is or depends on, or -1.
 
-
-def postpone_tasks(builder: ClockBuilder, is_used: Array) -> None:
-    """Move each preparation and local task that is not urgent as late as no other task notices.
-
-    An unused preparation does not hold back its predecessors, but follows them at once.
+    Raises:
+        ValueError: a request depends on itself or on one of a higher rank.
     """
-    graph, times, shifts = builder.graph, builder.schedule.task_times, builder.shifts
-    tasks, is_preparation = graph.tasks, builder.progress["is_preparation"]
-    is_moved = (tasks["pair"] < 0) & ~(tasks["is_urgent"] | tasks["is_exact"])
-    is_moved |= is_preparation & is_used
-    latest_starts = np.full(len(tasks), np.iinfo(np.int64).max)
-    if (is_unused := is_preparation & ~is_used).any():
-        offsets = times["offset"][is_unused]
-        _move_to_latest_starts(graph, times, shifts, is_moved | is_unused, latest_starts.copy())
-        times["offset"][is_unused] = offsets
-        _enforce_dependencies(graph.dependencies, times, shifts, is_unused)
-    _move_to_latest_starts(graph, times, shifts, is_moved, latest_starts)
+    last_ranks = np.empty(len(graph.tasks), np.int32)
+    for task, row in enumerate(graph.tasks):
+        rank = ranks[timers[task].pair] if timers[task].pair >= 0 else -1
+        for dependency in graph.dependencies[get_dependency_rows(graph, task)]:
+            rank = max(rank, last_ranks[dependency.before])
+        if row.pair >= 0 and rank >= ranks[row.pair]:
+            raise ValueError("the policy's order puts a request before one that it waits for")
+        last_ranks[task] = ranks[row.pair] if row.pair >= 0 else rank
+    return last_ranks
+
+
+@kernel
+def _find_used_clocks(schedule: Schedule) -> Array:
+    clocks, is_used = schedule.clocks, np.zeros(len(schedule.clocks), np.bool_)
+    is_used[0] = True
+    for time in schedule.task_times:
+        is_used[time.clock] = True
+    for clock in range(len(clocks) - 1, 0, -1):
+        is_used[clock] |= clocks[clock].released_pair >= 0
+        for row in schedule.inputs[clocks[clock - 1].input_stop : clocks[clock].input_stop]:
+            is_used[row.clock] |= is_used[clock]
+    return is_used
+
+
+def select_clocks(schedule: Schedule, order: Array) -> Schedule:
+    """Return `schedule` with only the clocks in `order`, numbered by their index in it."""
+    new_clocks = np.zeros(len(schedule.clocks), np.int32)
+    new_clocks[order] = np.arange(len(order))
+    clocks, task_times = schedule.clocks.take(order), schedule.task_times.copy()
+    counts = np.diff(schedule.clocks["input_stop"], prepend=0)[order]
+    owners, ranks = enumerate_members(counts)
+    inputs = schedule.inputs.take((clocks["input_stop"] - counts)[owners] + ranks)
+    for times in (inputs, task_times):
+        times["clock"] = new_clocks[times["clock"]]
+    clocks["input_stop"] = np.cumsum(counts)
+    return Schedule(task_times, clocks, inputs)
+
+
+def assign_clocks(graph: TaskGraph, policy: Policy) -> Schedule:
+    """Return the schedule in which each task directly follows the last request that it needs."""
+    task_count, pair_count, timers = len(graph.tasks), len(graph.requests), policy.task_timers
+    keys = 2 * find_last_requests(graph, np.argsort(policy.order), timers) + 2
+    keys[graph.requests["task"]] -= 1
+    clock_capacity = 2 * task_count + pair_count + 1
+    input_capacity = 4 * (len(graph.dependencies) + task_count) + 3 * pair_count
+    builder = _ClockBuilder(
+        np.array([(1, 0, max(policy.notice, graph.tasks["lead"].max()))], _STATE),
+        Schedule(
+            np.zeros(task_count, TIME),
+            np.empty(clock_capacity, CLOCK),
+            np.empty(input_capacity, INPUT),
+        ),
+        np.zeros(clock_capacity, np.int32),
+        np.full(clock_capacity, -1, np.int32),
+        np.empty(clock_capacity, TIME),
+    )
+    builder.schedule.clocks[0], builder.known_times[0] = (0, -1, -1), (0, _NEVER)
+    sequence = sort_by_key(keys, 2 * pair_count + 1)[0]
+    releases = sort_by_key(graph.requests["release_task"] + 1, task_count + 1)
+    _assign_clocks(builder, graph, sequence, releases, timers, policy.notice)
+    clock_count = builder.state[0]["clock_count"]
+    schedule = builder.schedule._replace(clocks=builder.schedule.clocks[:clock_count])
+    return select_clocks(schedule, np.flatnonzero(_find_used_clocks(schedule)))

@@ -9,9 +9,9 @@ from collections import deque
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.routes import Routes
-from qpunet.compiler.schedule.clocks import Schedule
+from qpunet.compiler.schedule.clocks import Schedule, select_clocks
+from qpunet.compiler.schedule.tasks import TaskGraph
 from qpunet.kernels.jit import kernel
 
 _REGION_SIZE = 64
@@ -22,51 +22,28 @@ _MAX_MEASURED_COUNT = 7
 
 @kernel
 def _assign_runs(
-    schedule: Schedule, tasks: Array, routes: tuple[Array, Array], classes: Array, distance: int
+    schedule: Schedule, routes: tuple[Array, Array], anchors: Array, classes: Array, distance: int
 ) -> Array:
     """Return the first possible run of each clock. The runs cycle through the `classes`."""
     (route_offsets, route_qpus), clocks, class_count = routes, schedule.clocks, classes.max() + 1
     runs, qpu_runs = np.zeros(len(clocks), np.int64), np.zeros(route_qpus.max() + 1, np.int64)
+    pair_runs = np.zeros(len(anchors), np.int64)
     for clock in range(1, len(clocks)):
         row, run = clocks[clock], runs[max(clock - distance, 0)]
         for source in schedule.inputs[clocks[clock - 1].input_stop : row.input_stop]:
             run = max(run, runs[source.clock])
-        qpus = route_qpus[:0]
-        task = schedule.request_tasks[row.request] if row.request >= 0 else row.released_task
-        if task >= 0:
-            qpus = route_qpus[route_offsets[tasks[task].pair] : route_offsets[tasks[task].pair + 1]]
+        if row.pair >= 0 and anchors[row.pair] >= 0:
+            run = max(run, pair_runs[anchors[row.pair]])
+        pair = max(row.pair, row.released_pair)
+        qpus = route_qpus[route_offsets[pair] : route_offsets[pair + 1] if pair >= 0 else 0]
         for qpu in qpus:
             run = max(run, qpu_runs[qpu])
         runs[clock] = run + (classes[clock] - run) % class_count
         for qpu in qpus:
             qpu_runs[qpu] = runs[clock]
+        if row.pair >= 0:
+            pair_runs[row.pair] = runs[clock]
     return runs
-
-
-def _group_by_class(
-    schedule: Schedule, tasks: Array, routes: Routes, classes: Array, distance: int
-) -> Schedule:
-    runs = _assign_runs(schedule, tasks, (routes.offsets, routes.qpus), classes, distance)
-    order = np.argsort(runs, kind="stable")
-    new_clocks = np.empty_like(order)
-    new_clocks[order] = np.arange(len(order))
-    clocks, task_times = schedule.clocks.take(order), schedule.task_times.copy()
-    counts = np.diff(schedule.clocks["input_stop"], prepend=0)[order]
-    owners, ranks = enumerate_members(counts)
-    inputs = schedule.inputs.take((clocks["input_stop"] - counts)[owners] + ranks)
-    for times in (inputs, task_times):
-        times["clock"] = new_clocks[times["clock"]]
-    is_request = clocks["request"] >= 0
-    requests = clocks["request"][is_request]
-    clocks["input_stop"] = np.cumsum(counts)
-    clocks["request"][is_request] = np.arange(len(requests))
-    return schedule._replace(
-        task_times=task_times,
-        request_tasks=schedule.request_tasks[requests],
-        rough_times=schedule.rough_times[requests],
-        clocks=clocks,
-        inputs=inputs,
-    )
 
 
 def _find_regions(links: Array, qpu_count: int) -> Array:
@@ -93,25 +70,34 @@ def _find_shapes(schedule: Schedule) -> Array:
         np.diff(np.append(0, np.cumsum(mask))[clocks["input_stop"]], prepend=0)
         for mask in (has_state, ~has_state)
     )
-    has_claims = (clocks["request"] >= 0) | (clocks["released_task"] >= 0)
+    has_claims = (clocks["pair"] >= 0) | (clocks["released_pair"] >= 0)
     sizes = np.minimum(measured_counts, _MAX_MEASURED_COUNT) + has_claims * (
         _MAX_MEASURED_COUNT + 1
     )
     return np.asarray(2 * sizes + (other_counts > 0))
 
 
-def group_steps(schedule: Schedule, tasks: Array, routes: Routes) -> Schedule:
-    """Return `schedule` with its clocks and requests renumbered. `routes` is in pair order."""
-    if len(schedule.request_tasks) == 0:
+def group_steps(schedule: Schedule, graph: TaskGraph, routes: Routes, anchors: Array) -> Schedule:
+    """Return `schedule` with its clocks renumbered.
+
+    Args:
+        routes: in the order of pairs.
+        anchors: by pair, a pair whose request must stay before its own, or a negative number.
+    """
+
+    def group_by_class(schedule: Schedule, classes: Array, distance: int) -> Schedule:
+        runs = _assign_runs(schedule, (routes.offsets, routes.qpus), anchors, classes, distance)
+        return select_clocks(schedule, np.argsort(runs, kind="stable"))
+
+    if len(anchors) == 0:
         return schedule
-    task_qpus = tasks["qpus"][:, 0]
+    task_qpus = graph.tasks["qpu"]
     if (qpu_count := int(task_qpus.max()) + 1) > _REGION_SIZE:
-        regions = np.zeros(len(schedule.clocks), np.int64)
-        task_regions = _find_regions(routes.links, qpu_count)[task_qpus]
-        np.maximum.at(regions, schedule.task_times["clock"], task_regions)
-        owners = schedule.clocks["released_task"]
-        regions = np.where(owners >= 0, task_regions[owners], regions)
-        schedule = _group_by_class(
-            schedule, tasks, routes, regions, _REGION_STEPS_PER_QPU * qpu_count
+        regions, qpu_regions = np.zeros(len(schedule.clocks), np.int64), _find_regions(
+            routes.links, qpu_count
         )
-    return _group_by_class(schedule, tasks, routes, _find_shapes(schedule), _SHAPE_STEPS)
+        np.maximum.at(regions, schedule.task_times["clock"], qpu_regions[task_qpus])
+        pairs = schedule.clocks["released_pair"]
+        regions = np.where(pairs >= 0, qpu_regions[graph.requests["qpus"][pairs, 0]], regions)
+        schedule = group_by_class(schedule, regions, _REGION_STEPS_PER_QPU * qpu_count)
+    return group_by_class(schedule, _find_shapes(schedule), _SHAPE_STEPS)

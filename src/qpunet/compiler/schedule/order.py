@@ -1,7 +1,12 @@
-"""Chooses the order in which requests reserve their slots.
+"""Chooses the order in which requests reserve their slots, by an event simulation.
 
-The order comes from list scheduling over `LANE_COUNT` fixed samples of the slots' free times. Those
-only rank the requests: every shot draws its own.
+The simulation keeps `LANE_COUNT` fixed samples of every time, and its events happen at their means.
+A ready request starts as soon as all QPUs on its route have a free slot. Priorities only choose
+among the requests that can start, so no slot is idle beside a request that could use it.
+
+A request that keeps a communication qubit overtakes earlier ones of the circuit only if each of
+those still has enough qubits. The first request of the circuit that is left can therefore always
+start, and every order is free of deadlock.
 """
 
 import heapq
@@ -11,234 +16,302 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.routes import Routes
-from qpunet.compiler.schedule.fresh_tasks import (
-    CRITICAL_PATH,
-    FRESH_MARGIN,
-    UNKNOWN_REQUEST,
-    compute_earliest_starts,
-    find_fresh_tasks,
-)
-from qpunet.compiler.schedule.slots import Pools
-from qpunet.compiler.schedule.tasks import ORDER_ONLY, PICOSECONDS, TaskGraph
+from qpunet.compiler.schedule.durations import PICOSECONDS
+from qpunet.compiler.schedule.slots import list_hold_times
+from qpunet.compiler.schedule.tasks import TaskGraph
 from qpunet.engine.pools import replace_earliest
 from qpunet.engine.streams import draw_words, to_coarse_exponential
 from qpunet.engine.timeline_format import LANE_COUNT
-from qpunet.kernels.jit import inline_int64_kernel, kernel
-from qpunet.kernels.simd import Vector, broadcast, convert, load, sum_lanes
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
+from qpunet.kernels.simd import Vector, convert, load, store, sum_lanes
 from qpunet.kernels.sorting import sort_by_key
 
-_PRIORITY_WEIGHT = 1 / 3
-"""How much a request's depth in the circuit counts against its start time; see
-journal/scheduler.md."""
-_MAX_DEFERRAL_COUNT = 16
-"""Bounds how often a request returns to the queue, which keeps the work linear."""
-QUEUE_MARGIN = 4.0
-"""How long before its slots are expected to be free a request should be ready, in standard
-deviations of its pair's time. It exceeds `FRESH_MARGIN` because idle slots cost more if a qubit
-that is already in use waits for the request. See journal/bug-preparation-before-queue.md."""
+_CLAIM = np.dtype([("hold_time", "f4"), ("pair", "i4"), ("pool", "i4"), ("count", "i4")])
+"""The slots that a request takes from a pool. A negative `hold_time` keeps one of them."""
+_FREE_TIME_TYPE = np.float32
 
 
-class RequestOrder(NamedTuple):
-    """The remote tasks in reservation order, and the rough start of every task in picoseconds.
+class _Pools(NamedTuple):
+    """Pool p has the slots `offsets[p]:offsets[p + 1]`, by which three of the arrays are indexed.
 
-    A remote task starts when its pair is consumed.
-    `ready_times` has, by request, the rough time at which its fresh qubits should be prepared.
-    `is_postponed` marks the tasks whose requests start late because their results are needed late.
-    A request's ready time is measured from a request on its own critical path in `paths` or, if it
-    is postponed, on that of its entry of `reference_tasks` in `unpostponed_paths`.
+    Attributes:
+        free_times: for each slot, `LANE_COUNT` seconds. They ascend in each lane of a pool.
+        kept_pairs: the first `kept_counts[p]` are the pairs that keep a slot, in descending order.
+        cursors: at slot k, the first of the pool's `demands` whose request has not started and
+            leaves no room for k + 1 qubits that later requests keep.
+        claims: `_CLAIM` rows. Those of pair r are `claim_offsets[r]:claim_offsets[r + 1]`.
+        demands: shape (claim_count, 2), by pool and in circuit order: each claim's pair, and the
+            slots that are in use with it in that order.
     """
-
-    request_tasks: Array
-    rough_times: Array
-    ready_times: Array
-    is_postponed: Array
-    paths: Array
-    unpostponed_paths: Array
-    reference_tasks: Array
-
-
-class _Slots(NamedTuple):
-    """QPU q has the rows `offsets[q]:offsets[q + 1]` of `free_times`, ascending in each lane."""
 
     offsets: Array
     free_times: Array
-    route_offsets: Array
-    route_qpus: Array
-    route_slot_counts: Array
+    kept_counts: Array
+    kept_pairs: Array
+    cursors: Array
+    claims: Array
+    claim_offsets: Array
+    demands: Array
+    demand_offsets: Array
+    is_started: Array
+
+
+@inline_int64_kernel
+def _get_claim_rows(pools: _Pools, pair: int) -> slice:
+    return slice(pools.claim_offsets[pair], pools.claim_offsets[pair + 1])
+
+
+@int64_kernel
+def _can_keep_slot(pools: _Pools, pool: int, pair: int) -> bool:
+    """Return whether every earlier request of the circuit could still start if `pair` kept one."""
+    first, size = pools.offsets[pool], pools.offsets[pool + 1] - pools.offsets[pool]
+    count, stop = pools.kept_counts[pool], pools.demand_offsets[pool + 1]
+    for level in range(count + 1):
+        # This is the pair at `level` after inserting `pair` into the descending list.
+        keeper = max(pair, pools.kept_pairs[first + level]) if level < count else pair
+        keeper = min(keeper, pools.kept_pairs[first + level - 1]) if level else keeper
+        cursor = pools.cursors[first + level]
+        while cursor < stop and (
+            pools.is_started[pools.demands[cursor, 0]] or pools.demands[cursor, 1] < size - level
+        ):
+            cursor += 1
+        pools.cursors[first + level] = cursor
+        if cursor < stop and pools.demands[cursor, 0] < keeper:
+            return False
+    return True
+
+
+@int64_kernel
+def _find_blocking_pool(pools: _Pools, pair: int) -> int:
+    """Return a pool whose kept slots keep the request from starting, or -1."""
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        size = pools.offsets[claim.pool + 1] - pools.offsets[claim.pool]
+        if pools.kept_counts[claim.pool] + claim.count > size or (
+            claim.hold_time < 0 and not _can_keep_slot(pools, claim.pool, pair)
+        ):
+            return int(claim.pool)
+    return -1
+
+
+@inline_int64_kernel
+def _load_free_time(pools: _Pools, pool: int, count: int) -> Vector:
+    slot = pools.offsets[pool] + pools.kept_counts[pool] + count - 1
+    return load(pools.free_times, slot * LANE_COUNT)
+
+
+@inline_int64_kernel
+def _return_slot(pools: _Pools, pool: int, time: Vector) -> None:
+    first = pools.offsets[pool]
+    replace_earliest(pools.free_times, first * LANE_COUNT, pools.offsets[pool + 1] - first, time)
+
+
+@int64_kernel
+def _find_start_time(pools: _Pools, pair: int) -> float:
+    time = 0.0
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        time = max(time, sum_lanes(_load_free_time(pools, claim.pool, claim.count)) / LANE_COUNT)
+    return time
+
+
+@int64_kernel
+def _start_request(pools: _Pools, pair: int, times: Array, mean: float, deviation: float) -> None:
+    """Replace the samples `times` of when the request is ready by those of its consumption."""
+    start, draws = load(times, 0), to_coarse_exponential(draw_words(np.uint64(0), pair))
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        start = max(start, _load_free_time(pools, claim.pool, claim.count))
+    end = start + (draws * (LANE_COUNT / sum_lanes(draws)) - 1) * deviation + mean
+    store(times, 0, convert(end, _FREE_TIME_TYPE))
+    pools.is_started[pair] = True
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        for index in range(claim.hold_time < 0, claim.count):
+            _return_slot(pools, claim.pool, end + claim.hold_time * (index == 0))
+        if claim.hold_time < 0:
+            first = pools.offsets[claim.pool]
+            slot = first + pools.kept_counts[claim.pool]
+            while slot > first and pools.kept_pairs[slot - 1] < pair:
+                pools.kept_pairs[slot], slot = pools.kept_pairs[slot - 1], slot - 1
+            pools.kept_pairs[slot] = pair
+            pools.kept_counts[claim.pool] += 1
+
+
+@int64_kernel
+def _release_slot(pools: _Pools, pair: int, times: Array, duration: float) -> int:
+    """Free the qubit that `pair` keeps, `duration` after `times`. Returns its pool, or -1."""
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        if claim.hold_time < 0:
+            _return_slot(pools, claim.pool, load(times, 0) + duration)
+            pools.kept_counts[claim.pool] -= 1
+            first = pools.offsets[claim.pool]
+            for slot in range(first, first + pools.kept_counts[claim.pool]):
+                if pools.kept_pairs[slot] <= pair:
+                    pools.kept_pairs[slot] = pools.kept_pairs[slot + 1]
+            return int(claim.pool)
+    return -1
 
 
 @kernel
-def _count_remaining_layers(tasks: Array, dependencies: Array) -> Array:
-    """Return for each task the most two-qubit operations on a chain that follows it."""
-    counts = np.zeros(len(tasks), np.int32)
-    for row in dependencies[::-1]:
-        is_layer = tasks[row.after].is_two_qubit and row.offset != ORDER_ONLY
-        counts[row.before] = max(counts[row.before], counts[row.after] + is_layer)
-    return counts
-
-
-@inline_int64_kernel
-def _find_start(slots: _Slots, pair: int, ready: float) -> Vector:
-    """Return when the pair's slots are free in each sample, from `ready` on."""
-    start = broadcast(ready)
-    for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
-        row = slots.offsets[slots.route_qpus[entry]] + slots.route_slot_counts[entry] - 1
-        start = max(start, load(slots.free_times, row * LANE_COUNT))
-    return start
-
-
-@inline_int64_kernel
-def _find_bottleneck(slots: _Slots, pair: int) -> tuple[int, bool]:
-    """Return the QPU whose slots for `pair` are free last, and whether it has further slots."""
-    bottleneck, has_more_slots, latest_time = 0, False, -1.0
-    for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
-        qpu = slots.route_qpus[entry]
-        stop = slots.offsets[qpu] + slots.route_slot_counts[entry]
-        time = sum_lanes(load(slots.free_times, (stop - 1) * LANE_COUNT))
-        if time > latest_time:
-            bottleneck, has_more_slots, latest_time = qpu, stop < slots.offsets[qpu + 1], time
-    return bottleneck, has_more_slots
-
-
-@inline_int64_kernel
-def _take_slots(slots: _Slots, pair: int, end: Vector) -> None:
-    for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
-        first, stop = (
-            slots.offsets[slots.route_qpus[entry]],
-            slots.offsets[slots.route_qpus[entry] + 1],
-        )
-        for _ in range(slots.route_slot_counts[entry]):
-            replace_earliest(slots.free_times, first * LANE_COUNT, stop - first, end)
-
-
-@kernel
-def _list_schedule(
+def _simulate_requests(
     graph: TaskGraph,
-    successors: tuple[Array, Array],
-    slots: _Slots,
-    pair_times: Array,
-    pair_deviations: Array,
-    priorities: Array,
-    margin_factors: Array,
-    earliest_starts: Array,
-    reference_tasks: Array,
-) -> RequestOrder:
-    tasks, (successor_rows, successor_offsets) = graph.tasks, successors
-    times, order = earliest_starts.copy(), np.empty(len(pair_times), np.int64)
-    ready_times, paths = np.empty(len(pair_times)), np.zeros(len(tasks), CRITICAL_PATH)
-    last_requests = np.full(len(slots.offsets) - 1, -1)
-    missing_counts, finished = np.empty(len(tasks), np.int32), np.empty(len(tasks), np.int64)
-    queue = [(0.0, 0, 0) for _ in range(0)]  # (rank, task, deferral count)
-    finished_count, request_count = 0, 0
-    for task in range(len(tasks)):
-        paths[task].previous_request = -1
-        missing_counts[task] = graph.dependency_offsets[task + 1] - graph.dependency_offsets[task]
-        if missing_counts[task] == 0:
-            finished[finished_count] = task
-            finished_count += 1
-    while finished_count or queue:
-        if finished_count:
-            finished_count -= 1
-            task = finished[finished_count]
-            paths[task].ready_time = times[task]
-            if tasks[task].pair >= 0:
-                heapq.heappush(queue, (times[task] - priorities[task], task, 0))
+    successors: tuple[Array, Array, Array, Array],
+    pools: _Pools,
+    requests: tuple[Array, Array, Array, Array],
+    seconds_per_picosecond: float,
+) -> Array:
+    """Return the pairs in the order in which their requests start.
+
+    Args:
+        successors: from `sort_by_key`: the dependencies by `before`, and the pairs by
+            `release_task` plus 1.
+        requests: by pair, its priority (the lowest first), an index that is equal only for equal
+            routes, and the mean and standard deviation of its time in picoseconds.
+    """
+    successor_rows, successor_offsets, released_pairs, release_offsets = successors
+    (priorities, route_indices, means, deviations), scale = requests, seconds_per_picosecond
+    missing_counts = graph.dependency_offsets[1:] - graph.dependency_offsets[:-1]
+    finished = [np.int64(task) for task in np.flatnonzero(missing_counts == 0)]
+    # A task has a row of `times` from the end of its first predecessor until it has run.
+    rows, times = np.full(len(graph.tasks), -1), np.zeros((0, LANE_COUNT), _FREE_TIME_TYPE)
+    free_rows, order, count = finished[:0], np.empty(len(priorities), np.int64), 0
+    # Heaps. An event is (time, whether the request is queued, priority, pair). A route's queue has
+    # (priority, pair), and a pool's `blocked` heap has pairs.
+    events = [(0.0, False, 0, 0)][:0]
+    queues = [[(0, 0)][:0] for _ in range(route_indices.max() + 1)]
+    blocked = [finished[:0] for _ in pools.kept_counts]
+    now, changed_pools, started_task = 0.0, finished[:0], -1
+    while finished or events or changed_pools:
+        if finished:
+            task = finished.pop()
+            first, stop = successor_offsets[task], successor_offsets[task + 1]
+            if len(free_rows) <= stop - first:
+                added = np.zeros((len(times) + stop - first + 1, LANE_COUNT), _FREE_TIME_TYPE)
+                free_rows.extend(range(len(times), len(times) + len(added)))
+                times = np.concatenate((times, added))
+            if rows[task] < 0:
+                rows[task] = free_rows.pop()
+            own, pair = times[rows[task]], np.int64(graph.tasks[task].pair)
+            if pair >= 0 and task != started_task:
+                ready_time = np.float64(sum_lanes(load(own, 0)) / LANE_COUNT)
+                heapq.heappush(events, (ready_time, False, priorities[pair], pair))
                 continue
+            for index in successor_rows[first:stop]:
+                row = graph.dependencies[index]
+                if rows[row.after] < 0:
+                    rows[row.after] = free_rows.pop()
+                address, end = rows[row.after] * LANE_COUNT, load(own, 0) + row.offset * scale
+                store(times, address, max(load(times, address), end))
+                missing_counts[row.after] -= 1
+                if missing_counts[row.after] == 0:
+                    finished.append(np.int64(row.after))
+            for keeper in released_pairs[release_offsets[task + 1] : release_offsets[task + 2]]:
+                duration = graph.tasks[task].duration * scale
+                changed_pools.append(_release_slot(pools, keeper, own, duration))
+            store(own, 0, 0.0)
+            free_rows.append(rows[task])
+        elif changed_pools:
+            pool = changed_pools.pop()
+            if pool >= 0 and blocked[pool]:
+                pair = heapq.heappop(blocked[pool])
+                ready_time = sum_lanes(load(times[rows[graph.requests[pair].task]], 0)) / LANE_COUNT
+                heapq.heappush(events, (max(now, ready_time), False, priorities[pair], pair))
         else:
-            rank, task, deferral_count = heapq.heappop(queue)
-            pair = tasks[task].pair
-            starts = _find_start(slots, pair, times[task])
-            start = sum_lanes(starts) / LANE_COUNT
-            if start - priorities[task] > rank and deferral_count < _MAX_DEFERRAL_COUNT:
-                heapq.heappush(queue, (start - priorities[task], task, deferral_count + 1))
+            now, is_queued, priority, pair = heapq.heappop(events)
+            queue = queues[route_indices[pair]]
+            if not is_queued:
+                heapq.heappush(queue, (priority, pair))
+            if not queue or queue[0][1] != pair:
                 continue
-            margin = margin_factors[task] * pair_deviations[pair]
-            is_queued = start - margin > times[task] + pair_times[pair]
-            ready_times[request_count] = start - margin if is_queued else earliest_starts[task]
-            if times[task] == earliest_starts[task] > 0:
-                paths[task].previous_request = UNKNOWN_REQUEST
-            if is_queued:
-                paths[task].ready_time = start - margin
-            if start > times[task] + pair_times[pair]:
-                qpu, paths[task].can_overtake = _find_bottleneck(slots, pair)
-                paths[task].previous_request = last_requests[qpu]
-            for entry in range(slots.route_offsets[pair], slots.route_offsets[pair + 1]):
-                last_requests[slots.route_qpus[entry]] = task
-            times[task], order[request_count] = start + pair_times[pair], task
-            request_count += 1
-            draws = convert(to_coarse_exponential(draw_words(np.uint64(0), pair)), np.float64)
-            duration = (draws - 1.0) * pair_deviations[pair] + pair_times[pair]
-            _take_slots(slots, pair, starts + duration + tasks[task].durations[0])
-        for index in successor_rows[successor_offsets[task] : successor_offsets[task + 1]]:
-            row = graph.dependencies[index]
-            if row.offset != ORDER_ONLY and times[task] + row.offset >= times[row.after]:
-                times[row.after] = times[task] + row.offset
-                previous = task if tasks[task].pair >= 0 else paths[task].previous_request
-                paths[row.after].previous_request = previous
-            missing_counts[row.after] -= 1
-            if missing_counts[row.after] == 0:
-                finished[finished_count] = row.after
-                finished_count += 1
-    return RequestOrder(
-        order, times, ready_times, earliest_starts > 0, paths, paths, reference_tasks
-    )
+            pool = _find_blocking_pool(pools, pair)
+            start = max(_find_start_time(pools, pair), now) if pool < 0 else now
+            if pool >= 0:
+                heapq.heappush(blocked[pool], pair)
+            elif start > now or not is_queued:
+                heapq.heappush(events, (start, True, priority, pair))
+                continue
+            else:
+                started_task = np.int64(graph.requests[pair].task)
+                own = times[rows[started_task]]
+                _start_request(pools, pair, own, means[pair] * scale, deviations[pair] * scale)
+                order[count], count = pair, count + 1
+                finished.append(started_task)
+                for claim in pools.claims[_get_claim_rows(pools, pair)]:
+                    changed_pools.append(np.int64(claim.pool))
+            heapq.heappop(queue)
+            if queue:
+                heapq.heappush(events, (now, True, queue[0][0], queue[0][1]))
+    return order[:count]
 
 
-def _create_slots(routes: Routes, pools: Pools) -> _Slots:
-    """Return free slots. An attempt capacity that limits a QPU counts as another QPU's slots."""
-    sizes = np.maximum(pools.sizes, 1)
-    is_limited = (sizes[1] < sizes[0])[routes.qpus]
-    counts = np.stack([routes.slot_counts, routes.attempt_counts * is_limited], axis=1)
-    entries, is_attempt = np.nonzero(counts)
-    return _Slots(
+def _create_pools(graph: TaskGraph, routes: Routes, slot_counts: Array, scale: float) -> _Pools:
+    """Return free slots. The attempt slots of QPU q are pool `qpu_count + q`."""
+    counts = np.stack([routes.slot_counts, routes.attempt_counts]) * (slot_counts[:, routes.qpus] > 0)
+    entries, is_attempt = np.nonzero(counts.T)
+    hold_times = list_hold_times(graph.requests, routes)[entries] * (1 - is_attempt)
+    claims = np.zeros(len(entries), _CLAIM)
+    claims["hold_time"] = np.where(hold_times < 0, -1, hold_times * scale)
+    claims["pair"], claims["count"] = routes.requests[entries], counts[is_attempt, entries]
+    claims["pool"] = routes.qpus[entries] + is_attempt * slot_counts.shape[1]
+
+    rows, demand_offsets = sort_by_key(claims["pool"].copy(), slot_counts.size)
+    # Keys sort by pool and then by task, so the claims and releases of earlier pools cancel.
+    pairs, bases = claims["pair"][rows], claims["pool"][rows].astype(np.int64) * len(graph.tasks)
+    keys, is_kept = bases + graph.requests["task"][pairs], hold_times[rows] < 0
+    release_keys = np.sort((bases + graph.requests["release_task"][pairs])[is_kept])
+    kept_counts = np.cumsum(is_kept) - is_kept - np.searchsorted(release_keys, keys)
+    sizes = slot_counts.ravel()
+    return _Pools(
         np.append(0, np.cumsum(sizes)),
-        np.zeros(sizes.sum() * LANE_COUNT),
-        np.searchsorted(entries, routes.offsets),
-        (routes.qpus[entries] + is_attempt * sizes.shape[1]).astype(routes.qpus.dtype),
-        counts[entries, is_attempt],
+        np.zeros(sizes.sum() * LANE_COUNT, _FREE_TIME_TYPE),
+        np.zeros(len(sizes), np.int64),
+        np.zeros(sizes.sum(), np.int64),
+        demand_offsets[:-1].repeat(sizes),
+        claims,
+        np.searchsorted(claims["pair"], np.arange(len(graph.requests) + 1)),
+        np.column_stack([pairs, kept_counts + claims["count"][rows]]),
+        demand_offsets,
+        np.zeros(len(graph.requests), np.bool_),
     )
+
+
+def _index_routes(routes: Routes) -> Array:
+    """Return by request an index that is equal only for routes with the same links."""
+    links = np.full((len(routes.is_direct), routes.hop_counts.max()), -1)
+    links[routes.hop_requests, routes.hop_entries - routes.offsets[routes.hop_requests]] = (
+        routes.hop_links
+    )
+    if links.shape[1] == 1:
+        return links[:, 0]
+    return np.unique(links, axis=0, return_inverse=True)[1].ravel()
+
+
+@kernel
+def count_remaining_layers(graph: TaskGraph) -> Array:
+    """Return for each pair the most requests on a chain that follows its request."""
+    counts = np.zeros(len(graph.tasks), np.int64)
+    for row in graph.dependencies[::-1]:
+        count = counts[row.after] + (graph.tasks[row.after].pair >= 0)
+        counts[row.before] = max(counts[row.before], count)
+    return counts[graph.requests["task"]]
 
 
 def order_requests(
-    graph: TaskGraph, routes: Routes, pools: Pools, mean_times: Array, can_postpone: bool
-) -> list[RequestOrder]:
-    """Return an order that respects every dependency, and perhaps one that postpones requests.
+    graph: TaskGraph, routes: Routes, slot_counts: Array, priorities: Array, *, is_timed: bool
+) -> Array:
+    """Return the pairs in an order that respects every dependency and is free of deadlock.
 
-    `routes` and `mean_times`, which is as for `assign_clocks`, are in the order of pairs.
+    Args:
+        routes: in the order of pairs.
+        slot_counts: as in `Policy`.
+        priorities: by pair, the lowest first.
+        is_timed: if False, nothing takes any time, so that only `priorities` choose the order.
     """
-    slots, pair_times = _create_slots(routes, pools), routes.pair_times * PICOSECONDS
-    sizes, qpus, slot_counts = np.diff(slots.offsets), slots.route_qpus, slots.route_slot_counts
-    requests = np.repeat(np.arange(len(pair_times)), np.diff(slots.route_offsets))
-    loads = np.bincount(qpus, slot_counts * pair_times[requests], len(sizes))
-    layer_counts = _count_remaining_layers(graph.tasks, graph.dependencies)
-    layer_time = (loads / sizes).max() / (layer_counts.max() + 1)
-    successors = sort_by_key(graph.dependencies["before"].copy(), len(graph.tasks))
-    priorities = layer_counts * (layer_time * _PRIORITY_WEIGHT)
-    deviations = routes.pair_deviations * PICOSECONDS
-    masks = find_fresh_tasks(graph.tasks, graph.dependencies)
-    margin_factors = np.where(masks[0], FRESH_MARGIN, QUEUE_MARGIN)
-    arguments = (graph, successors, slots, pair_times, deviations, priorities, margin_factors)
-    order = _list_schedule(*arguments, np.zeros(len(graph.tasks)), np.arange(len(graph.tasks)))
-    if len(pair_times) == 0 or not can_postpone:
-        return [order]
-    remote_tasks, hold_times = graph.tasks[order.request_tasks], pair_times.copy()
-    hold_times[remote_tasks["pair"]] += remote_tasks["durations"][:, 0]
-    route_loads = (slots.route_offsets, qpus, slot_counts * hold_times[requests] / sizes[qpus])
-    lags = np.zeros(len(graph.tasks) + 1)
-    if len(mean_times):
-        requests = order.request_tasks
-        lags[requests] = order.rough_times[requests] - mean_times[remote_tasks["pair"]]
-    earliest_starts, reference_tasks = compute_earliest_starts(
-        graph, masks, (order.rough_times, order.paths, lags), pair_times, deviations, route_loads
+    if len(graph.requests) == 0:
+        return np.zeros(0, np.int64)
+    scale, task_count = is_timed / PICOSECONDS, len(graph.tasks)
+    successors = (
+        *sort_by_key(graph.dependencies["before"].copy(), task_count),
+        *sort_by_key(graph.requests["release_task"] + 1, task_count + 1),
     )
-    if not earliest_starts.any():
-        return [order]
-    slots.free_times[:] = 0
-    late_order = _list_schedule(*arguments, earliest_starts, reference_tasks)
-    # Postponed requests can take slots from qubits in use. One pair's delay is sampling noise.
-    limits = np.where(np.diff(successors[1]), order.rough_times, order.rough_times.max())
-    max_delay = (late_order.rough_times - limits)[~masks[0]].max()
-    tolerance = (hold_times + deviations)[graph.tasks["pair"][late_order.is_postponed]].max()
-    if max_delay > tolerance + 1:
-        return [order]
-    return [order, late_order._replace(unpostponed_paths=order.paths)]
+    ranks = np.argsort(np.argsort(priorities, kind="stable"))
+    times = (routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS)
+    pools = _create_pools(graph, routes, slot_counts, scale)
+    return _simulate_requests(graph, successors, pools, (ranks, _index_routes(routes), *times), scale)

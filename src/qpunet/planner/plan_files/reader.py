@@ -56,11 +56,14 @@ def _read_purification(plan_file: PlanFile, hardware: Hardware) -> Array:
 
 def _read_options(plan_file: PlanFile) -> ScheduleOptions:
     names = [field.name for field in dataclasses.fields(ScheduleOptions)]
-    for key in plan_file.schedule:
+    values = dict(plan_file.schedule)
+    if isinstance(values.get("prefetch"), bool):
+        values.setdefault("prefetch_depth", None if values.pop("prefetch") else 0)
+    for key in values:
         if key not in names:
             raise InvalidInputError(f"schedule: {format_value(key)} is not one of {names}")
     try:
-        return msgspec.convert(plan_file.schedule, ScheduleOptions)
+        return msgspec.convert(values, ScheduleOptions)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"schedule = {format_value(plan_file.schedule)}: {error}") from None
 

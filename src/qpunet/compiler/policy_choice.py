@@ -1,0 +1,201 @@
+"""Derives a plan's policy from its circuit, its hardware and its `ScheduleOptions`."""
+
+import math
+from dataclasses import dataclass
+from pathlib import Path
+
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.circuit import model
+from qpunet.compiler.cache import call_cached
+from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.lowering.link_timeline import TimingProblem
+from qpunet.compiler.pilot import sample_clocks
+from qpunet.compiler.protocols import DistributedCircuit
+from qpunet.compiler.routes import Routes, order_routes
+from qpunet.compiler.schedule import ScheduleOptions, timers
+from qpunet.compiler.schedule.clocks import assign_clocks
+from qpunet.compiler.schedule.durations import PICOSECONDS, get_operation_times
+from qpunet.compiler.schedule.grouping import group_steps
+from qpunet.compiler.schedule.order import count_remaining_layers, order_requests
+from qpunet.compiler.schedule.policy import Policy, create_timers
+from qpunet.compiler.schedule.slots import choose_notice, size_pools
+from qpunet.compiler.schedule.tasks import TaskGraph, find_tasks
+from qpunet.errors import InvalidInputError
+
+_PREPARATION_SHARE = 1 / 8
+"""A preparation can delay its use by its own length, so it is short against a pair's time."""
+_MAX_RELATIVE_RESOLUTION = 1 / 50
+
+
+def _choose_preparation_limit(routes: Routes, hardware: Hardware) -> int:
+    """Without random times, timers are exact and delay nothing, so the limit is 0."""
+    gate_time = get_operation_times(hardware)[model.TWO_QUBIT_GATE_TIME]
+    scale = _PREPARATION_SHARE * PICOSECONDS
+    limit = max(routes.pair_times.min(initial=np.inf) * scale, gate_time)
+    return int(min(limit, routes.pair_deviations.max(initial=0) * scale))
+
+
+def _choose_resolution(graph: TaskGraph, routes: Routes, hardware: Hardware) -> int:
+    """Return the largest power of ten of picoseconds that divides every duration.
+
+    It is also small against the standard deviation of each pair's time, because
+    `min_pair_fidelity` limits a pair's age to whole ticks.
+    """
+    links = hardware.link_table[np.unique(routes.hop_classes)]
+    attempt_times, probabilities = links["attempt_time"] * PICOSECONDS, links["success_probability"]
+    deviations = attempt_times * np.sqrt(1 - probabilities) / probabilities
+    limit = deviations.min() * _MAX_RELATIVE_RESOLUTION if len(links) else 0
+    times = [*get_operation_times(hardware), hardware.link.cutoff * PICOSECONDS, *attempt_times]
+    times += [np.gcd.reduce(graph.dependencies["offset"]), np.gcd.reduce(graph.tasks["lead"])]
+    divisor, resolution = math.gcd(*(round(time) for time in times if time < math.inf)), 1
+    while 10 * resolution <= limit and divisor % (10 * resolution) == 0:
+        resolution *= 10
+    return resolution
+
+
+def _order_by_simulation(graph: TaskGraph, routes: Routes, slot_counts: Array) -> dict[str, Array]:
+    priorities = -count_remaining_layers(graph)
+    return {"order": order_requests(graph, routes, slot_counts, priorities, is_timed=True)}
+
+
+def _check_order(order: Array, feasible_order: Array) -> None:
+    if (is_displaced := order != feasible_order).any():
+        index = int(is_displaced.argmax())
+        raise InvalidInputError(
+            f"schedule.order[{index}] = {order[index]} waits for a pair that comes later, or for a "
+            f"communication qubit that a later pair needs; pair {feasible_order[index]} can go there"
+        )
+
+
+@dataclass(frozen=True)
+class _PolicyBuilder:
+    """`routes` is in the order of pairs."""
+
+    protocols: DistributedCircuit
+    hardware: Hardware
+    routes: Routes
+    graph: TaskGraph
+    resolution: int
+
+    def build_problem(self, policy: Policy, *, should_group: bool = False) -> TimingProblem:
+        schedule = assign_clocks(self.graph, policy)
+        if should_group:
+            anchors = policy.prefetch_timers["pair"].copy()
+            schedule = group_steps(schedule, self.graph, self.routes, anchors)
+        pairs = schedule.request_pairs
+        routes = order_routes(self.protocols, pairs, self.hardware)._replace(
+            pair_times=self.routes.pair_times[pairs],
+            pair_deviations=self.routes.pair_deviations[pairs],
+        )
+        return TimingProblem(self.hardware, self.graph, policy, schedule, routes, self.resolution)
+
+    def measure_times(self, policy: Policy) -> timers.MeanTimes:
+        problem = self.build_problem(policy)
+        return timers.average_clocks(problem.schedule, problem.routes, *sample_clocks(problem))
+
+    def choose_order(
+        self, order: str | tuple[int, ...], slot_counts: Array, cache_directory: Path | None
+    ) -> Array:
+        graph, pair_count = self.graph, len(self.graph.requests)
+        if order == "circuit":
+            return np.arange(pair_count)
+        if order == "ready":
+            # Without its operations, the graph is equal in circuits that differ only in noise.
+            graph = graph._replace(
+                operation_tasks=graph.operation_tasks[:0],
+                operation_offsets=graph.operation_offsets[:0],
+            )
+            arguments = (graph, self.routes, slot_counts)
+            return call_cached(cache_directory, _order_by_simulation, *arguments)["order"]
+        pairs = np.array(order, np.int64)
+        if not np.array_equal(np.sort(pairs), np.arange(pair_count)):
+            raise InvalidInputError(
+                f"schedule.order has {len(pairs):,} entries, expected each of the plan's "
+                f"{pair_count:,} pairs once, numbered from 0"
+            )
+        ranks = np.argsort(pairs)
+        _check_order(pairs, order_requests(graph, self.routes, slot_counts, ranks, is_timed=False))
+        return pairs
+
+    def add_prefetching(self, policy: Policy) -> Policy:
+        if policy.prefetch_depth == 0 or len(policy.order) == 0:
+            return policy
+        means = self.measure_times(policy._replace(prefetch_timers=create_timers(len(policy.order))))
+        return policy._replace(prefetch_timers=timers.choose_prefetch_timers(means, self.resolution))
+
+    def postpone_fresh_tasks(self, policy: Policy, *, can_reorder: bool) -> Policy:
+        """Add timers, to requests too if the qubits then wait less in total."""
+        graph, qpu_count, request_tasks = (
+            self.graph,
+            self.hardware.qpu_count,
+            self.graph.requests["task"],
+        )
+        is_fresh, is_first = timers.find_fresh_tasks(graph)
+        if not is_first.any():
+            return policy
+        means = self.measure_times(policy)
+
+        def add_timers(postponement: timers.Postponement, order: Array) -> Policy:
+            task_timers = timers.choose_task_timers(
+                graph, means, postponement, order, self.resolution
+            )
+            return policy._replace(order=order, task_timers=task_timers)
+
+        is_local = is_fresh & (graph.tasks["pair"] < 0)
+        local = timers.compute_postponement(graph, means, is_local, is_first, qpu_count)
+        full = timers.compute_postponement(graph, means, is_fresh, is_first, qpu_count)
+        candidates, order = [add_timers(local, policy.order)], policy.order
+        delays = full.delays[request_tasks]
+        if not (delays > self.routes.pair_times * PICOSECONDS).any():
+            return candidates[0]
+        if can_reorder:
+            starts = means.task_starts[request_tasks] - self.routes.pair_times * PICOSECONDS
+            arguments = (graph, self.routes, policy.slot_counts, starts + delays)
+            order = order_requests(*arguments, is_timed=False)
+        candidates.append(self.add_prefetching(add_timers(full, order)))
+        waits = [timers.compute_total_wait(graph, self.measure_times(x)) for x in candidates]
+        return candidates[int(waits[1] < waits[0])]
+
+
+def schedule_circuit(
+    protocols: DistributedCircuit,
+    routes: Routes,
+    hardware: Hardware,
+    options: ScheduleOptions,
+    cache_directory: Path | None = None,
+) -> TimingProblem:
+    """Choose a policy that is free of deadlock, and return the exact schedule under it.
+
+    Args:
+        routes: in the order of pairs.
+        cache_directory: the `directory` of `call_cached`.
+
+    Raises:
+        InvalidInputError: `options.order` lists an order in which the pairs cannot be made.
+    """
+    preparation_limit = _choose_preparation_limit(routes, hardware)
+    graph = find_tasks(protocols, hardware, preparation_limit)
+    builder = _PolicyBuilder(
+        protocols, hardware, routes, graph, _choose_resolution(graph, routes, hardware)
+    )
+    arguments, prefetch = (protocols, graph, routes, hardware), options.prefetch_depth != 0
+    slot_counts = size_pools(*arguments, 0, prefetch=prefetch)
+    borrow_depth = hardware.link.borrow_depth if slot_counts.any() else 0
+    if notice := choose_notice(graph, hardware) if borrow_depth else 0:
+        slot_counts = size_pools(*arguments, notice, prefetch=prefetch)
+    prefetch_depth = options.prefetch_depth
+    policy = Policy(
+        builder.choose_order(options.order, slot_counts, cache_directory),
+        slot_counts,
+        borrow_depth,
+        notice,
+        int(hardware.comm_qubits.max()) if prefetch_depth is None else prefetch_depth,
+        preparation_limit,
+        create_timers(len(graph.tasks)),
+        create_timers(len(graph.requests)),
+    )
+    policy = builder.add_prefetching(policy)
+    policy = builder.postpone_fresh_tasks(policy, can_reorder=options.order == "ready")
+    return builder.build_problem(policy, should_group=True)
