@@ -43,7 +43,7 @@ def evaluate_actions(text, partition, action_rows, *layers, prefetch=False):
         parse_circuit(text),
         Routing(np.array(partition, np.int32), np.array(action_rows, ACTION)),
         Hardware.from_configuration(configuration),
-        ScheduleOptions(prefetch),
+        ScheduleOptions(None if prefetch else 0),
     )
     verify_plan(evaluation)
     return evaluation

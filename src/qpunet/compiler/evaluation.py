@@ -207,6 +207,12 @@ def evaluate_routing(
     routes = measure_routes(protocols, hardware)
     problem = schedule_circuit(protocols, routes, hardware, options, cache_directory)
     herald_clocks = np.empty(len(problem.request_pairs), np.int64)
-    herald_clocks[problem.request_pairs] = np.where(problem.routes.is_direct, problem.herald_clocks, -1)
-    waiting = find_waiting_sites(protocols, problem.graph, problem.schedule, herald_clocks, hardware)
-    return Evaluation(circuit, hardware, routing, protocols, waiting, run_pilot(problem, waiting.groups))
+    herald_clocks[problem.request_pairs] = np.where(
+        problem.routes.is_direct, problem.herald_clocks, -1
+    )
+    waiting = find_waiting_sites(
+        protocols, problem.graph, problem.schedule, herald_clocks, hardware
+    )
+    return Evaluation(
+        circuit, hardware, routing, protocols, waiting, run_pilot(problem, waiting.groups)
+    )

@@ -122,8 +122,12 @@ class _PolicyBuilder:
     def add_prefetching(self, policy: Policy) -> Policy:
         if policy.prefetch_depth == 0 or len(policy.order) == 0:
             return policy
-        means = self.measure_times(policy._replace(prefetch_timers=create_timers(len(policy.order))))
-        return policy._replace(prefetch_timers=timers.choose_prefetch_timers(means, self.resolution))
+        means = self.measure_times(
+            policy._replace(prefetch_timers=create_timers(len(policy.order)))
+        )
+        return policy._replace(
+            prefetch_timers=timers.choose_prefetch_timers(means, self.resolution)
+        )
 
     def postpone_fresh_tasks(self, policy: Policy, *, can_reorder: bool) -> Policy:
         """Add timers, to requests too if the qubits then wait less in total."""

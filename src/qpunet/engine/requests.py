@@ -161,7 +161,10 @@ def _herald_direct_pair(
     """Return when the request takes its qubits, its traced start, and its heralding time."""
     registers, request = workspace.registers, timeline.requests[np.uint64(stream[1])]
     hop, ready = timeline.hops[np.uint64(request.hop_start)], load(registers, READY)
-    comm_claims, notice = claims[_get_claim_rows(request, columns.COMM_POOL)], timeline.parameters[0].notice
+    comm_claims, notice = (
+        claims[_get_claim_rows(request, columns.COMM_POOL)],
+        timeline.parameters[0].notice,
+    )
     start, stop, own_time = reserve_slots(registers, comm_claims, trigger, ready, notice)
     claims = claims[_get_claim_rows(request, columns.ATTEMPT_POOL)]
     attempts = remainder = _draw_attempts(workspace, hop, stream[1])
@@ -238,7 +241,9 @@ def serve_request(
     else:
         start = wait_for_own_slots(registers, comm_claims, trigger)
         attempt_start = wait_for_own_slots(registers, route_claims, start)
-        herald = _herald_repeated_pair(timeline, workspace, stream, attempt_start, totals, shot_count)
+        herald = _herald_repeated_pair(
+            timeline, workspace, stream, attempt_start, totals, shot_count
+        )
         attempt_claims = claims[_get_claim_rows(request, columns.ATTEMPT_POOL)]
         record_claims(registers, attempt_claims, attempt_start, max(herald, ready))
     record_claims(registers, comm_claims, start, max(herald, ready))

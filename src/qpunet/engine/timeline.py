@@ -31,7 +31,6 @@ from qpunet.kernels.simd import (
     convert,
     get_rows,
     load,
-    pack_mask,
     prefetch,
     store,
 )
@@ -129,11 +128,15 @@ def _run_steps(
                     prepare_draws(timeline, workspace, stream)
                 if step.kind <= columns.EARLY_PLAIN_REQUEST:
                     is_early = step.kind == columns.EARLY_PLAIN_REQUEST
-                    times = serve_plain_request(timeline, workspace, (is_early, claims), stream, time)
+                    times = serve_plain_request(
+                        timeline, workspace, (is_early, claims), stream, time
+                    )
                 else:
                     store(registers, columns.READY, time)
                     is_direct = step.kind == columns.DIRECT_REQUEST
-                    serve_request(timeline, workspace, (is_direct, claims), stream, totals, shot_count)
+                    serve_request(
+                        timeline, workspace, (is_direct, claims), stream, totals, shot_count
+                    )
                     if scalars[columns.ABANDONED]:
                         return False
                     herald = load(workspace.pairs.times, columns.HERALD)

@@ -67,7 +67,10 @@ def build_claims(
         The `CLAIM` rows in order, the request of each, and the requests' `claim_stops`.
     """
     counts = np.ones((POOL_KIND_COUNT, len(routes.qpus)), np.int64)
-    counts[COMM_POOL], counts[[ATTEMPT_POOL, ROUTE_POOL]] = routes.slot_counts, routes.attempt_counts
+    counts[COMM_POOL], counts[[ATTEMPT_POOL, ROUTE_POOL]] = (
+        routes.slot_counts,
+        routes.attempt_counts,
+    )
     runs, ranks = enumerate_members((counts * (pools["size"][:, routes.qpus] > 0)).ravel())
     kinds, entries = np.divmod(runs, len(routes.qpus) or 1)
     claims, is_comm = pools[kinds, routes.qpus[entries]], kinds == COMM_POOL

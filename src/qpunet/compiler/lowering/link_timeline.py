@@ -109,7 +109,11 @@ def _run_serially(
 
 
 def _compute_finish_times(problem: TimingProblem, pair_times: Array, shares_qpus: bool) -> Array:
-    routes = (problem.routes.offsets, problem.routes.qpus, problem.graph.requests["qpus"][:, 1].copy())
+    routes = (
+        problem.routes.offsets,
+        problem.routes.qpus,
+        problem.graph.requests["qpus"][:, 1].copy(),
+    )
     finish_times = problem.finish_times
     times = _run_serially(problem.schedule, routes, pair_times, shares_qpus)
     return np.asarray(times[finish_times["clock"]] + finish_times["offset"])
@@ -288,7 +292,11 @@ def lower_timeline(
     hold_times = np.where(problem.hold_times < 0, -1, to_ticks(problem.hold_times, tick))
     requests, is_prefetched = np.zeros(len(request_steps), formats.REQUEST), problem.is_prefetched
     claims, owners, requests["claim_stops"] = build_claims(
-        routes, pools, hold_times, notice, (request_steps, pair_release_steps[problem.request_pairs])
+        routes,
+        pools,
+        hold_times,
+        notice,
+        (request_steps, pair_release_steps[problem.request_pairs]),
     )
     claim_order = np.argsort(np.append(request_steps[owners], release_steps), kind="stable")
     hops, requests["hop_start"] = build_hops(

@@ -136,7 +136,10 @@ def _add_join(builder: _ClockBuilder) -> int:
         known = builder.known_times[row.clock]
         if known.offset + row.offset < state.horizon:
             _add_input(builder, known.clock, known.offset + row.offset, False)
-    known, consumptions = builder.known_times[clock], builder.schedule.inputs[_get_open_rows(builder)]
+    known, consumptions = (
+        builder.known_times[clock],
+        builder.schedule.inputs[_get_open_rows(builder)],
+    )
     known.offset = _NEVER
     for row in consumptions:
         known.clock, known.offset, row.offset = row.clock, min(known.offset, row.offset), 0

@@ -93,8 +93,9 @@ def group_steps(schedule: Schedule, graph: TaskGraph, routes: Routes, anchors: A
         return schedule
     task_qpus = graph.tasks["qpu"]
     if (qpu_count := int(task_qpus.max()) + 1) > _REGION_SIZE:
-        regions, qpu_regions = np.zeros(len(schedule.clocks), np.int64), _find_regions(
-            routes.links, qpu_count
+        regions, qpu_regions = (
+            np.zeros(len(schedule.clocks), np.int64),
+            _find_regions(routes.links, qpu_count),
         )
         np.maximum.at(regions, schedule.task_times["clock"], qpu_regions[task_qpus])
         pairs = schedule.clocks["released_pair"]

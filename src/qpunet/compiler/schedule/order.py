@@ -243,7 +243,9 @@ def _simulate_requests(
 
 def _create_pools(graph: TaskGraph, routes: Routes, slot_counts: Array, scale: float) -> _Pools:
     """Return free slots. The attempt slots of QPU q are pool `qpu_count + q`."""
-    counts = np.stack([routes.slot_counts, routes.attempt_counts]) * (slot_counts[:, routes.qpus] > 0)
+    counts = np.stack([routes.slot_counts, routes.attempt_counts]) * (
+        slot_counts[:, routes.qpus] > 0
+    )
     entries, is_attempt = np.nonzero(counts.T)
     hold_times = list_hold_times(graph.requests, routes)[entries] * (1 - is_attempt)
     claims = np.zeros(len(entries), _CLAIM)
@@ -314,4 +316,6 @@ def order_requests(
     ranks = np.argsort(np.argsort(priorities, kind="stable"))
     times = (routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS)
     pools = _create_pools(graph, routes, slot_counts, scale)
-    return _simulate_requests(graph, successors, pools, (ranks, _index_routes(routes), *times), scale)
+    return _simulate_requests(
+        graph, successors, pools, (ranks, _index_routes(routes), *times), scale
+    )

@@ -57,7 +57,9 @@ def _average_clocks(schedule: Schedule, samples: Array, tick: int, means: Array)
         for row in schedule.inputs[clocks[clock - 1].input_stop : clocks[clock].input_stop]:
             if means[row.clock].time + row.offset > latest:
                 latest, is_request = means[row.clock].time + row.offset, clocks[row.clock].pair >= 0
-                own.previous_request = row.clock if is_request else means[row.clock].previous_request
+                own.previous_request = (
+                    row.clock if is_request else means[row.clock].previous_request
+                )
             if clocks[clock].pair >= 0:
                 time = convert(load(samples, row.clock * LANE_COUNT), np.float64)
                 ready = max(ready, time * tick + row.offset)
