@@ -85,7 +85,7 @@ class EngineRun:
     Attributes:
         end_times: shape (operation_count, LANE_COUNT): when each operation ends, or -1 for one that
             takes no part in timing. A `PAIR` ends when it is consumed.
-        herald_times: shape (pair_count, lanes): the herald of each consumed pair, in the first lanes.
+        herald_times: shape (pair_count, lanes): each consumed pair's herald in the first lanes.
     """
 
     def __init__(self, evaluation, seed):
@@ -104,7 +104,7 @@ class EngineRun:
         self.herald_times = heralds.astype(np.int64) * pilot.tick
 
     def get_attempt_count(self, pair, lane, hop, index):
-        """Return the completed attempts of a hop's elementary pair `index`, with the successful one.
+        """Return the completed attempts of a hop's elementary pair `index`, with its success.
 
         See `route_draws` for the numbering. A direct request's pair k + 1 follows an expiry of k.
         """

@@ -65,7 +65,8 @@ def _check_order(order: Array, feasible_order: Array) -> None:
         index = int(is_displaced.argmax())
         raise InvalidInputError(
             f"schedule.order[{index}] = {order[index]} waits for a pair that comes later, or for a "
-            f"communication qubit that a later pair needs; pair {feasible_order[index]} can go there"
+            "communication qubit that a later pair needs; "
+            f"pair {feasible_order[index]} can go there"
         )
 
 

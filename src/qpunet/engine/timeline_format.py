@@ -53,8 +53,8 @@ REQUEST = np.dtype(
     + [(name, "i4") for name in ("herald_address", "trigger_address", "hop_start", "hop_stop")]
     + [("claim_stops", "i4", 4)]
 )
-"""One end-to-end pair, which is consumed at its step's clock. It may start on its own slots from the
-trigger on, which is `READY` unless it prefetches. Its claims follow those of the previous step,
+"""One end-to-end pair, which is consumed at its step's clock. It may start on its own slots from
+the trigger on, which is `READY` unless it prefetches. Its claims follow those of the previous step,
 and are grouped by the kind of their pool. `claim_stops` ends each group, from its first claim."""
 
 COMM_POOL, ATTEMPT_POOL, ROUTE_POOL, PREFETCH_POOL, POOL_KIND_COUNT = range(5)
@@ -69,9 +69,9 @@ CLAIM = np.dtype(
     [("hold_time", "i8")]
     + [(name, "i4") for name in ("address", "size", "depth", "rank", "borrow_rank", "padding")]
 )
-"""One of the `size` slots of the pool at `address`; see `engine.pools`. `rank` counts the slots that
-are kept for now, and the request's earlier claims of this pool. `borrow_rank` is `rank` if it may
-borrow, and otherwise `rank + depth`. A `hold_time` of -1 keeps the slot until a release."""
+"""One of the `size` slots of the pool at `address`; see `engine.pools`. `rank` counts the slots
+that are kept for now, and the request's earlier claims of this pool. `borrow_rank` is `rank` if it
+may borrow, and otherwise `rank + depth`. A `hold_time` of -1 keeps the slot until a release."""
 
 HOP = np.dtype(
     [
@@ -108,8 +108,9 @@ PARAMETERS = np.dtype(
     + [(name, "f4") for name in ("max_infidelity", "relaxation", "dephasing")]
 )
 """`protocol_time` is a two-qubit gate and a measurement: a swap or a purification round. `notice`
-is the policy's. No clock exceeds `max_ticks`. With `has_serial_hops`, a repeater attempts on one hop at a time.
-The last three fields describe repeated pairs, and are 1, 0 and 0 unless they affect times."""
+is the policy's. No clock exceeds `max_ticks`. With `has_serial_hops`, a repeater attempts on one hop
+at a time. The last three fields describe repeated pairs, and are 1, 0 and 0 unless they affect
+times."""
 
 
 class Timeline(NamedTuple):

@@ -265,11 +265,22 @@ def _add_tasks(
 
 
 @kernel
+def _bound_remaining_times(graph: TaskGraph, first_finish_task: int) -> Array:
+    """Return by task a time for which its QPU runs on after its start, or a negative one."""
+    times = np.full(len(graph.tasks), -(1 << 62))
+    times[first_finish_task:] = 0
+    for row in graph.dependencies[::-1]:
+        if graph.tasks[row.before].qpu == graph.tasks[row.after].qpu and times[row.after] >= 0:
+            times[row.before] = max(times[row.before], times[row.after] + row.offset)
+    return times
+
+
+@kernel
 def _complete_requests(graph: TaskGraph, pair_uses: Array, first_finish_task: int) -> Array:
     """Fill in how long each request holds its qubits, and return the missing dependencies.
 
-    A request waits for the earlier predecessors of its awaited tasks, and the end of a QPU waits
-    for the last task on each of its halves.
+    A request waits for the earlier predecessors of its awaited tasks. The end of a QPU waits for
+    the last task on each of its halves, unless that is implied: each would keep a register live.
     """
     tasks, requests, offsets = graph.tasks, graph.requests, graph.dependency_offsets
     capacity = 2 * len(requests)
@@ -296,14 +307,21 @@ def _complete_requests(graph: TaskGraph, pair_uses: Array, first_finish_task: in
         if use.side >= 0:
             last_tasks[use.pair, use.side] = use.task
             request.hold_times[use.side] = start + task.duration
+    remaining_times = _bound_remaining_times(graph, first_finish_task)
     for pair, request in enumerate(requests):
         if is_kept[pair]:
             request.release_task, request.hold_times[1] = last_tasks[pair, 1], 0
-        for side in range(2):
-            row = dependencies[count]
-            row.before, row.after = last_tasks[pair, side], first_finish_task + request.qpus[side]
-            row.offset, row.has_state = tasks[row.before].duration, False
-            count += 1
+        for side, task in enumerate(last_tasks[pair]):
+            remaining_time = remaining_times[task]
+            if offsets[task + 1] == offsets[task] + 1:
+                row = graph.dependencies[offsets[task]]
+                if tasks[row.before].qpu == request.qpus[side]:
+                    remaining_time = max(remaining_time, remaining_times[row.before] - row.offset)
+            if tasks[task].qpu != request.qpus[side] or remaining_time < tasks[task].duration:
+                row = dependencies[count]
+                row.before, row.after = task, first_finish_task + request.qpus[side]
+                row.offset, row.has_state = tasks[task].duration, False
+                count += 1
     return dependencies[:count]
 
 
