@@ -58,3 +58,9 @@ that follows the order of time can still read the same draws. A scalar model tha
 and attempt totals in all 64 lanes of 203 random routes, including attempt limits, prefetching and `min_pair_fidelity`.
 
 A hop's duration is now an integer product, so its ticks no longer need few enough bits for float32.
+
+**Cost.** Each lane now hashes its own index. Two hops whose pairs expire after one attempt took 1.3 times the CPU time, in a single measurement.
+
+With the new draws, `test_timeline_moves_reach_waits_that_consist_of_many_expired_pairs` gets 0.36 of the exact rate, outside its 0.6 to 1.4.
+Its route's rule is unchanged, and 19,200 shots with given `first_draws` have the same times as in 0.4.0. The pilot's other draws change the
+estimator's depth from 418 to 450, and so all of its samples. The mean of 24 runs therefore seems to scatter more than the test allows. That is open.
