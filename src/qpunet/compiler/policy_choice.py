@@ -18,7 +18,7 @@ from qpunet.compiler.schedule import ScheduleOptions, timers
 from qpunet.compiler.schedule.clocks import assign_clocks
 from qpunet.compiler.schedule.durations import PICOSECONDS, get_operation_times
 from qpunet.compiler.schedule.grouping import group_steps
-from qpunet.compiler.schedule.order import count_remaining_layers, order_requests
+from qpunet.compiler.schedule.order import order_requests
 from qpunet.compiler.schedule.policy import Policy, create_timers
 from qpunet.compiler.schedule.slots import choose_notice, size_pools
 from qpunet.compiler.schedule.tasks import TaskGraph, find_tasks
@@ -56,7 +56,7 @@ def _choose_resolution(graph: TaskGraph, routes: Routes, hardware: Hardware) -> 
 
 
 def _order_by_simulation(graph: TaskGraph, routes: Routes, slot_counts: Array) -> dict[str, Array]:
-    priorities = -count_remaining_layers(graph)
+    priorities = np.arange(len(graph.requests))
     return {"order": order_requests(graph, routes, slot_counts, priorities, is_timed=True)}
 
 

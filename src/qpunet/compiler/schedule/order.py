@@ -2,7 +2,10 @@
 
 The simulation keeps `LANE_COUNT` fixed samples of every time, and its events happen at their means.
 A ready request starts as soon as all QPUs on its route have a free slot. Priorities only choose
-among the requests that can start, so no slot is idle beside a request that could use it.
+among the requests that can start.
+
+Where requests queue, one that runs ahead first waits for those of a higher priority; see
+`_announce_request`. In a shot it can still borrow their idle qubits.
 
 A request that keeps a communication qubit overtakes earlier ones of the circuit only if each of
 those still has enough qubits. The first request of the circuit that is left can therefore always
@@ -26,9 +29,13 @@ from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
 from qpunet.kernels.simd import Vector, convert, load, store, sum_lanes
 from qpunet.kernels.sorting import sort_by_key
 
-_CLAIM = np.dtype([("hold_time", "f4"), ("pair", "i4"), ("pool", "i4"), ("count", "i4")])
-"""The slots that a request takes from a pool. A negative `hold_time` keeps one of them."""
+_CLAIM = np.dtype([("hold_time", "f4"), *((name, "i4") for name in ("pair", "pool", "count", "row"))])
+"""The slots that a request takes from a pool, and its row of `ranked_pairs`. A negative `hold_time`
+keeps one of them."""
 _FREE_TIME_TYPE = np.float32
+_MAX_DEFERRAL_FACTOR = 4
+"""Bounds a deferral by the time of the queue, so that a QPU without one defers nothing and starves
+nothing. See journal/request-order.md."""
 
 
 class _Pools(NamedTuple):
@@ -42,6 +49,10 @@ class _Pools(NamedTuple):
         claims: `_CLAIM` rows. Those of pair r are `claim_offsets[r]:claim_offsets[r + 1]`.
         demands: shape (claim_count, 2), by pool and in circuit order: each claim's pair, and the
             slots that are in use with it in that order.
+        ranked_pairs: each claim's pair, by pool and by priority.
+        loads: by row of `ranked_pairs`, the sum of the earlier rows' seconds per slot of their pool.
+        first_rows: by pool, its first row of `ranked_pairs` whose request may not have started.
+        queue_lengths: by pool, the slots for the announced requests that have not started.
     """
 
     offsets: Array
@@ -53,6 +64,10 @@ class _Pools(NamedTuple):
     claim_offsets: Array
     demands: Array
     demand_offsets: Array
+    ranked_pairs: Array
+    loads: Array
+    first_rows: Array
+    queue_lengths: Array
     is_started: Array
 
 
@@ -106,6 +121,24 @@ def _return_slot(pools: _Pools, pool: int, time: Vector) -> None:
 
 
 @int64_kernel
+def _announce_request(pools: _Pools, pair: int) -> float:
+    """Queue a request whose ready time is known, and return the seconds by which it is deferred.
+
+    That is the time that its busiest pool needs for the requests of a higher priority.
+    """
+    lag = queue_time = 0.0
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        pool, load_time = claim.pool, pools.loads[claim.row + 1] - pools.loads[claim.row]
+        while pools.is_started[pools.ranked_pairs[pools.first_rows[pool]]]:
+            pools.first_rows[pool] += 1
+        lag = max(lag, pools.loads[claim.row] - pools.loads[pools.first_rows[pool]])
+        pools.queue_lengths[pool] += claim.count
+        excess = pools.queue_lengths[pool] - (pools.offsets[pool + 1] - pools.offsets[pool])
+        queue_time = max(queue_time, excess * load_time / claim.count)
+    return min(lag, _MAX_DEFERRAL_FACTOR * queue_time)
+
+
+@int64_kernel
 def _find_start_time(pools: _Pools, pair: int) -> float:
     time = 0.0
     for claim in pools.claims[_get_claim_rows(pools, pair)]:
@@ -123,6 +156,7 @@ def _start_request(pools: _Pools, pair: int, times: Array, mean: float, deviatio
     store(times, 0, convert(end, _FREE_TIME_TYPE))
     pools.is_started[pair] = True
     for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        pools.queue_lengths[claim.pool] -= claim.count
         for index in range(claim.hold_time < 0, claim.count):
             _return_slot(pools, claim.pool, end + claim.hold_time * (index == 0))
         if claim.hold_time < 0:
@@ -190,8 +224,8 @@ def _simulate_requests(
                 rows[task] = free_rows.pop()
             own, pair = times[rows[task]], np.int64(graph.tasks[task].pair)
             if pair >= 0 and task != started_task:
-                ready_time = np.float64(sum_lanes(load(own, 0)) / LANE_COUNT)
-                heapq.heappush(events, (ready_time, False, priorities[pair], pair))
+                time = sum_lanes(load(own, 0)) / LANE_COUNT + _announce_request(pools, pair)
+                heapq.heappush(events, (time, False, priorities[pair], pair))
                 continue
             for index in successor_rows[first:stop]:
                 row = graph.dependencies[index]
@@ -211,8 +245,7 @@ def _simulate_requests(
             pool = changed_pools.pop()
             if pool >= 0 and blocked[pool]:
                 pair = heapq.heappop(blocked[pool])
-                ready_time = sum_lanes(load(times[rows[graph.requests[pair].task]], 0)) / LANE_COUNT
-                heapq.heappush(events, (max(now, ready_time), False, priorities[pair], pair))
+                heapq.heappush(events, (now, False, priorities[pair], pair))
         else:
             now, is_queued, priority, pair = heapq.heappop(events)
             queue = queues[route_indices[pair]]
@@ -241,7 +274,9 @@ def _simulate_requests(
     return order[:count]
 
 
-def _create_pools(graph: TaskGraph, routes: Routes, slot_counts: Array, scale: float) -> _Pools:
+def _create_pools(
+    graph: TaskGraph, routes: Routes, slot_counts: Array, ranks: Array, scale: float
+) -> _Pools:
     """Return free slots. The attempt slots of QPU q are pool `qpu_count + q`."""
     counts = np.stack([routes.slot_counts, routes.attempt_counts]) * (
         slot_counts[:, routes.qpus] > 0
@@ -259,7 +294,9 @@ def _create_pools(graph: TaskGraph, routes: Routes, slot_counts: Array, scale: f
     keys, is_kept = bases + graph.requests["task"][pairs], hold_times[rows] < 0
     release_keys = np.sort((bases + graph.requests["release_task"][pairs])[is_kept])
     kept_counts = np.cumsum(is_kept) - is_kept - np.searchsorted(release_keys, keys)
-    sizes = slot_counts.ravel()
+    ranked_rows = np.lexsort((ranks[claims["pair"]], claims["pool"]))
+    sizes, claims["row"][ranked_rows] = slot_counts.ravel(), np.arange(len(rows))
+    loads = routes.pair_times[claims["pair"]] * claims["count"] / sizes[claims["pool"]]
     return _Pools(
         np.append(0, np.cumsum(sizes)),
         np.zeros(sizes.sum() * LANE_COUNT, _FREE_TIME_TYPE),
@@ -270,6 +307,10 @@ def _create_pools(graph: TaskGraph, routes: Routes, slot_counts: Array, scale: f
         np.searchsorted(claims["pair"], np.arange(len(graph.requests) + 1)),
         np.column_stack([pairs, kept_counts + claims["count"][rows]]),
         demand_offsets,
+        claims["pair"][ranked_rows],
+        np.append(0, np.cumsum(loads[ranked_rows])) * (scale * PICOSECONDS),
+        demand_offsets[:-1].copy(),
+        np.zeros(len(sizes), np.int64),
         np.zeros(len(graph.requests), np.bool_),
     )
 
@@ -283,16 +324,6 @@ def _index_routes(routes: Routes) -> Array:
     if links.shape[1] == 1:
         return links[:, 0]
     return np.unique(links, axis=0, return_inverse=True)[1].ravel()
-
-
-@kernel
-def count_remaining_layers(graph: TaskGraph) -> Array:
-    """Return for each pair the most requests on a chain that follows its request."""
-    counts = np.zeros(len(graph.tasks), np.int64)
-    for row in graph.dependencies[::-1]:
-        count = counts[row.after] + (graph.tasks[row.after].pair >= 0)
-        counts[row.before] = max(counts[row.before], count)
-    return counts[graph.requests["task"]]
 
 
 def order_requests(
@@ -315,7 +346,7 @@ def order_requests(
     )
     ranks = np.argsort(np.argsort(priorities, kind="stable"))
     times = (routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS)
-    pools = _create_pools(graph, routes, slot_counts, scale)
+    pools = _create_pools(graph, routes, slot_counts, ranks, scale)
     return _simulate_requests(
         graph, successors, pools, (ranks, _index_routes(routes), *times), scale
     )
