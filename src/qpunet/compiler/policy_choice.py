@@ -18,7 +18,7 @@ from qpunet.compiler.schedule import ScheduleOptions, timers
 from qpunet.compiler.schedule.clocks import assign_clocks
 from qpunet.compiler.schedule.durations import PICOSECONDS, get_operation_times
 from qpunet.compiler.schedule.grouping import group_steps
-from qpunet.compiler.schedule.order import order_requests
+from qpunet.compiler.schedule.order import simulate_orders, sort_requests
 from qpunet.compiler.schedule.policy import Policy, create_timers
 from qpunet.compiler.schedule.slots import choose_notice, size_pools
 from qpunet.compiler.schedule.tasks import TaskGraph, find_tasks
@@ -53,11 +53,6 @@ def _choose_resolution(graph: TaskGraph, routes: Routes, hardware: Hardware) -> 
     while 10 * resolution <= limit and divisor % (10 * resolution) == 0:
         resolution *= 10
     return resolution
-
-
-def _order_by_simulation(graph: TaskGraph, routes: Routes, slot_counts: Array) -> dict[str, Array]:
-    priorities = np.arange(len(graph.requests))
-    return {"order": order_requests(graph, routes, slot_counts, priorities, is_timed=True)}
 
 
 def _check_order(order: Array, feasible_order: Array) -> None:
@@ -96,20 +91,27 @@ class _PolicyBuilder:
         problem = self.build_problem(policy)
         return timers.average_clocks(problem.schedule, problem.routes, *sample_clocks(problem))
 
+    def measure_total_wait(self, policy: Policy) -> float:
+        return timers.compute_total_wait(self.graph, self.measure_times(policy))
+
     def choose_order(
-        self, order: str | tuple[int, ...], slot_counts: Array, cache_directory: Path | None
+        self, policy: Policy, order: str | tuple[int, ...], cache_directory: Path | None
     ) -> Array:
-        graph, pair_count = self.graph, len(self.graph.requests)
-        if order == "circuit":
-            return np.arange(pair_count)
+        """Return the order for `policy`, which has that of the circuit."""
+        graph, pair_count, slot_counts = self.graph, len(policy.order), policy.slot_counts
+        if order == "circuit" or (order == "ready" and pair_count == 0):
+            return policy.order
         if order == "ready":
             # Without its operations, the graph is equal in circuits that differ only in noise.
-            graph = graph._replace(
+            tasks = graph._replace(
                 operation_tasks=graph.operation_tasks[:0],
                 operation_offsets=graph.operation_offsets[:0],
             )
-            arguments = (graph, self.routes, slot_counts)
-            return call_cached(cache_directory, _order_by_simulation, *arguments)["order"]
+            orders = call_cached(cache_directory, simulate_orders, tasks, self.routes, slot_counts)
+            if not slot_counts.any() or np.array_equal(orders["time"], orders["layers"]):
+                return orders["time"]
+            policies = [policy._replace(order=orders[name]) for name in ("time", "layers")]
+            return min(policies, key=self.measure_total_wait).order
         pairs = np.array(order, np.int64)
         if not np.array_equal(np.sort(pairs), np.arange(pair_count)):
             raise InvalidInputError(
@@ -117,7 +119,7 @@ class _PolicyBuilder:
                 f"{pair_count:,} pairs once, numbered from 0"
             )
         ranks = np.argsort(pairs)
-        _check_order(pairs, order_requests(graph, self.routes, slot_counts, ranks, is_timed=False))
+        _check_order(pairs, sort_requests(graph, self.routes, slot_counts, ranks))
         return pairs
 
     def add_prefetching(self, policy: Policy) -> Policy:
@@ -157,11 +159,9 @@ class _PolicyBuilder:
             return candidates[0]
         if can_reorder:
             starts = means.task_starts[request_tasks] - self.routes.pair_times * PICOSECONDS
-            arguments = (graph, self.routes, policy.slot_counts, starts + delays)
-            order = order_requests(*arguments, is_timed=False)
+            order = sort_requests(graph, self.routes, policy.slot_counts, starts + delays)
         candidates.append(self.add_prefetching(add_timers(full, order)))
-        waits = [timers.compute_total_wait(graph, self.measure_times(x)) for x in candidates]
-        return candidates[int(waits[1] < waits[0])]
+        return min(candidates, key=self.measure_total_wait)
 
 
 def schedule_circuit(
@@ -192,7 +192,7 @@ def schedule_circuit(
         slot_counts = size_pools(*arguments, notice, prefetch=prefetch)
     prefetch_depth = options.prefetch_depth
     policy = Policy(
-        builder.choose_order(options.order, slot_counts, cache_directory),
+        np.arange(len(graph.requests)),
         slot_counts,
         borrow_depth,
         notice,
@@ -201,6 +201,7 @@ def schedule_circuit(
         create_timers(len(graph.tasks)),
         create_timers(len(graph.requests)),
     )
+    policy = policy._replace(order=builder.choose_order(policy, options.order, cache_directory))
     policy = builder.add_prefetching(policy)
     policy = builder.postpone_fresh_tasks(policy, can_reorder=options.order == "ready")
     return builder.build_problem(policy, should_group=True)

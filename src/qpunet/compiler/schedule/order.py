@@ -29,13 +29,15 @@ from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
 from qpunet.kernels.simd import Vector, convert, load, store, sum_lanes
 from qpunet.kernels.sorting import sort_by_key
 
-_CLAIM = np.dtype([("hold_time", "f4"), *((name, "i4") for name in ("pair", "pool", "count", "row"))])
+_CLAIM = np.dtype(
+    [("hold_time", "f4"), *((name, "i4") for name in ("pair", "pool", "count", "row"))]
+)
 """The slots that a request takes from a pool, and its row of `ranked_pairs`. A negative `hold_time`
 keeps one of them."""
 _FREE_TIME_TYPE = np.float32
-_MAX_DEFERRAL_FACTOR = 4
-"""Bounds a deferral by the time of the queue, so that a QPU without one defers nothing and starves
-nothing. See journal/request-order.md."""
+_DEFERRAL_SHARE, _MAX_DEFERRAL_FACTOR = 0.75, 4
+"""A deferral is this share of a request's lag, and at most this many times the time of the queue.
+A QPU without a queue thus defers nothing. See journal/request-order.md."""
 
 
 class _Pools(NamedTuple):
@@ -124,7 +126,7 @@ def _return_slot(pools: _Pools, pool: int, time: Vector) -> None:
 def _announce_request(pools: _Pools, pair: int) -> float:
     """Queue a request whose ready time is known, and return the seconds by which it is deferred.
 
-    That is the time that its busiest pool needs for the requests of a higher priority.
+    Its lag is the time that its busiest pool needs for the requests of a higher priority.
     """
     lag = queue_time = 0.0
     for claim in pools.claims[_get_claim_rows(pools, pair)]:
@@ -135,7 +137,7 @@ def _announce_request(pools: _Pools, pair: int) -> float:
         pools.queue_lengths[pool] += claim.count
         excess = pools.queue_lengths[pool] - (pools.offsets[pool + 1] - pools.offsets[pool])
         queue_time = max(queue_time, excess * load_time / claim.count)
-    return min(lag, _MAX_DEFERRAL_FACTOR * queue_time)
+    return min(_DEFERRAL_SHARE * lag, _MAX_DEFERRAL_FACTOR * queue_time)
 
 
 @int64_kernel
@@ -326,27 +328,57 @@ def _index_routes(routes: Routes) -> Array:
     return np.unique(links, axis=0, return_inverse=True)[1].ravel()
 
 
-def order_requests(
-    graph: TaskGraph, routes: Routes, slot_counts: Array, priorities: Array, *, is_timed: bool
+def _order_requests(
+    graph: TaskGraph, routes: Routes, pools: _Pools, ranks: Array, scale: float
 ) -> Array:
-    """Return the pairs in an order that respects every dependency and is free of deadlock.
+    successors = (
+        *sort_by_key(graph.dependencies["before"].copy(), len(graph.tasks)),
+        *sort_by_key(graph.requests["release_task"] + 1, len(graph.tasks) + 1),
+    )
+    times = (routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS)
+    requests = (ranks, _index_routes(routes), *times)
+    return _simulate_requests(graph, successors, pools, requests, scale)
+
+
+def _rank_values(values: Array) -> Array:
+    return np.argsort(np.argsort(values, kind="stable"))
+
+
+def sort_requests(graph: TaskGraph, routes: Routes, slot_counts: Array, keys: Array) -> Array:
+    """Return the pairs by ascending `keys`, as far as dependencies and kept qubits allow.
 
     Args:
         routes: in the order of pairs.
         slot_counts: as in `Policy`.
-        priorities: by pair, the lowest first.
-        is_timed: if False, nothing takes any time, so that only `priorities` choose the order.
     """
-    if len(graph.requests) == 0:
+    if len(keys) == 0:
         return np.zeros(0, np.int64)
-    scale, task_count = is_timed / PICOSECONDS, len(graph.tasks)
-    successors = (
-        *sort_by_key(graph.dependencies["before"].copy(), task_count),
-        *sort_by_key(graph.requests["release_task"] + 1, task_count + 1),
+    ranks = _rank_values(keys)
+    return _order_requests(
+        graph, routes, _create_pools(graph, routes, slot_counts, ranks, 0), ranks, 0.0
     )
-    ranks = np.argsort(np.argsort(priorities, kind="stable"))
-    times = (routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS)
-    pools = _create_pools(graph, routes, slot_counts, ranks, scale)
-    return _simulate_requests(
-        graph, successors, pools, (ranks, _index_routes(routes), *times), scale
-    )
+
+
+@kernel
+def _rank_by_chains(graph: TaskGraph, weights: Array) -> Array:
+    """Return by pair the negative of the highest total of `weights` on a chain after it."""
+    totals = np.zeros(len(graph.tasks))
+    for row in graph.dependencies[::-1]:
+        totals[row.before] = min(totals[row.before], totals[row.after] - weights[row.after])
+    return totals[graph.requests["task"]]
+
+
+def simulate_orders(graph: TaskGraph, routes: Routes, slot_counts: Array) -> dict[str, Array]:
+    """Return two orders. The arguments are as for `sort_requests`, with at least one pair.
+
+    One keeps the layers of the circuit together, which suits codes. The other defers nothing, and
+    prefers the longest remaining time.
+    """
+    times, scale, orders = graph.tasks["duration"].astype(float), 1 / PICOSECONDS, {}
+    times[graph.requests["task"]] = routes.pair_times * PICOSECONDS
+    for name, weights in (("layers", graph.tasks["is_two_qubit"].astype(float)), ("time", times)):
+        ranks = _rank_values(_rank_by_chains(graph, weights))
+        pools = _create_pools(graph, routes, slot_counts, ranks, scale)
+        pools.loads[:] *= name == "layers"
+        orders[name] = _order_requests(graph, routes, pools, ranks, scale)
+    return orders

@@ -27,7 +27,8 @@ from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel, leaf_k
 from qpunet.kernels.sorting import sort_by_key
 
 TASK = np.dtype(
-    [("duration", "i8"), ("lead", "i8"), ("qpu", "i4"), ("pair", "i4"), ("is_fixed", "?")],
+    [("duration", "i8"), ("lead", "i8"), ("qpu", "i4"), ("pair", "i4")]
+    + [(name, "?") for name in ("is_fixed", "is_two_qubit")],
     align=True,
 )
 """`lead` is the length of its longest preparation. `pair` is -1 unless it is a request, whose `qpu`
@@ -251,6 +252,7 @@ def _add_tasks(
         native_task = -1 if operation.flags & model.PROTOCOL else task
         row, awaited_pair = graph.tasks[task], first.awaited_pair
         row.is_fixed |= operation.kind == model.MEASURE and task == native_task
+        row.is_two_qubit |= operation.kind == model.GATE2
         graph.operation_tasks[index], graph.operation_offsets[index] = task, row.duration
         for operand, qubit in enumerate((int(operation.a), get_second_qubit(operation))):
             _add_operand(builder, qubit, task, not is_overwritten(operation, operand))
