@@ -19,7 +19,7 @@ from qpunet.ledger.records import Record
 from qpunet.ledger.row_checksums import RowChecksums, compute_checksum
 from qpunet.ledger.tables import RowGroup
 
-FORMAT_VERSION = 8
+FORMAT_VERSION = 9
 """Each format only adds to the previous one, but an earlier release would misread it."""
 
 _PLAUSIBLE_FORMAT_VERSIONS = range(64)

@@ -326,6 +326,16 @@ class RevokeWorkerCredential(RequestEntry, frozen=True):
     token_hash: str
 
 
+class SetTokensDisabled(RequestEntry, frozen=True):
+    """Disables or enables the tokens of users and worker files. A revoked one stays revoked.
+
+    A restore disables all of them, since its backup lacks the revocations that followed it.
+    """
+
+    token_hashes: list[str]
+    is_disabled: bool
+
+
 class SetMembers(RequestEntry, frozen=True):
     """Replaces the membership. Only the leader writes it, and changes one host at a time."""
 
@@ -384,6 +394,7 @@ Entry = (
     | RevokeUser
     | AddWorkerCredential
     | RevokeWorkerCredential
+    | SetTokensDisabled
     | SetMembers
     | RegisterCertificate
     | SetEngineVersion

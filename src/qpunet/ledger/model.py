@@ -47,12 +47,13 @@ class Certificate(msgspec.Struct, frozen=True):
 
 
 class User(msgspec.Struct, frozen=True):
-    """An account. `token_hash` is `hash_token` of its token."""
+    """An account. `token_hash` is `hash_token` of its token. See also `SetTokensDisabled`."""
 
     name: str
     token_hash: str
     is_administrator: bool = False
     is_revoked: bool = False
+    is_disabled: bool = False
 
 
 def hash_token(token: str) -> str:

@@ -37,6 +37,7 @@ from qpunet.ledger.entries import (
     RevokeWorkerCredential,
     SetEngineVersion,
     SetMembers,
+    SetTokensDisabled,
     SubmitSweep,
 )
 from qpunet.ledger.errors import MismatchError, RejectionError
@@ -84,7 +85,7 @@ def _is_unauthorized(state: LedgerState, entry: CallerEntry) -> bool:
     if isinstance(entry, RequestEntry) and entry.request_id and state.has_request(entry.request_id):
         return False
     caller = state.users.get(entry.caller_token_hash)
-    return caller is None or caller.is_revoked
+    return caller is None or caller.is_revoked or caller.is_disabled
 
 
 def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
@@ -128,6 +129,8 @@ def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
                 return _add_worker_credential(state, entry)
             case RevokeWorkerCredential():
                 return _revoke_worker_credential(state, entry)
+            case SetTokensDisabled():
+                return _set_tokens_disabled(state, entry)
             case SetMembers():
                 return _set_members(state, entry)
             case RegisterCertificate():
@@ -261,7 +264,7 @@ def _revoke_user(state: LedgerState, entry: RevokeUser) -> Outcome:
     users = [user for user in state.users.rows.values() if user.name == entry.name]
     if not users:
         raise RejectionError(UNKNOWN_USER)
-    administrators = [user for user in state.list_users() if user.is_administrator]
+    administrators = [u for u in state.list_users() if u.is_administrator and not u.is_disabled]
     for user in users:
         if not user.is_revoked and entry.token_hash in (None, user.token_hash):
             if entry.keeps_administrator and administrators == [user]:
@@ -289,6 +292,15 @@ def _revoke_worker_credential(state: LedgerState, entry: RevokeWorkerCredential)
     if credential.is_revoked:
         return DUPLICATE
     state.worker_credentials[entry.token_hash] = replace(credential, is_revoked=True)
+    return APPLIED
+
+
+def _set_tokens_disabled(state: LedgerState, entry: SetTokensDisabled) -> Outcome:
+    for key in entry.token_hashes:
+        if user := state.users.get(key):
+            state.users[key] = replace(user, is_disabled=entry.is_disabled)
+        elif credential := state.worker_credentials.get(key):
+            state.worker_credentials[key] = replace(credential, is_disabled=entry.is_disabled)
     return APPLIED
 
 

@@ -15,14 +15,17 @@ class WorkerCredential(msgspec.Struct, frozen=True):
     created_at: float
     expires_at: float
     is_revoked: bool = False
+    is_disabled: bool = False
 
     @property
     def id(self) -> str:
         """The public name of the credential."""
         return self.token_hash[:_ID_LENGTH]
 
-    def get_state(self, now: float) -> Literal["valid", "expired", "revoked"]:
+    def get_state(self, now: float) -> Literal["valid", "disabled", "expired", "revoked"]:
         """Return whether the credential is accepted at the time `now`."""
         if self.is_revoked:
             return "revoked"
-        return "valid" if now < self.expires_at else "expired"
+        if now >= self.expires_at:
+            return "expired"
+        return "disabled" if self.is_disabled else "valid"
