@@ -3,7 +3,7 @@
 import math
 import tempfile
 from collections.abc import Callable
-from importlib.metadata import EntryPoint, entry_points
+from importlib.metadata import EntryPoint
 from pathlib import Path
 from typing import Any
 
@@ -13,7 +13,7 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.bundles import Predict, load_error_model
 from qpunet.decoding.packed_rows import convert_to_bytes, convert_to_words
 from qpunet.errors import QpunetError, RefusalError
-from qpunet.spec.optional_decoders import ENTRY_POINT_GROUP
+from qpunet.spec.optional_decoders import find_plugins
 
 
 def find_plugin(name: str) -> EntryPoint:
@@ -22,9 +22,9 @@ def find_plugin(name: str) -> EntryPoint:
     Raises:
         RefusalError: there is none.
     """
-    plugins = entry_points(group=ENTRY_POINT_GROUP)
-    if name not in plugins.names:
-        installed = ", ".join(sorted(plugins.names)) or "none"
+    plugins = find_plugins()
+    if name not in plugins:
+        installed = ", ".join(sorted(plugins)) or "none"
         raise RefusalError(f"decoder plug-in {name!r} is not installed; installed: {installed}")
     return plugins[name]
 

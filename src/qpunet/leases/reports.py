@@ -26,6 +26,8 @@ class ExecutorInfo(msgspec.Struct, frozen=True):
         decoders: the installed ones among the values of `decoder` that need another package.
         is_computing: if false, the host only audits, and compiles what workers have failed.
         decoder_versions: of the package of each of `decoders`.
+        nondeterministic_decoders: the plug-ins among `decoders` that declare that their
+            predictions may differ between runs.
     """
 
     name: str
@@ -36,6 +38,7 @@ class ExecutorInfo(msgspec.Struct, frozen=True):
     decoders: frozenset[str] = frozenset()
     is_computing: bool = True
     decoder_versions: dict[str, str] = {}
+    nondeterministic_decoders: frozenset[str] = frozenset()
 
 
 class _Report(msgspec.Struct, frozen=True, tag=True, array_like=True):

@@ -7,7 +7,7 @@ import os
 import re
 import sys
 from collections.abc import Callable
-from importlib.metadata import Distribution, distributions, entry_points
+from importlib.metadata import Distribution, EntryPoint, distributions, entry_points
 from importlib.util import find_spec
 from pathlib import Path
 from typing import NamedTuple
@@ -27,6 +27,9 @@ OPTIONAL_MODULES = {
 
 ENTRY_POINT_GROUP = "qpunet.decoders"
 """Each entry point names a callable without arguments that returns a `sinter.Decoder`."""
+
+NONDETERMINISTIC_GROUP = "qpunet.nondeterministic_decoders"
+"""As `ENTRY_POINT_GROUP`, for plug-ins whose predictions for one input may differ between runs."""
 
 MISSING_VERSION = "uninstalled"
 """The version of a decoder that has been removed or moved under a running machine."""
@@ -72,10 +75,25 @@ def is_optional_decoder(name: str) -> bool:
     return name in OPTIONAL_MODULES or name.startswith(PLUGIN_PREFIX)
 
 
+def find_plugins() -> dict[str, EntryPoint]:
+    """Map each plug-in's name, without `PLUGIN_PREFIX`, to its entry point, without importing it.
+
+    Of two entry points with one name, a nondeterministic one is used, and otherwise the first.
+    """
+    points = *entry_points(group=NONDETERMINISTIC_GROUP), *entry_points(group=ENTRY_POINT_GROUP)
+    return {point.name: point for point in reversed(points)}
+
+
+def list_nondeterministic_decoders() -> frozenset[str]:
+    """Return the plug-ins among `list_optional_decoders` that are in `NONDETERMINISTIC_GROUP`."""
+    points = find_plugins().values()
+    return frozenset(PLUGIN_PREFIX + x.name for x in points if x.group == NONDETERMINISTIC_GROUP)
+
+
 def list_optional_decoders() -> frozenset[str]:
     """Return the optional decoders that are installed, without importing them."""
     extras = [name for name, module in OPTIONAL_MODULES.items() if find_spec(module)]
-    plugins = [PLUGIN_PREFIX + name for name in entry_points(group=ENTRY_POINT_GROUP).names]
+    plugins = [PLUGIN_PREFIX + name for name in find_plugins()]
     return frozenset(extras + plugins)
 
 
@@ -108,9 +126,9 @@ def _read_fingerprint(path: Path) -> bytes:
     return _hash_large_file(path, (stat.st_ino, stat.st_size, stat.st_ctime_ns))
 
 
-def _read_plugin(distribution_name: str | None, plugin_name: str) -> Installation:
+def _read_plugin(distribution_name: str | None, group: str, plugin_name: str) -> Installation:
     for distribution in distributions(name=distribution_name):
-        for point in distribution.entry_points.select(group=ENTRY_POINT_GROUP, name=plugin_name):
+        for point in distribution.entry_points.select(group=group, name=plugin_name):
             if _has_new_import_hook(distribution):
                 return Installation(MISSING_VERSION)
             rows = csv.reader((distribution.read_text("RECORD") or "").splitlines())
@@ -131,10 +149,11 @@ def create_installation_readers() -> dict[str, InstallationReader]:
         for name, module in OPTIONAL_MODULES.items()
         if find_spec(module)
     }
-    # Of two entry points with one name, the first is loaded.
-    for point in reversed(tuple(entry_points(group=ENTRY_POINT_GROUP))):
+    for point in find_plugins().values():
         name = point.dist.name if point.dist else None
-        readers[PLUGIN_PREFIX + point.name] = functools.partial(_read_plugin, name, point.name)
+        readers[PLUGIN_PREFIX + point.name] = functools.partial(
+            _read_plugin, name, point.group, point.name
+        )
     return readers
 
 

@@ -8,7 +8,11 @@ from qpunet.gangs.node_options import NodeOptions
 from qpunet.gangs.node_pool import NodePool
 from qpunet.leases.reports import ExecutorInfo
 from qpunet.processes.resources import count_cores, get_memory_bytes
-from qpunet.spec.optional_decoders import get_decoder_versions, list_optional_decoders
+from qpunet.spec.optional_decoders import (
+    get_decoder_versions,
+    list_nondeterministic_decoders,
+    list_optional_decoders,
+)
 from qpunet.worker.executor import Executor
 from qpunet.worker.program_cache import ProgramCache
 from qpunet.worker.programs import ProgramBuilder
@@ -51,6 +55,7 @@ class ComputeRuntime:
             list_optional_decoders(),
             is_computing=any(options.counts.to_dict().values()),
             decoder_versions=get_decoder_versions(),
+            nondeterministic_decoders=list_nondeterministic_decoders(),
         )
         self.nodes = nodes
         self.cache = ProgramCache(cache_directory)
