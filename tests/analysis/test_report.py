@@ -86,7 +86,7 @@ def test_report_compares_cuts(page, open_report):
     assert traces["Pareto front"][0] == [10, 30, None]
     assert traces["uncut"][1] == [1e-4, 1e-4]
     page.locator("#ebits").get_by_label("y axis").select_option("faults")
-    assert read_traces(page, "ebits")["Pareto front"][0] == [10, None]
+    assert read_traces(page, "ebits")["predicted Pareto front"][0] == [10, None]
 
     # Upper bounds are no part of a line, equal ones differ in size, and a refusal has a marker.
     assert read_traces(page, "curves")["a"] == ([0.95, 0.99], [0.02, None])

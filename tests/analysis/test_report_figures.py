@@ -7,16 +7,25 @@ from playwright.sync_api import expect
 from qpunet import Sweep
 from tests.analysis.test_report import (  # noqa: F401
     COUNT_OVERLAPS,
+    IS_INSIDE,
+    LIST_SPLIT_NUMBERS,
     build_sweep,
+    export_svg_text,
     list_cuts,
     open_report,
     page,
 )
-from tests.support.browser import download_file, read_traces
+from tests.support.browser import IN_EACH_BROWSER, download_file, measure_overflow, read_traces
 from tests.support.commands import run_qpunet
-from tests.support.results import build_results
+from tests.support.results import BASES, build_results
 
 # ruff: noqa: F811
+LIST_CLIPPED_CONTENTS = """() => [...document.querySelectorAll("th, td")].filter((cell) => {
+  const range = new Range();
+  range.selectNodeContents(cell);
+  const edge = cell.closest(".scroll").getBoundingClientRect().right;
+  return [...range.getClientRects()].some((box) => box.right > edge + 1);
+}).map((cell) => cell.outerHTML)"""
 
 
 def read_plot(page, chart_id, expression):
@@ -136,3 +145,82 @@ def test_details_show_the_estimate_of_the_results_own_plan(page, open_report):
     page.locator('[id="row 0"]').click()
     expect(page.locator("#detail")).to_contain_text("731")
     expect(page.locator("#detail")).not_to_contain_text("942")
+
+
+def test_only_fitted_figures_that_rest_on_estimates_are_marked(page, open_report):
+    axes = {"case": list_cuts("ab"), "qpu.t2": [1, 2], "circuit.distance": [3, 5]}
+    estimated = [(300,), {"estimated": 1e-6}]
+    open_report(build_results(build_sweep(axes), [(900,), (90,)] * 3 + estimated))
+    factors = page.locator("#fits .factor").all_text_contents()
+    assert ["est. " in text for text in factors] == [False, False, False, True]
+    page.get_by_label("label", exact=True).select_option(label="a")
+    assert "est" not in page.locator("#fits h3").text_content()
+
+
+def test_front_of_predictions_says_so_in_its_export(page, open_report):
+    open_report(build_sweep({"plan.partition": ["contiguous", "graph"]}).plan())
+    assert "predicted Pareto front" in export_svg_text(page, "ebits")
+
+
+def test_rate_of_exactly_zero_is_on_the_chart(page, open_report):
+    results = build_results(build_sweep({"qpu.t2": [1, 2, 3]}), [(90,), (9,), {"estimated": 1e-9}])
+    results.configurations[2]["estimate"].update(logical_error_rate=0, confidence_interval=[0, 0])
+    open_report(results)
+    points = page.locator("#curves .scatterlayer .point")
+    assert points.evaluate_all(IS_INSIDE, ".plot") == [True] * 3
+    assert "exactly 0" in export_svg_text(page, "curves")
+
+
+@IN_EACH_BROWSER
+def test_no_number_and_no_bar_is_cut_off_at_any_width(page, open_report):
+    axes = {"circuit.generator": BASES, "circuit.distance": [3, 5], "qpu.t2": [1, 2, 3]}
+    sweep = build_sweep(axes | {"case": list_cuts(["first cut", "second cut"])})
+    open_report(build_results(sweep, [(541 - 20 * index,) for index in range(24)]))
+    page.locator("#ranking tr[tabindex]").first.click()
+    expect(page.locator("#ranking progress").first).to_be_visible()
+    for width in (320, 390, 600, 601, 768, 1024, 1280):
+        page.set_viewport_size({"width": width, "height": 800})
+        page.evaluate("dispatchEvent(new Event('resize'))")
+        assert page.evaluate(LIST_CLIPPED_CONTENTS) == [], width
+        assert page.evaluate(LIST_SPLIT_NUMBERS) == [], width
+        assert measure_overflow(page) <= 0
+
+
+def test_hidden_series_leaves_no_mark_of_its_plan_change(page, open_report):
+    sweep = build_sweep({"case": list_cuts("ab"), "qpu.t2": [1, 2]})
+    open_report(build_results(sweep, [(90,), {"errors": 70, "routing_digest": "0b"}, (9,), (7,)]))
+    points = page.locator("#curves .scatterlayer .point")
+    expect(points).to_have_count(4 + 1)
+    page.locator("#curves .legendtoggle").first.click()
+    expect(page.locator("#curves .legend .traces").first).to_have_css("opacity", "0.5")
+    expect(points).to_have_count(2)
+    page.set_viewport_size({"width": 900, "height": 900})
+    page.evaluate("dispatchEvent(new Event('resize'))")
+    expect(points).to_have_count(2)
+    page.locator("#curves .legendtoggle").first.click()
+    expect(points).to_have_count(4 + 1)
+
+
+def test_refused_first_table_does_not_hide_the_accuracy_charts(page, open_report):
+    sweep = build_sweep({"link.fidelity": [0.9, 0.99], "case": list_cuts("ab")})
+    open_report(build_results(sweep, ["too few slots"] * 2 + [(90,), (50,)]))
+    assert page.locator("#ebits, #duration").count() == 2
+
+
+@IN_EACH_BROWSER
+def test_back_undoes_a_filter(page, open_report):
+    open_report(build_results(build_sweep({"qpu.t2": [1, 2]}), [(2,), (3,)]))
+    page.get_by_label("qpu.t2", exact=True).select_option(label="2 s")
+    expect(page.locator("#ranking tr[tabindex]")).to_have_count(1)
+    page.evaluate("history.back()")
+    expect(page.locator("#ranking tr[tabindex]")).to_have_count(2)
+    expect(page.locator("#filters option:checked")).to_have_text("all")
+
+
+@pytest.mark.parametrize(("seeds", "point_counts"), [([0], [3]), ([0, 1], [2, 1, 1])])
+def test_random_partitions_leave_no_two_curves_with_one_name(
+    page, open_report, seeds, point_counts
+):
+    sweep = build_sweep({"plan.partition": ["graph", "auto", "random"], "seed": seeds})
+    open_report(build_results(sweep, [(9,)] * len(sweep)))
+    assert [len(x) for x, _ in read_traces(page, "curves").values()] == point_counts

@@ -5,7 +5,6 @@ import stim
 
 from benchmarks.analysis.solve import build_known_case
 from qpunet import Client, Sweep
-from qpunet.analysis.solutions import Solutions
 from qpunet.client.solving import Solver
 from tests.support.browser import open_page, read_traces
 from tests.support.commands import read_json_output, run_qpunet
@@ -114,27 +113,6 @@ def test_circuit_files_are_paired_or_the_reason_is_given(
         assert ("no X plus Z" in solution["reason"]) == (len(expected) > 1)
 
 
-def test_report_orders_categories_and_spreads_a_range_from_zero(tmp_path):
-    def build_solution(t2, value):
-        rates = {0: 1e-4, value or 1e-3: 5e-4, 0.1: 0.1}
-        points = [
-            {"value": x, "logical_error_rate_per_round": y, "confidence_interval_per_round": [y, y]}
-            for x, y in rates.items()
-        ]
-        answer = {"value": value, "sufficient_value": value, "confidence_interval": None}
-        names = {"indices": [0], "parameters": {"circuit": "a.stim", "qpu.t2": t2}}
-        return names | answer | {"reason": None, "plan_changes": [], "points": points}
-
-    solutions = [build_solution(0.05, None), build_solution(5, 1e-4), build_solution("inf", 2e-3)]
-    question = {"name": "a", "key": "link.attempt_time", "range": [0, 0.1], "target": 1e-3}
-    Solutions(question, swept_keys=["qpu.t2"], solutions=solutions).write_files(tmp_path)
-    with open_page("file:") as page:
-        page.goto((tmp_path / "report.html").as_uri())
-        plot = page.locator("#boundary .plot")
-        assert plot.locator(".xtick").all_text_contents() == ["0.05", "5", "inf"]
-        assert plot.evaluate("plot => plot.layout.yaxis.type") == "log"
-
-
 @pytest.mark.parametrize(
     ("vary", "message"),
     [
@@ -150,53 +128,6 @@ def test_invalid_range_is_named_before_a_cluster_starts(tmp_path, vary, message)
     options = ["--vary", vary, "--target", "1e-3", "--output", tmp_path / "output"]
     assert message in run_qpunet("solve", tmp_path / "study.toml", *options, expected_code=2).stderr
     assert not (tmp_path / "output").exists()
-
-
-def build_solutions(rates_by_partition):
-    """Each partition has its rates at t2 = 3 s, 30 s and 300 s. The target is 1e-3."""
-    solutions = []
-    for partition, rates in rates_by_partition.items():
-        points = [
-            {"value": x, "logical_error_rate_per_round": y, "confidence_interval_per_round": [y, y]}
-            for x, y in zip((3.0, 30.0, 300.0), rates, strict=True)
-        ]
-        met = (point["value"] for point in points if point["logical_error_rate_per_round"] < 1e-3)
-        sufficient = next(met, None)
-        solutions.append(
-            {
-                "indices": [len(solutions)],
-                "parameters": {"circuit": "a.stim", "plan.partition": partition},
-                "value": sufficient and sufficient / 2,
-                "confidence_interval": sufficient and [sufficient / 10, sufficient],
-                "sufficient_value": sufficient,
-                "reason": None,
-                "plan_changes": [],
-                "points": points,
-            }
-        )
-    question = {"name": "a", "key": "qpu.t2", "range": [3.0, 300.0], "target": 1e-3}
-    return Solutions(question, swept_keys=["plan.partition"], solutions=solutions)
-
-
-def test_report_shades_only_hardware_that_was_measured_to_suffice(tmp_path):
-    rates = {"strips": (0.1, 1e-4, 1e-5), "contiguous": (0.1, 0.1, 0.1), "auto": (0.1, 1e-4, 0.1)}
-    build_solutions(rates).write_files(tmp_path)
-    with open_page("file:") as page:
-        page.goto((tmp_path / "report.html").as_uri())
-        read_traces(page, "boundary")
-        plot = page.locator("#boundary .plot")
-        region = plot.evaluate("plot => plot.data[0]")
-        labels = plot.locator(".ytick").all_text_contents()
-    assert "fill" not in region
-    assert region["x"] == ["strips", "strips", None, "auto", "auto", None]
-    assert region["y"] == [30, 300, None, 30, 30, None]
-    assert len(set(labels)) == len(labels) > 2
-
-
-def test_each_time_is_printed_with_its_unit():
-    solutions = build_solutions({"strips": (0.1, 1e-4, 1e-5)})
-    solutions["solutions"][0]["confidence_interval"] = [0.002243, 0.00424]
-    assert "2.243 ms to 4.24 ms" in str(solutions)
 
 
 def test_bases_are_paired_when_the_varied_key_changes_their_text():

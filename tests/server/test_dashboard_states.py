@@ -88,15 +88,15 @@ def test_page_names_the_user_of_the_token_that_it_sends(shared_cluster, page):
     _, first_client = shared_cluster.add_user("first-token")
     second_user, second_client = shared_cluster.add_user("second-token")
     routes = []
-    page.route("**/v1/account", lambda route: routes.append(route))
+    page.route("**/v1/account", lambda route: routes.append(route), times=1)
     open_dashboard(page, first_client)
     while not routes:
         page.evaluate("0")
     open_dashboard(page, second_client)
-    page.wait_for_function("token => getToken() === token", arg=second_client.settings.token)
-    page.route("**/v1/account", lambda route: route.continue_())
-    routes[0].continue_()
-    expect(page.locator("nav")).to_contain_text("Signed in as")
+    expect(page.locator("nav")).to_contain_text(second_user)
+    routes[0].fulfill(response=routes[0].fetch())
+    for _ in range(2):  # The first refresh ends before the second.
+        page.wait_for_event("request", lambda request: "/v1/cluster" in request.url)
     assert second_user in page.locator("nav").text_content()
 
 

@@ -44,7 +44,9 @@ def _trace_curves(rows: Sequence[Row], key: str) -> list[list[Row]]:
     size_keys = _list_size_keys(key)
     has_position = [row for row in rows if not size_keys or row.settings[key] is not None]
     curves = []
-    for group in group_along_key(has_position, key, [*size_keys, *list_setting_keys(key)]):
+    seed_keys = ["seed"] * (key == "plan.partition")  # Only a random partition has that setting.
+    free_keys = [*size_keys, *seed_keys, *list_setting_keys(key)]
+    for group in group_along_key(has_position, key, free_keys):
         for series in split_by_size(group, key, size_keys):
             points = group_by(series, lambda row: str(row.parameters.get(key)))
             curves.append([point[0] for point in points if len(point) == 1])

@@ -1,6 +1,7 @@
 """The answers of `solve`, as a document, a table and a report."""
 
 import json
+import math
 import os
 from typing import Any
 
@@ -11,6 +12,13 @@ from qpunet.analysis.formatting import describe_parameters, format_parameter, ma
 from qpunet.analysis.output_files import write_output_files
 from qpunet.analysis.report import build_page
 from qpunet.analysis.tables import build_table, render_html, render_text
+from qpunet.spec.aliases import Document
+
+
+def _rests_on_estimates(solution: Document) -> bool:
+    """Return whether a rate in the answer's interval is estimated, or any if it has no interval."""
+    low, high = solution["confidence_interval"] or (-math.inf, math.inf)
+    return any(p["is_estimated"] for p in solution["points"] if low <= p["value"] <= high)
 
 
 class Solutions(dict[str, Any]):
@@ -33,13 +41,17 @@ class Solutions(dict[str, Any]):
         rows = []
         for solution in self["solutions"]:
             changes = (f"the plan changes {change}" for change in solution["plan_changes"])
+            estimated_values = {p["value"] for p in solution["points"] if p["is_estimated"]}
+            value, sufficient = solution["value"], solution["sufficient_value"]
+            value_prefix = "est. " * (value is not None and _rests_on_estimates(solution))
             rows.append(
                 {
                     "index": "+".join(map(str, solution["indices"])),
                     "configuration": describe_parameters(solution["parameters"], keys),
-                    "value": format_values(solution["value"]),
+                    "value": value_prefix + format_values(value),
                     "95% interval": format_values(*solution["confidence_interval"] or [None]),
-                    "suffices": format_values(solution["sufficient_value"]),
+                    "suffices": "est. " * (sufficient in estimated_values)
+                    + format_values(sufficient),
                     "note": make_printable("; ".join(filter(None, [solution["reason"], *changes]))),
                 }
             )
@@ -61,6 +73,7 @@ class Solutions(dict[str, Any]):
             "title": self._format_title(),
             "rows": self._format_rows(),
             "labels": labels,
+            "are_estimated": [*map(_rests_on_estimates, self["solutions"])],
         }
         return build_page(self["name"], overview, {}, "solution_report.js")
 

@@ -51,10 +51,10 @@ function createCurveChart({ comparison, metrics, getRow, onSelect }, { isVisible
   return createChart("curves", "Curves", figure, { controls: [metricControl, keyControl, countControl], onSelect });
 }
 
-function formatFittedValue(figure) {
+function formatFittedValue(figure, isEstimated) {
   if (!figure) return MISSING;
   const [total, sampling] = [figure.confidence_interval, figure.sampling_interval].map((bounds) => bounds.map(formatNumber).join(" to "));
-  return [`${formatNumber(figure.value)} (${total}) `, createElement("span", { className: "muted" }, `[${sampling}]`)];
+  return [`${isEstimated ? "est. " : ""}${formatNumber(figure.value)} (${total}) `, createElement("span", { className: "muted" }, `[${sampling}]`)];
 }
 
 /** A filter hides fits and factors, and changes none. `fitIndices` has the row of each point of each fit. */
@@ -62,16 +62,18 @@ function createFitTable({ fits: allFits, fitIndices, leftOut, getRow }, { isVisi
   const fits = allFits.flatMap((fit, position) => {
     const points = fit.points.map(({ x }, index) => [x, getRow(fitIndices[position][index])]);
     const rowsByX = new Map(points.filter(([, row]) => isVisible(row)));
-    return rowsByX.size ? [{ ...fit, rowsByX }] : [];
+    // A point whose interval starts at zero is in no fit.
+    const estimatedXs = new Set(points.filter(([, { points: { rate } }]) => rate?.[3] && rate[1] > 0).map(([x]) => x));
+    return rowsByX.size ? [{ ...fit, rowsByX, estimatedXs }] : [];
   });
-  const listFactors = ({ suppression_factors: factors, x_key: key, rowsByX }) =>
+  const listFactors = ({ suppression_factors: factors, x_key: key, rowsByX, estimatedXs }) =>
     factors
       .filter(({ x }) => rowsByX.has(x))
       .map((factor) => {
         const prefix = key && createElement("span", { className: "muted" }, `${rowsByX.get(factor.x).values[key]}: `);
-        return createBlock("factor", prefix, formatFittedValue(factor));
+        return createBlock("factor", prefix, formatFittedValue(factor, estimatedXs.has(factor.x)));
       });
-  const describeThreshold = (suffix) => (fit) => fit.x_key && (fit[`reason${suffix}`] ?? formatFittedValue(fit[`threshold${suffix}`]));
+  const describeThreshold = (suffix) => (fit) => fit.x_key && (fit[`reason${suffix}`] ?? formatFittedValue(fit[`threshold${suffix}`], fit.estimatedXs.size > 0));
   // The label of a finite time ends in its unit, and a threshold is in seconds.
   const describeKey = ({ x_key: key, rowsByX }) => key && key + ([...rowsByX.values()].some((row) => /s$/.test(row.values[key])) ? " (s)" : "");
   const columns = [
@@ -85,7 +87,7 @@ function createFitTable({ fits: allFits, fitIndices, leftOut, getRow }, { isVisi
   ];
   const createRows = (fit, cells) => [createElement("tr", {}, cells), fit.notes.length > 0 && createWideRow({ className: "muted" }, cells, fit.notes.join(" "))];
   const notes = leftOut.map((entry) => createElement("p", {}, entry.note));
-  const hasEstimates = fitIndices.flat().some((index) => getRow(index).points.rate?.[3]);
-  const title = `Fits, with 95% intervals (with the scatter between cuts) [${hasEstimates ? "statistical" : "sampling"} error alone]`;
-  return createCard("fits", title + (hasEstimates ? ". They use estimated rates." : ""), createTable(columns, fits, createRows), notes);
+  const table = createTable(columns, fits, createRows);
+  const legend = fits.some((fit) => fit.estimatedXs.size) ? ". est.: rests on an estimated rate" : "";
+  return createCard("fits", `Fits, with 95% intervals (with the scatter between cuts) [statistical error alone]${legend}`, table, notes);
 }

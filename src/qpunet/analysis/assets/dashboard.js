@@ -5,22 +5,32 @@ const REFRESH_INTERVAL_MS = 2000;
 const STALE_AFTER_MS = 5000;
 const MIN_ERROR_DISPLAY_MS = 6000;
 
-const dashboard = {
-  cluster: null,
-  queue: null,
-  history: null,
-  sweep: null,
-  refreshedAt: null,
-  staleReason: "",
-  actionError: "",
-  actionEndedAt: 0,
-  requestRefresh: () => {},
-};
+const dashboard = { visit: null, actionError: "", actionEndedAt: 0 };
+let plotlyRequest = null;
+
+/**
+ * A visit lasts while the token and the sweep in the address stay the same, and owns all data that
+ * is loaded for it. A reply can only change the visit that requested it, so no later visit shows it.
+ */
+function getCurrentVisit() {
+  const [token, sweepId] = [getToken(), getSetting("sweep")];
+  if (dashboard.visit?.token !== token || dashboard.visit.sweepId !== sweepId) {
+    const data = { cluster: null, queue: null, history: null, sweep: null };
+    dashboard.visit = { token, sweepId, ...data, refreshedAt: null, staleReason: "", requestRefresh: null };
+    dashboard.actionError = "";
+    refreshWhileCurrent(dashboard.visit);
+  }
+  return dashboard.visit;
+}
+
+function requestRefresh() {
+  getCurrentVisit().requestRefresh();
+}
 
 /** Changes settings that the requests depend on. */
 function changeQuery(changes) {
   changeSettings(changes);
-  dashboard.requestRefresh();
+  requestRefresh();
 }
 
 async function runAction(description, action) {
@@ -28,52 +38,51 @@ async function runAction(description, action) {
   await action().catch((error) => (dashboard.actionError = `Could not ${description}: ${describeFailure(error)}.`));
   dashboard.actionEndedAt = performance.now();
   renderPage();
-  dashboard.requestRefresh();
+  requestRefresh();
 }
 
 /** Plotly takes seconds to load, and only a sweep's page needs it. */
 function loadPlotly() {
-  return new Promise((onload, onerror) => {
+  plotlyRequest ??= new Promise((onload, onerror) => {
     document.head.append(createElement("script", { src: "dashboard/plotly.min.js", onload, onerror }));
   });
+  plotlyRequest.catch(() => (plotlyRequest = null));
+  return plotlyRequest;
 }
 
-async function refreshSweep(sweepId) {
-  const path = `sweeps/${encodeURIComponent(sweepId)}`;
+async function refreshSweep(visit) {
+  const path = `sweeps/${encodeURIComponent(visit.sweepId)}`;
   const progress = await fetchDocument(`${path}/progress`);
-  const previous = dashboard.sweep?.sweepId === sweepId ? dashboard.sweep : null;
-  const view = previous?.view ?? new SweepView((index) => fetchDocument(`${path}/configurations/${index}`));
-  if (progress.revision !== previous?.progress.revision) {
+  const view = visit.sweep?.view ?? new SweepView((index) => fetchDocument(`${path}/configurations/${index}`));
+  const hasNewRevision = progress.revision !== visit.sweep?.progress.revision;
+  if (hasNewRevision) {
     const comparison = fetchDocument(`${path}/comparison`, { timeoutMs: COMPARISON_TIMEOUT_MS });
-    const [overview] = await Promise.all([comparison, window.Plotly ?? loadPlotly()]);
+    const [overview] = await Promise.all([comparison, loadPlotly()]);
     view.setOverview(overview);
   }
+  // The later of the two replies has precedence. A reason holds the queue position, which other
+  // sweeps change without a new revision.
   for (const { index, reason, estimate } of progress.configurations) {
     const result = view.overview.results.configurations[index];
-    // A reason holds the queue position, which other sweeps change without a new revision.
-    if (progress.revision === previous?.progress.revision) result.reason = reason;
-    if (result.estimate) Object.assign(result.estimate, estimate);
+    if (!hasNewRevision) result.reason = reason;
+    if (result.estimate) Object.assign(result.estimate, { ...estimate, ...(hasNewRevision && result.estimate) });
   }
-  dashboard.sweep = { sweepId, view, progress };
+  visit.sweep = { view, progress };
   await view.requestDetails(view.detailIndices);
 }
 
-async function refreshData() {
-  const sweepId = getSetting("sweep");
-  const token = getToken();
+async function refreshData(visit) {
   const account = session.account ?? (await fetchDocument("account"));
-  if (token !== getToken()) return;
+  if (visit !== dashboard.visit) return;
   session.account = account;
-  if (!sweepId || !dashboard.cluster) dashboard.cluster = await fetchDocument("cluster?detail=false");
-  if (sweepId) await refreshSweep(sweepId);
-  else [dashboard.queue, dashboard.history] = await Promise.all(["queue", "history"].map(fetchSweepList));
-  Object.assign(dashboard, { refreshedAt: new Date(), staleReason: "" });
+  if (!visit.sweepId || !visit.cluster) visit.cluster = await fetchDocument("cluster?detail=false");
+  await (visit.sweepId ? refreshSweep : refreshSweepLists)(visit);
+  Object.assign(visit, { refreshedAt: new Date(), staleReason: "" });
   if (performance.now() > dashboard.actionEndedAt + MIN_ERROR_DISPLAY_MS) dashboard.actionError = "";
 }
 
 /** A page can call only its own host, so it offers the same view on the others. */
-function createStaleNotice() {
-  const { staleReason, refreshedAt, cluster } = dashboard;
+function createStaleNotice({ staleReason, refreshedAt, cluster }) {
   if (!refreshedAt) return `Cannot load this page: ${staleReason}.`;
   const others = cluster.hosts.filter(({ endpoint }) => endpoint && endpoint !== location.origin).slice(0, 3);
   const openHost = ({ endpoint }) => location.assign(`${endpoint}/${buildFragment({ token: getToken() })}`);
@@ -87,33 +96,33 @@ function createSignInForm() {
   const onsubmit = (event) => {
     event.preventDefault();
     signIn(event.target.elements.token.value);
-    changeQuery({});
+    renderPage();
   };
   const input = createElement("input", { id: "token", type: "password", size: 50, autocomplete: "off", required: true });
   const fields = [createElement("label", {}, "Token from your client.toml", input), createElement("button", {}, "Sign in")];
   return createElement("form", { id: "sign-in", className: "card controls", onsubmit }, fields);
 }
 
-function createContent() {
-  const { sweep, cluster } = dashboard;
-  if (!getToken()) return createSignInForm();
-  if (session.account && sweep?.sweepId === getSetting("sweep")) return sweep.view.createElements(createSweepActions(sweep.progress));
-  if (session.account && cluster && !getSetting("sweep")) return createClusterView(dashboard);
-  return !dashboard.staleReason && createElement("p", {}, "Loading\u2026");
+function createContent(visit) {
+  const { token, sweepId, sweep, cluster, staleReason } = visit;
+  if (!token) return createSignInForm();
+  if (session.account && sweep) return sweep.view.createElements(createSweepActions(sweep.progress));
+  if (session.account && cluster && !sweepId) return createClusterView(visit);
+  return !staleReason && createElement("p", {}, "Loading\u2026");
 }
 
 function createPage() {
-  const isStale = getToken() && dashboard.staleReason;
-  const message = getToken() ? [dashboard.actionError || null, isStale ? createStaleNotice() : null] : session.signOutReason;
+  const visit = getCurrentVisit();
+  const message = visit.token ? [dashboard.actionError || null, visit.staleReason ? createStaleNotice(visit) : null] : session.signOutReason;
   const signOutButton = createButton("Sign out", () => {
     signOut("");
     renderPage();
   });
   const account = session.account && createElement("span", {}, `Signed in as ${session.account.name}`);
   return [
-    createElement("nav", {}, createElement("a", { href: "#" }, "qpunet"), getToken() && [account, signOutButton]),
+    createElement("nav", {}, createElement("a", { href: "#" }, "qpunet"), visit.token && [account, signOutButton]),
     createElement("p", { id: "message", className: "banner", role: "alert" }, message || null),
-    createBlock(isStale ? "stale" : "", createContent()),
+    createBlock(visit.staleReason ? "stale" : "", createContent(visit)),
   ];
 }
 
@@ -123,21 +132,21 @@ function storeFragmentToken() {
   changeSettings({ token: "" });
 }
 
-function markStale(reason) {
-  dashboard.staleReason = reason;
+function markStale(visit, reason) {
+  visit.staleReason = reason;
   renderPage();
   document.getElementById("token")?.focus();
 }
 
-/** Refreshes run one at a time, so that an older reply never replaces a newer one. */
-async function refreshForever() {
-  for (;;) {
-    const requested = new Promise((resolve) => (dashboard.requestRefresh = resolve));
-    if (getToken() && !document.hidden) {
-      const timer = setTimeout(() => dashboard.staleReason || markStale("the host has not answered yet"), STALE_AFTER_MS);
-      await refreshData()
+/** A visit's refreshes run one at a time, so that an older reply never replaces a newer one. */
+async function refreshWhileCurrent(visit) {
+  while (visit === dashboard.visit) {
+    const requested = new Promise((resolve) => (visit.requestRefresh = resolve));
+    if (visit.token && !document.hidden) {
+      const timer = setTimeout(() => visit.staleReason || markStale(visit, "the host has not answered yet"), STALE_AFTER_MS);
+      await refreshData(visit)
         .finally(() => clearTimeout(timer))
-        .then(renderPage, (error) => markStale(describeFailure(error)))
+        .then(renderPage, (error) => markStale(visit, describeFailure(error)))
         .catch(reportError);
     }
     await Promise.race([requested, new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS))]);
@@ -145,12 +154,8 @@ async function refreshForever() {
 }
 
 addEventListener("hashchange", () => {
-  // The data of an earlier view may have lower counts than the view that the user leaves.
-  Object.assign(dashboard, { refreshedAt: null, actionError: "", queue: null, history: null });
-  if (dashboard.sweep?.sweepId !== getSetting("sweep")) dashboard.sweep = null;
   storeFragmentToken();
-  dashboard.requestRefresh();
+  requestRefresh();
 });
-document.addEventListener("visibilitychange", () => dashboard.requestRefresh());
+document.addEventListener("visibilitychange", requestRefresh);
 storeFragmentToken();
-refreshForever();

@@ -4,10 +4,10 @@
 
 const NUMBER_PATTERN = /(\d[\d.,]{0,24}(?:e[-+]?\d+)?)/;
 
-/** On paper, text wraps anywhere so that tables fit. Its numbers must not. */
+/** Text wraps after the minus of an exponent, and on paper anywhere, so that tables fit. Its numbers must not. */
 function protectNumbers(child) {
   const createNumber = (textContent) => Object.assign(document.createElement("span"), { className: "number", textContent, properties: {} });
-  if (typeof child === "object") return child;
+  if (typeof child === "object" || !(isPrinting || /\de-\d/.test(child))) return child;
   return String(child).split(NUMBER_PATTERN).map((part, index) => (index % 2 ? createNumber(part) : part));
 }
 
@@ -15,7 +15,7 @@ function protectNumbers(child) {
 function createElement(tag, properties = {}, ...children) {
   const element = Object.assign(document.createElement(tag), properties, { properties });
   const nodes = children.flat(Infinity).filter((child) => child != null && child !== false);
-  element.append(...(isPrinting && tag !== "option" ? nodes.flatMap(protectNumbers) : nodes));
+  element.append(...(tag !== "option" ? nodes.flatMap(protectNumbers) : nodes));
   return element;
 }
 
@@ -62,12 +62,27 @@ function patchChildren(parent, targets) {
 function createTable(columns, rows, createRows = (_, cells) => createElement("tr", {}, cells)) {
   const hasContent = (cell) => cell === 0 || (cell && cell !== MISSING);
   const shown = columns.filter(([, getCell]) => rows.some((row) => hasContent(getCell(row))));
+  const getProperties = ([, , className = ""], index) => ({ className, style: `--width: var(--width-${index})` });
   const createCells = (row) =>
-    shown.map(([abbr, getCell, className = ""]) => createElement("td", { abbr, className }, getCell(row)));
-  const headers = shown.map(([title, , className = ""]) => createElement("th", { className }, title));
+    shown.map((column, index) => createElement("td", { abbr: column[0], ...getProperties(column, index) }, column[1](row)));
+  const headers = shown.map((column, index) => createElement("th", getProperties(column, index), column[0]));
   const head = createElement("thead", {}, createElement("tr", {}, headers));
   const body = createElement("tbody", {}, rows.map((row) => createRows(row, createCells(row))));
   return createElement("div", { className: "scroll" }, createElement("table", {}, head, body));
+}
+
+/**
+ * Wraps the rows of a table that is wider than its `container`. No table scrolls sideways, since the
+ * edge would cut 5.41e-3 to 5.41. All rows wrap at the same columns, which keep their widths.
+ */
+function fitTable(container) {
+  const [table, scrollTop] = [container.firstChild, container.scrollTop];
+  table.classList.remove("wrapped");
+  if (isPrinting || container.scrollWidth <= container.clientWidth) return;
+  const widths = [...table.tHead.rows[0].cells].map((header) => Math.ceil(header.getBoundingClientRect().width));
+  widths.forEach((width, index) => table.style.setProperty(`--width-${index}`, `${width}px`));
+  table.classList.add("wrapped");
+  container.scrollTop = scrollTop;
 }
 
 /** Returns a row whose one cell is as wide as all `cells` of another row. */

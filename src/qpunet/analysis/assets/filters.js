@@ -20,7 +20,7 @@ function applyFilters(filters) {
     if (value) chosen.push([key, value.slice(1)]);
     return control;
   });
-  const clearFilters = () => changeSettings(Object.fromEntries(filters.map(([key]) => [`at.${key}`, ""])));
+  const clearFilters = () => chosen.length && pushSettings(Object.fromEntries(filters.map(([key]) => [`at.${key}`, ""])));
   const content = isPrinting
     ? chosen.map((pair) => pair.join(" = ")).join(", ")
     : createBlock("controls", controls, createButton("Clear", clearFilters, { ariaDisabled: String(!chosen.length) }));

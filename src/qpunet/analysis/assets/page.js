@@ -22,6 +22,9 @@ function renderPage() {
   patchChildren(document.querySelector("main"), [...createElement("main", {}, createPage()).childNodes]);
   oldPlots.forEach((plot) => plot.isConnected || Plotly.purge(plot));
   document.querySelectorAll(".plot").forEach(drawPlot);
+  const scrollTop = scrollY; // The page is shorter while `fitTable` measures.
+  document.querySelectorAll(".scroll").forEach(fitTable);
+  if (scrollY !== scrollTop) scrollTo(scrollX, scrollTop);
   if (anchor?.isConnected && anchorTop >= 0 && anchorTop < innerHeight) scrollBy(0, anchor.getBoundingClientRect().top - anchorTop);
   scrollToLinkedRow();
 }
@@ -42,13 +45,19 @@ function changeSettings(changes) {
   renderPage();
 }
 
+/** As `changeSettings`, in a history entry of its own, so that Back undoes it. */
+function pushSettings(changes) {
+  history.pushState(null, "", location.href);
+  changeSettings(changes);
+}
+
 /** Returns the setting `name`, or `fallback` unless it is among the [value, text] `options`, and its control. */
-function createChoice(name, title, options, fallback = options[0]?.[0], onChange = changeSettings) {
+function createChoice(name, title, options, fallback = options[0]?.[0]) {
   const setting = getSetting(name);
   const value = options.some(([option]) => option === setting) ? setting : fallback;
   const select = createElement(
     "select",
-    { id: name, ariaLabel: title, onchange: (event) => onChange({ [name]: event.target.value }) },
+    { id: name, ariaLabel: title, onchange: (event) => pushSettings({ [name]: event.target.value }) },
     options.map(([option, text]) => createElement("option", { value: option, selected: option === value }, text)),
   );
   return [value, options.length > 1 && createElement("label", { id: `${name} label` }, title, select)];

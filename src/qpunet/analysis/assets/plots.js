@@ -76,6 +76,14 @@ function layOutFigure({ title, fixed, note, traces, layout, subject, axesHeight 
   };
 }
 
+/** A trace with `meta: "summary"` describes all series, so it is hidden while any of them is. */
+function updateSummaryVisibility(plot) {
+  const hasHiddenSeries = plot.data.some((trace) => trace.meta !== "summary" && trace.visible === "legendonly");
+  const isOutdated = ({ meta, visible }) => meta === "summary" && (visible === false) !== hasHiddenSeries;
+  const indices = [...plot.data.keys()].filter((index) => isOutdated(plot.data[index]));
+  if (indices.length) Plotly.restyle(plot, { visible: !hasHiddenSeries }, indices);
+}
+
 function drawPlot(plot) {
   const width = isPrinting ? PRINT_WIDTH_PX : plot.clientWidth;
   const content = JSON.stringify([plot.figure, width]);
@@ -87,14 +95,13 @@ function drawPlot(plot) {
   Plotly.react(plot, { ...figure, config });
   if (!plot.drawnContent) {
     plot.on("plotly_click", ({ points: [point] }) => point.customdata != null && plot.onSelect(point.customdata));
+    for (const type of ["plotly_restyle", "plotly_react"]) plot.on(type, () => updateSummaryVisibility(plot));
   }
   plot.drawnContent = content;
 }
 
-/** A trace with `meta: "summary"` describes all series, so it is left out once any is hidden. */
 function exportPlot(plot, format) {
-  const visible = plot.figure.traces.filter((_, index) => plot.data[index].visible !== "legendonly");
-  const traces = visible.filter((trace) => trace.meta !== "summary" || visible.length === plot.data.length);
+  const traces = plot.figure.traces.filter((_, index) => (plot.data[index].visible ?? true) === true);
   const { data, layout } = layOutFigure({ ...plot.figure, traces }, EXPORT_WIDTH_PX);
   for (const axis of ["xaxis", "yaxis"]) {
     if (!plot.layout[axis].autorange) layout[axis].range = plot.layout[axis].range;

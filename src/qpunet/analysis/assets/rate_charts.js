@@ -28,6 +28,7 @@ const KEY_TITLES = {
   "qpu.t2": "Data-qubit T2",
 };
 const COST_METRICS = ["ebits_per_shot", "mean_duration_s"];
+const PREDICTED_METRICS = ["predicted", "faults"];
 const LINEAR_METRICS = ["faults", ...COST_METRICS];
 const SYMBOLS = ["circle", "square", "diamond", "triangle-up", "pentagon", "star", "hexagram"];
 const REFERENCE_LINE = { color: "#1c2430", width: 1 };
@@ -36,6 +37,7 @@ const MAX_BAR_COUNT = 24;
 const MIN_LOG_AXIS_RATIO = 10;
 
 const isUpperBound = (point) => point?.[0] === 0 && point[2] > 0;
+const isOffAxis = (row, metric) => !LINEAR_METRICS.includes(metric) && row.points[metric]?.[2] === 0;
 const isRejected = (row) => ["refused", "failed"].includes(row.state);
 
 function getKeyTitle(key) {
@@ -71,10 +73,11 @@ function describeMarkers(rows, metric) {
   const points = rows.map((row) => row.points[metric]).filter(Boolean);
   const rejected = rows.filter(isRejected);
   const notes = [
-    ["predicted", "faults"].includes(metric) ? "Not measured" : describeShots(rows.flatMap((row) => row.results)),
+    PREDICTED_METRICS.includes(metric) ? "Not measured" : describeShots(rows.flatMap((row) => row.results)),
     points.some(([, low, high]) => low < high) && "95% intervals",
     points.some((point) => point[3]) && "open markers: estimated, not sampled",
     points.some(isUpperBound) && "\u25bd upper bound at zero errors",
+    rows.some((row) => isOffAxis(row, metric)) && "\u2295 at the bottom edge: exactly 0",
     rejected.length && `\u00d7 ${describeStates(rejected)}`,
   ];
   return notes.filter(Boolean).join("; ");
@@ -97,7 +100,7 @@ function buildErrorBars(points, color) {
 
 /**
  * Returns the traces for each of the [name, rows] `series`: its values, its upper bounds, which no
- * line joins, and its rejected rows along the bottom edge.
+ * line joins, and along the bottom edge its rejected rows and the zeros of a logarithmic axis.
  */
 function buildSeriesTraces(series, getX, metric, mode) {
   const getSize = createMarkerSizer();
@@ -121,12 +124,13 @@ function buildSeriesTraces(series, getX, metric, mode) {
       ...options,
     });
     const selectHeights = (isBound) => (row) =>
-      isUpperBound(row.points[metric]) === isBound ? getHeight(row, metric) : null;
+      isUpperBound(row.points[metric]) === isBound && !isOffAxis(row, metric) ? getHeight(row, metric) : null;
     const valueStyle = { mode, line: { color, width: 1.5 }, error_y: buildErrorBars(rows.map((row) => row.points[metric]), color) };
     const traces = [
       buildTrace(selectHeights(false), (row) => symbol + (row.points[metric]?.[3] ? "-open" : ""), valueStyle),
       buildTrace(selectHeights(true), () => "triangle-down-open"),
       buildTrace((row) => (isRejected(row) ? 0.03 : null), () => "x-thin", { yaxis: "y2" }),
+      buildTrace((row) => (isOffAxis(row, metric) ? 0.03 : null), () => "circle-cross-open", { yaxis: "y2" }),
     ];
     const hasPoints = (trace) => trace.y.some((y) => y != null);
     return traces
@@ -210,7 +214,7 @@ function buildCostFigure({ series, references, fronts, keys, metric, cost }) {
   if (!rows.some((row) => row.points[metric] && row.points[cost])) return null;
   const frontRows = fronts.flatMap((front) => [...front, null]);
   const frontTrace = {
-    name: "Pareto front",
+    name: PREDICTED_METRICS.includes(metric) ? "predicted Pareto front" : "Pareto front",
     meta: "summary",
     mode: frontRows.some((row) => isUpperBound(row?.points[metric])) ? "markers" : "lines+markers",
     x: frontRows.map(getCost),
@@ -221,7 +225,7 @@ function buildCostFigure({ series, references, fronts, keys, metric, cost }) {
   };
   const lines = references.map((row) => [[0, 1], [row, row]]);
   const traces = [
-    frontTrace,
+    ...(frontRows.some(Boolean) ? [frontTrace] : []),
     ...buildSeriesTraces(series, getCost, metric, "markers"),
     ...buildReferenceTraces(lines, metric, keys, { xaxis: "x2" }),
   ];

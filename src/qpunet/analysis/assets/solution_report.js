@@ -1,14 +1,46 @@
 // Draws the answers of `solve` that report.html embeds.
 "use strict";
 
-const study = JSON.parse(document.getElementById("overview").textContent);
-const solutions = study.solutions.map((solution, index) => ({ ...solution, labels: study.labels[index] }));
-const plottedRange = findPlottedRange();
+const MAX_TICK_COUNT = 12;
 
-/** A logarithmic axis has no zero, so a range from zero is drawn from its lowest positive measurement. */
-function findPlottedRange() {
-  const lowest = Math.min(...solutions.flatMap(({ points }) => points.map(({ value }) => value || Infinity)));
-  return study.range[1] >= 10 * lowest ? [lowest, study.range[1]] : study.range;
+const study = JSON.parse(document.getElementById("overview").textContent);
+const solutions = study.solutions.map((solution, index) => ({ ...solution, labels: study.labels[index], isEstimated: study.are_estimated[index] }));
+const keyScale = buildScale(
+  describeKey(study.key),
+  [...study.range, ...solutions.flatMap(({ value, points }) => [value ?? study.range[0], ...points.map((point) => point.value)])],
+);
+
+function describeKey(key) {
+  return key + (/(_time|t1|t2|cutoff|max_duration)$/.test(key) ? " (s)" : "");
+}
+
+function addMargins(low, high) {
+  const margin = 0.05 * (high - low || 1);
+  return [low - margin, high + margin];
+}
+
+/**
+ * Returns an `axis` on which each of `values` has a position, `getPosition(value)`, and `isDetached(value)`.
+ * A logarithmic axis has a tick for zero below its other values, and no line may lead to it.
+ */
+function buildScale(title, values, isAlwaysLogarithmic = false) {
+  const [lowest, highest] = [Math.min(...values.filter((value) => value > 0)), Math.max(...values)];
+  if (!isAlwaysLogarithmic && highest < MIN_LOG_AXIS_RATIO * lowest) {
+    const range = addMargins(Math.min(...values), highest);
+    return { axis: buildAxis(title, { type: "linear", range }), getPosition: (value) => value, isDetached: () => false };
+  }
+  const [first, last] = [Math.floor(Math.log10(lowest)), Math.ceil(Math.log10(highest * 1.001))];
+  const step = Math.ceil((last - first) / MAX_TICK_COUNT);
+  const exponents = Array.from({ length: Math.ceil((last - first) / step) + 1 }, (_, index) => first + index * step);
+  const candidates = exponents.flatMap((exponent) => (last - first > 4 ? [1] : [1, 2, 5]).map((digit) => Number(`${digit}e${exponent}`)));
+  const ticks = candidates.slice(candidates.findLastIndex((tick) => tick <= lowest * 1.001), candidates.findIndex((tick) => tick >= highest) + 1);
+  const zeroPosition = ticks[0] / Math.max(2, (ticks.at(-1) / ticks[0]) ** 0.2);
+  const getPosition = (value) => (value === 0 ? zeroPosition : value);
+  if (values.includes(0)) ticks.unshift(0);
+  const tickvals = ticks.map(getPosition);
+  const ticktext = ticks.map((tick) => (tick && (tick < 1e-3 || tick > 1e4) ? tick.toExponential() : String(tick)));
+  const range = addMargins(Math.log10(tickvals[0]), Math.log10(tickvals.at(-1)));
+  return { axis: buildAxis(title, { type: "log", tickvals, ticktext, range }), getPosition, isDetached: (value) => value === 0 };
 }
 
 function nameSolution(solution, omittedKey) {
@@ -16,77 +48,107 @@ function nameSolution(solution, omittedKey) {
   return keys.map((key) => solution.labels[key]).join(", ") || solution.parameters.circuit;
 }
 
-function buildKeyAxis(key, values) {
-  const isLogarithmic = Math.min(...values) > 0 && Math.max(...values) >= 10 * Math.min(...values);
-  const unit = /(_time|t1|t2|cutoff|max_duration)$/.test(key) ? " (s)" : "";
-  const dtick = Math.max(...values) > 1000 * Math.min(...values) ? 1 : "D2";
-  return buildAxis(key + unit, isLogarithmic ? { type: "log", dtick, tickformat: "~g" } : { type: "linear" });
-}
-
-/** Each of `points` is [x, y, [low, high]]. */
-function buildIntervalTrace(name, index, points, symbol) {
+/** Each of `points` is {x, y, interval, symbol, text, isDetached}, at its position on the axes. */
+function buildIntervalTrace(name, index, points, mode) {
   const color = COLORS[index % COLORS.length];
-  const [arrayminus, array] = [0, 1].map((end) => points.map(([, y, interval]) => Math.abs((interval?.[end] ?? y) - y)));
-  const [x, y] = [0, 1].map((axis) => points.map((point) => point[axis]));
-  return { name, x, y, legendgroup: name, mode: "lines+markers", line: { color }, marker: { color, symbol, size: 8 }, error_y: { array, arrayminus } };
+  const separated = points.flatMap((point, position) => (position && (point.isDetached || points[position - 1].isDetached) ? [{ x: point.x, y: null }, point] : [point]));
+  const [arrayminus, array] = [0, 1].map((end) => separated.map(({ y, interval }) => Math.abs((interval?.[end] ?? y) - y)));
+  const [x, y, symbol, hovertext] = ["x", "y", "symbol", "text"].map((field) => separated.map((point) => point[field]));
+  return { name, x, y, hovertext, hoverinfo: "text", legendgroup: name, mode, line: { color }, marker: { color, symbol, size: 8 }, error_y: { array, arrayminus } };
 }
 
-/** Returns [low, high] of the consecutive measurements around `sufficient_value` that meet the target, or null. */
-function findSufficientRange({ sufficient_value: sufficient, points }) {
-  if (sufficient === null) return null;
+/** Returns the consecutive measurements around `sufficient_value` that meet the target. */
+function listSufficientPoints({ sufficient_value: sufficient, points }) {
+  if (sufficient === null) return [];
   const isUnmet = (point) => !(point.confidence_interval_per_round?.[1] < study.target);
   const start = points.findLastIndex((point) => point.value < sufficient && isUnmet(point)) + 1;
   const stop = points.findIndex((point) => point.value > sufficient && isUnmet(point));
-  return [points[start], points.at(stop < 0 ? -1 : stop - 1)].map(({ value }, _, ends) => Math.max(value, Math.min(ends[1].value, plottedRange[0])));
+  return points.slice(start, stop < 0 ? points.length : stop);
 }
 
+function buildBandTrace(members, getX, color) {
+  const bands = members.map((solution) => [getX(solution), listSufficientPoints(solution)]).filter(([, points]) => points.length);
+  const [lows, highs] = [0, -1].map((end) => bands.map(([, points]) => keyScale.getPosition(points.at(end).value)));
+  const shape = bands.map(([, points]) => (points.some((point) => point.is_estimated) ? "/" : ""));
+  return {
+    type: "bar",
+    x: bands.map(([x]) => x),
+    base: lows,
+    y: highs.map((high, index) => high - lows[index]),
+    marker: { color: `${color}44`, line: { color: `${color}88`, width: 1 }, pattern: { shape, fgcolor: `${color}44`, solidity: 0.5 } },
+  };
+}
+
+/** Nothing is measured between two configurations, so the axis has categories, in which each series has its own column. */
 function buildBoundaryFigure(xKey) {
-  const isNumeric = solutions.every((solution) => typeof solution.parameters[xKey] === "number");
-  const getX = (solution) => (isNumeric ? solution.parameters[xKey] : escapeLabel(solution.parameters[xKey]));
-  const series = Map.groupBy(solutions, (solution) => nameSolution(solution, xKey));
-  const traces = [...series].flatMap(([name, members], index) => {
-    if (isNumeric) members.sort((a, b) => getX(a) - getX(b));
-    const line = buildIntervalTrace(name, index, members.map((s) => [getX(s), s.value, s.confidence_interval]));
-    const reached = members.filter(findSufficientRange);
-    const missed = members.filter((solution) => solution.value === null && !findSufficientRange(solution));
+  const getNumber = ({ parameters }) => (parameters[xKey] === "inf" ? Number.MAX_VALUE : parameters[xKey]);
+  const isOrdered = solutions.every((solution) => typeof getNumber(solution) === "number");
+  const sorted = solutions.toSorted((a, b) => (isOrdered ? getNumber(a) - getNumber(b) : 0));
+  const getX = ({ parameters }) => (typeof parameters[xKey] === "number" ? parameters[xKey] : escapeLabel(parameters[xKey] ?? MISSING));
+  const { getPosition } = keyScale;
+  const traces = [...Map.groupBy(sorted, (solution) => nameSolution(solution, xKey))].flatMap(([name, members], index) => {
+    const points = members.map((solution) => ({
+      x: getX(solution),
+      y: getPosition(solution.value),
+      interval: solution.confidence_interval?.map(getPosition),
+      symbol: solution.isEstimated ? "diamond-open" : "circle",
+      text: `${solution.isEstimated ? "est. " : ""}${formatNumber(solution.value)}`,
+    }));
+    const line = buildIntervalTrace(name, index, points, isOrdered ? "lines+markers" : "markers");
+    const missed = members.filter((solution) => solution.value === null && solution.sufficient_value === null);
+    const crosses = {
+      x: missed.flatMap((solution) => [getX(solution), getX(solution)]),
+      y: missed.flatMap(() => study.range.map(getPosition)),
+      mode: "markers",
+      marker: { ...line.marker, symbol: missed.flatMap(({ isEstimated }) => Array(2).fill(isEstimated ? "x-open" : "x")) },
+    };
     const shared = { legendgroup: name, showlegend: false, hoverinfo: "skip" };
-    // Nothing is measured between two configurations, so each has its own band.
-    const x = reached.flatMap((solution) => [getX(solution), getX(solution), null]);
-    const y = reached.flatMap((solution) => [...findSufficientRange(solution), null]);
-    const color = `${line.line.color}44`;
-    const region = { ...shared, x, y, mode: "lines+markers", line: { color, width: 24 }, marker: { symbol: "line-ew", size: 17, line: { color, width: 3 } } };
-    const crosses = { ...shared, x: missed.flatMap((s) => [getX(s), getX(s)]), y: missed.flatMap(() => plottedRange) };
-    return [region, line, { ...crosses, mode: "markers", marker: { ...line.marker, symbol: "x" } }];
+    const band = buildBandTrace(members, getX, line.line.color);
+    return [{ ...band, ...shared }, line, { ...crosses, ...shared }].map((trace) => ({ ...trace, offsetgroup: String(index) }));
   });
-  const categories = { type: "category", categoryorder: "array", categoryarray: [...new Set(solutions.map(getX))] };
-  const xaxis = { ...buildKeyAxis(xKey, solutions.map(getX)), ...(!isNumeric && categories) };
-  const note = "Shaded hardware suffices at every measured value. Bars are 95% intervals. Crosses: no value in the range is shown to suffice.";
-  return { title: study.title, fixed: "", note, traces, layout: { xaxis, yaxis: buildKeyAxis(study.key, plottedRange) } };
+  const categories = listDistinct(sorted.map(getX));
+  const xaxis = buildAxis(describeKey(xKey), { type: "category", categoryarray: categories, range: [-0.5, categories.length - 0.5] });
+  const notes = [
+    "Shaded hardware suffices at every measured value. Bars are 95% intervals. Crosses: no value in the range is shown to suffice.",
+    solutions.some(({ points }) => points.some((point) => point.is_estimated)) && "Open markers and hatching rest on estimated rates.",
+    isOrdered && "The horizontal axis is not to scale.",
+  ];
+  const layout = { xaxis, yaxis: keyScale.axis, barmode: "group", scattermode: "group", bargap: 0.3, scattergap: 0.3 };
+  return { title: study.title, fixed: "", note: notes.filter(Boolean).join(" "), traces, layout };
 }
 
 function buildMeasurementFigure() {
-  const traces = solutions.map((solution, index) => {
-    const measured = solution.points.filter((point) => point.confidence_interval_per_round);
-    const points = measured.map(({ value, logical_error_rate_per_round: rate, confidence_interval_per_round: interval }) =>
-      rate ? [value, rate, interval] : [value, interval[1]],
-    );
-    const getSymbol = (point) => (point.is_estimated ? "diamond-open" : "circle");
-    const symbols = measured.map((point) => (point.logical_error_rate_per_round ? getSymbol(point) : "triangle-down"));
-    return buildIntervalTrace(nameSolution(solution), index, points, symbols);
-  });
-  traces.push({ name: "target", x: plottedRange, y: [study.target, study.target], mode: "lines", line: { color: "#444", dash: "dash" } });
-  const note = "Circles are sampled, open diamonds estimated, and triangles upper bounds. Bars are 95% intervals.";
-  const layout = { xaxis: buildKeyAxis(study.key, plottedRange), yaxis: buildAxis("Logical error rate per round", { type: "log", minorloglabels: "complete" }) };
-  return { title: "The measurements of the search", fixed: "", note, traces, layout };
+  const listMeasured = ({ points }) => points.filter((point) => point.confidence_interval_per_round);
+  const listHeights = ({ logical_error_rate_per_round: rate, confidence_interval_per_round: interval }) => (rate ? [rate, ...interval] : [interval[1]]);
+  const rateScale = buildScale(METRIC_TITLES.round_rate, [study.target, ...solutions.flatMap(listMeasured).flatMap(listHeights)], true);
+  const locatePoint = (point) => {
+    const { value, logical_error_rate_per_round: rate, confidence_interval_per_round: interval, is_estimated: isEstimated } = point;
+    const figures = [rate, ...interval, isEstimated];
+    const [height] = listHeights(point);
+    return {
+      x: keyScale.getPosition(value),
+      y: rateScale.getPosition(height),
+      interval: rate ? interval.map(rateScale.getPosition) : null,
+      symbol: (isUpperBound(figures) ? "triangle-down" : isEstimated ? "diamond" : "circle") + (isEstimated ? "-open" : ""),
+      text: `${formatPointOrBound(figures)} at ${value}`,
+      isDetached: keyScale.isDetached(value) || rateScale.isDetached(height),
+    };
+  };
+  const traces = solutions.map((solution, index) => buildIntervalTrace(nameSolution(solution), index, listMeasured(solution).map(locatePoint), "lines+markers"));
+  const target = { x: study.range.map(keyScale.getPosition), y: [study.target, study.target], hoverinfo: "skip" };
+  traces.push({ name: "target", ...target, mode: "lines", line: { color: "#444", dash: "dash" } });
+  const note = "Filled markers are sampled, open ones estimated, and triangles upper bounds. Bars are 95% intervals.";
+  return { title: "The measurements of the search", fixed: "", note, traces, layout: { xaxis: keyScale.axis, yaxis: rateScale.axis } };
 }
 
 function createPage() {
   const columns = Object.keys(study.rows[0]).map((title) => [title, (row) => row[title], title === "note" ? "text" : ""]);
   const numericKey = study.swept_keys.findLast((key) => typeof solutions[0].parameters[key] === "number");
   const [xKey, controls] = createChoice("boundary-key", "Horizontal axis", study.swept_keys.map((key) => [key, key]), numericKey);
+  const legend = solutions.some(({ isEstimated }) => isEstimated) && createBlock("muted", "est.: rests on an estimated rate.");
   return [
     createElement("h2", {}, study.name),
-    createCard("solutions", study.title, createTable(columns, study.rows)),
+    createCard("solutions", study.title, createTable(columns, study.rows), legend),
     xKey && createChart("boundary", "Hardware that suffices", buildBoundaryFigure(xKey), { controls }),
     createChart("measurements", "Measurements", buildMeasurementFigure()),
   ];

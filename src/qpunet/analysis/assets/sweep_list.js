@@ -14,7 +14,7 @@ const getPageIndex = (list) => Math.max(parseInt(getSetting(list)) || 0, 0);
  * One sweep more than a page tells whether another page follows. While the pointer is in a table
  * with Cancel buttons, both lists keep their rows, so that no other button moves under it.
  */
-async function fetchSweepList(list) {
+async function fetchSweepList(list, previous) {
   const query = new URLSearchParams({
     search: getSetting("search")?.trim() ?? "",
     user: getSetting("user")?.trim() ?? "",
@@ -23,12 +23,19 @@ async function fetchSweepList(list) {
     limit: PAGE_SIZE + 1,
   });
   const { sweeps } = await fetchDocument(`sweeps?${query}`);
-  const previous = dashboard[list];
   const isPinned = previous?.query === String(query) && document.querySelector("tbody:hover button");
   if (!isPinned) return { query: String(query), summaries: sweeps };
   const updateSummary = ({ sweep_id: id }) => sweeps.find((summary) => summary.sweep_id === id) ?? fetchDocument(`sweeps/${id}/progress`);
   const summaries = await Promise.all(previous.summaries.map(updateSummary));
   return { query: String(query), summaries, hasPendingRows: sweeps.some((summary) => !summaries.includes(summary)) };
+}
+
+/** The history is requested after the queue, so a sweep that is in both has its newer summary in both. */
+async function refreshSweepLists(visit) {
+  const queue = await fetchSweepList("queue", visit.queue);
+  const history = await fetchSweepList("history", visit.history);
+  queue.summaries = queue.summaries.map((summary) => history.summaries.find((other) => other.sweep_id === summary.sweep_id) ?? summary);
+  Object.assign(visit, { queue, history });
 }
 
 function formatShotRate(summary) {

@@ -99,11 +99,12 @@ class SweepView {
     return (this.request = request);
   }
 
-  /** Returns the selected row. Without one, the first of `rows` keeps that role when the ranks change. */
+  /** Returns the selected row. Without one, the first cut of `rows` that is not rejected has that role, and keeps it when the ranks change. */
   chooseRow(rows) {
     const selected = this.sweep.getRow(getSetting("selected"));
     const isBasis = rows.some(({ results }) => results.some(({ index }) => index === selected?.index));
-    const row = rows.find(({ index }) => index === (selected ?? this.sweep.getRow(this.rowIndex))?.index) ?? (isBasis ? selected : rows[0]);
+    const first = rows.find((row) => !row.is_uncut && !isRejected(row)) ?? rows[0];
+    const row = rows.find(({ index }) => index === (selected ?? this.sweep.getRow(this.rowIndex))?.index) ?? (isBasis ? selected : first);
     this.rowIndex = row?.index;
     return row;
   }
