@@ -1,4 +1,4 @@
-# A plug-in's version omits its libraries, and the data files of a single module (open)
+# A plug-in's version omits its libraries, and the data files of a single module
 
 **Found by** testers (models). A plug-in that wraps another distribution keeps its version when that is upgraded. Under a real worker, the
 former code runs on until its node restarts, and one configuration can mix both.
@@ -20,5 +20,4 @@ A fix needs two versions: one for audits and one for mixing.
 | A plug-in that rewrites an installed file never finishes | Omit a file that the code opens for writing | A `train` function writes the weights that the decoder reads. |
 | Saving the data file of an unused script restarts the shots | Take names only from named modules | A module that is loaded by a computed name would lose its data files. |
 
-**Tests.** `test_a_version_covers_an_imported_distribution` and those in `tests/spec/test_plugin_data_files.py` are expected to fail.
-`test_a_change_under_a_worker_replaces_all_counts` covers a change of the plug-in's own code.
+[Copies](plugin-copies.md) later fixed all of these, and replaced the expected failures.

@@ -20,7 +20,6 @@ from qpunet.nodes.messages import (
     Probe,
     encode_message,
 )
-from qpunet.spec.optional_decoders import get_decoder_versions
 from tests.support.decoder_plugins import install_plugins
 from tests.support.node_pools import (
     build_program,
@@ -286,34 +285,6 @@ def test_a_decoder_that_sleeps_is_not_a_straggler(build_plugin_program, tmp_path
             return await pool.run_batch(sleeping_program, 0, 64)
 
     assert asyncio.run(run()).costs["attempt_count"] == 1
-
-
-def test_a_node_decodes_only_with_the_version_that_it_has_imported(build_plugin_program, tmp_path):
-    program = build_plugin_program("sleeping")
-
-    def list_decoder_pids(pool):
-        return {node.pid for node in pool.list_processes() if node.role == "decoder"}
-
-    def add_installed_version():
-        version = get_decoder_versions()["plugin:sleeping"]
-        return dataclasses.replace(program, decoder_version=version)
-
-    async def run():
-        async with start_pool(tmp_path / "sockets", counts=(1, 1, 1)) as pool:
-            await pool.run_batch(old_program := add_installed_version(), 0, 1)
-            old_pids = list_decoder_pids(pool)
-            [metadata_path] = (tmp_path / "plugins").glob("*/METADATA")
-            metadata_path.write_text(
-                metadata_path.read_text().replace("\nVersion: ", "\nVersion: 9")
-            )
-            result = await pool.run_batch(add_installed_version(), 0, 1)
-            assert list_decoder_pids(pool).isdisjoint(old_pids)
-            for key in (program.key, "not yet loaded"):
-                with pytest.raises(UnavailableError, match="a node has version"):
-                    await pool.run_batch(dataclasses.replace(old_program, key=key), 0, 1)
-            return result
-
-    assert asyncio.run(run()).tally.shot_count == 1
 
 
 def test_a_slow_decoder_blocks_no_other_user_and_can_be_cancelled(

@@ -6,7 +6,6 @@ from qpunet.leases.reports import Availability, ExecutorInfo
 from qpunet.scheduler.machines import MachineTable
 from qpunet.scheduler.protocol import SessionOpened
 from qpunet.scheduler.work import WorkTraits
-from qpunet.spec.optional_decoders import MISSING_VERSION
 from tests.support.scheduling import Simulation
 
 
@@ -168,7 +167,7 @@ def test_an_uninstalled_decoder_makes_no_plan_obsolete():
     [job] = simulation.submit("ada", 1, 1000, 0.5, 0.5, traits=WorkTraits(decoder="tesseract"))
     simulation.run(5)
     simulation.disconnect(worker)
-    simulation.add_machine(2, decoders=["tesseract"], decoder_version=MISSING_VERSION)
+    simulation.add_machine(2, is_worker=True)
     simulation.run(60)
     [reason] = get_wait_reasons(simulation)
     assert 'decoder "tesseract" 1 is not installed' in reason and not job.verdict

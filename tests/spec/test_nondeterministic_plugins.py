@@ -16,4 +16,4 @@ def test_the_group_of_an_entry_point_declares_nondeterminism(tmp_path, monkeypat
     monkeypatch.syspath_prepend(tmp_path)
     assert list_nondeterministic_decoders() == {"plugin:random", "plugin:both"}
     assert get_decoder_versions().keys() >= {"plugin:exact", "plugin:random", "plugin:both"}
-    assert find_plugin("random").value == "unimportable:create"
+    assert find_plugin("random").target == "unimportable:create"

@@ -1,30 +1,31 @@
 """The decoders, behind one interface."""
 
-import importlib.util
 from collections.abc import Callable
 
 from qpunet.arrays import ArrayBundle
 from qpunet.decoding import libraries
 from qpunet.decoding.bundles import Predict, decode_text, get_options
 from qpunet.decoding.ensemble.decoder import BpEnsemble
+from qpunet.decoding.frozen_imports import use_frozen_imports
 from qpunet.decoding.matching import Matcher
 from qpunet.decoding.packed_rows import list_defects
 from qpunet.decoding.plugins import find_plugin, load_plugin
 from qpunet.decoding.syndrome_cache import MAX_NODE_COUNT, SyndromeCache
 from qpunet.errors import RefusalError
-from qpunet.spec.optional_decoders import OPTIONAL_MODULES
+from qpunet.spec.optional_decoders import OPTIONAL_MODULES, list_optional_decoders
 
 
 def load_decoder(model: ArrayBundle, observable_count: int) -> Predict | None:
     """Return the decoder of a `decoder.bin`, or None if it never predicts a flip."""
-    name, _, plugin_name = decode_text(model["decoder"]).partition(":")
+    name, _, plugin_name = (full_name := decode_text(model["decoder"])).partition(":")
     node_count = len(model["node_detectors"])
-    if plugin_name:
-        # A plug-in may keep state, or predict a flip without a defect, so it sees every shot.
-        return load_plugin(plugin_name, model, observable_count)
-    if not node_count:
-        return None
-    predict = _LOADERS[name](model, observable_count)
+    with use_frozen_imports(full_name):
+        if plugin_name:
+            # A plug-in may keep state, or predict a flip without a defect, so it sees every shot.
+            return load_plugin(plugin_name, model, observable_count)
+        if not node_count:
+            return None
+        predict = _LOADERS[name](model, observable_count)
     if node_count > MAX_NODE_COUNT:
         return predict
     return SyndromeCache(predict, _count_words(node_count), _count_words(observable_count)).predict
@@ -43,14 +44,15 @@ def check_installed(model: ArrayBundle) -> None:
     name, _, plugin_name = decode_text(model["decoder"]).partition(":")
     if plugin_name:
         find_plugin(plugin_name)
-    elif name in OPTIONAL_MODULES and not importlib.util.find_spec(OPTIONAL_MODULES[name]):
+    elif name in OPTIONAL_MODULES and name not in list_optional_decoders():
         raise RefusalError(
             f'decoder "{name}" is not installed; install "qpunet[{name}]" on every host, '
             'or use decoder = "auto"'
         )
     elif name == "chromobius":  # Only the library knows all of its conditions on a model.
         try:
-            libraries.load_chromobius(model, 0)
+            with use_frozen_imports(name):
+                libraries.load_chromobius(model, 0)
         except ValueError as error:
             raise create_refusal(name, error) from error
 

@@ -1,5 +1,6 @@
 """Finds and runs the `sinter.Decoder` plug-ins that the operator has installed."""
 
+import importlib
 import math
 import tempfile
 from collections.abc import Callable
@@ -13,25 +14,44 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.bundles import Predict, load_error_model
 from qpunet.decoding.packed_rows import convert_to_bytes, convert_to_words
 from qpunet.errors import QpunetError, RefusalError
-from qpunet.spec.optional_decoders import find_plugins
+from qpunet.spec.optional_decoders import (
+    ENTRY_POINT_GROUP,
+    PLUGIN_PREFIX,
+    OptionalDecoder,
+    get_optional_decoders,
+)
 
 
-def find_plugin(name: str) -> EntryPoint:
-    """Return the entry point called `name`, without importing it.
+def find_plugin(name: str) -> OptionalDecoder:
+    """Return the plug-in called `name`, without importing it.
 
     Raises:
         RefusalError: there is none.
     """
-    plugins = find_plugins()
-    if name not in plugins:
-        installed = ", ".join(sorted(plugins)) or "none"
+    decoders = get_optional_decoders()
+    if PLUGIN_PREFIX + name not in decoders:
+        names = (x.removeprefix(PLUGIN_PREFIX) for x in decoders if x.startswith(PLUGIN_PREFIX))
+        installed = ", ".join(sorted(names)) or "none"
         raise RefusalError(f"decoder plug-in {name!r} is not installed; installed: {installed}")
-    return plugins[name]
+    return decoders[PLUGIN_PREFIX + name]
+
+
+def import_plugin(name: str) -> Any:
+    """Return the target of the entry point. Code outside the copy does not have its version."""
+    plugin = find_plugin(name)
+    point = EntryPoint(name, plugin.target, ENTRY_POINT_GROUP)
+    path = importlib.import_module(point.module).__file__ or ""
+    if plugin.directories and not path.startswith(plugin.directories):
+        raise QpunetError(
+            f"decoder plug-in {name!r} imported {point.module} from {path!r}, which was not "
+            "copied when the machine started; reinstall it as a wheel and restart the machine"
+        )
+    return point.load()
 
 
 def load_plugin(name: str, model: ArrayBundle, observable_count: int) -> Predict:
     """Return the plug-in called `name`, compiled for `model`."""
-    decode = _compile_plugin(find_plugin(name).load()(), load_error_model(model))
+    decode = _compile_plugin(import_plugin(name)(), load_error_model(model))
     byte_count = -(-observable_count // 8)
 
     def predict(syndromes: Array) -> Array:

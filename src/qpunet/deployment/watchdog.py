@@ -32,6 +32,7 @@ from qpunet.logs import configure_logging
 from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
 from qpunet.processes.supervisor import ChildReaper, build_module_command, supervise_process
 from qpunet.replication.etcd.binary import ETCD_VARIABLE
+from qpunet.spec.plugin_copies import freeze_decoders
 
 _logger = logging.getLogger("qpunet.deployment.watchdog")
 
@@ -246,7 +247,8 @@ def main() -> None:
         kept_descriptors = sorted([2, pid_file.fileno(), *reservations, 1 << 20])
         for kept, next_kept in itertools.pairwise(kept_descriptors):
             os.closerange(kept + 1, next_kept)
-        exit_code = asyncio.run(_run_watchdog(directory))
+        with freeze_decoders(directory.path):
+            exit_code = asyncio.run(_run_watchdog(directory))
         for descriptor in reservations:  # The next launcher may start as soon as the lock is free.
             os.close(descriptor)
     sys.exit(exit_code)

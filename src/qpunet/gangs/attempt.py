@@ -69,11 +69,12 @@ class Attempt:
     def start(self, decoder_nodes: Sequence[NodeHandle]) -> None:
         """Start the decoder and QPU tasks. They wait for the link tasks of a `LinkDispatcher`."""
         header, gang = self._header, self._gang
-        shot_ns, version = self._decoder_shot_ns, self._batch.program.decoder_version
         slices = []
         for node, ranges in self._assign_decoders(decoder_nodes):
             self._add_task(node, self._decoder_shot_ns * sum(part.shot_count for part in ranges))
-            node.send(messages.RunDecoder(header, ranges, shot_ns, len(gang.qpu_nodes), version))
+            node.send(
+                messages.RunDecoder(header, ranges, self._decoder_shot_ns, len(gang.qpu_nodes))
+            )
             slices += [(node.address, shots) for shots in ranges]
         if self._is_collecting:
             self._is_collecting = False

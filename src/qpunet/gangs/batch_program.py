@@ -25,7 +25,6 @@ class BatchProgram:
         qpu_shot_bytes: the memory per shot of all QPUs' link events, frames and ports.
         link_shot_bytes: the part of that for the link events.
         timeline_digest: programs with one non-empty value can share their link nodes' timeline.
-        decoder_version: that of the plan. A node that has imported another one decodes nothing.
     """
 
     key: str
@@ -37,7 +36,6 @@ class BatchProgram:
     qpu_shot_bytes: float
     link_shot_bytes: float
     timeline_digest: str = ""
-    decoder_version: str | None = None
 
     @property
     def qpu_count(self) -> int:

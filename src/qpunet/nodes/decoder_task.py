@@ -1,7 +1,5 @@
 """The work of a decoder node: the tally of some slices of a batch's shots."""
 
-import logging
-import signal
 import time
 from collections import deque
 from functools import cached_property
@@ -10,13 +8,11 @@ from pathlib import Path
 import numpy as np
 
 from qpunet.arrays import Array, map_arrays
-from qpunet.decoding.bundles import decode_text
 from qpunet.decoding.tally import ScannedChunk, Tallier
 from qpunet.engine.frame_format import BLOCK_SHOTS, BLOCK_WORDS
 from qpunet.kernels.simd import allocate_aligned
 from qpunet.nodes.busy_clock import BusyClock
 from qpunet.nodes.connection import retain_payload
-from qpunet.nodes.imported_decoders import ImportedDecoders
 from qpunet.nodes.messages import WORD_SHOTS, DecoderResult, Label, RunDecoder, ShotRange
 from qpunet.nodes.task import AmortizingStepSizer, LoadedPrograms, StepSizer, Task
 from qpunet.nodes.transport import Transport
@@ -24,9 +20,6 @@ from qpunet.spec.batches import Tally
 
 _REPORT_INTERVAL_S = 0.5
 """Bounds the work that is lost when an attempt is cancelled."""
-
-_logger = logging.getLogger(__name__)
-_imported_decoders = ImportedDecoders()
 
 
 class RecordSlice:
@@ -88,22 +81,11 @@ class DecoderTask(Task):
     @cached_property
     def _loaded(self) -> tuple[Tallier, StepSizer]:
         """Held by the task, because other tasks may evict it from the cache between steps."""
-        name, tallier, step_sizer = self._programs.get(self.header.program_key, self._load_tallier)
-        self._require_decoder_version(name)
-        return tallier, step_sizer
+        return self._programs.get(self.header.program_key, self._load_tallier)
 
-    def _load_tallier(self) -> tuple[str, Tallier, StepSizer]:
+    def _load_tallier(self) -> tuple[Tallier, StepSizer]:
         paths = (Path(self.header.directory, name) for name in ("readout.bin", "decoder.bin"))
-        readout, model = map(map_arrays, paths)
-        self._require_decoder_version(name := decode_text(model["decoder"]))
-        return name, Tallier(readout, model), AmortizingStepSizer(BLOCK_SHOTS)
-
-    def _require_decoder_version(self, name: str) -> None:
-        version = self._request.decoder_version
-        if version and not _imported_decoders.register_use(name, version):
-            _logger.warning("restarting, because the files of an imported decoder have changed")
-            signal.signal(signal.SIGTERM, signal.SIG_DFL)  # A plug-in may have set a handler.
-            signal.raise_signal(signal.SIGTERM)  # Unlike an exit code, it is no batch's fault.
+        return Tallier(*map(map_arrays, paths)), AmortizingStepSizer(BLOCK_SHOTS)
 
     def is_runnable(self) -> bool:
         return bool(self._complete_slices)

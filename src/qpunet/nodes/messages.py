@@ -11,7 +11,7 @@ import msgspec
 
 from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 WORD_SHOTS = 64
 RESERVATION_TIMEOUT_S = 10.0
 
@@ -150,7 +150,6 @@ class RunDecoder(_Message, frozen=True):
     slices: list[ShotRange]
     shot_ns: float
     qpu_count: int
-    decoder_version: str | None = None
 
 
 class CancelAttempt(_Message, frozen=True):

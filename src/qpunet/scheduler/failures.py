@@ -10,7 +10,6 @@ from typing import Literal, NamedTuple
 
 from qpunet.leases.reports import MemberFailed
 from qpunet.scheduler.machines import Machine
-from qpunet.spec.optional_decoders import MISSING_VERSION
 
 WORKER_ATTEMPT_COUNT = 2
 _UNDELAYED_ATTEMPT_COUNT = 8
@@ -93,11 +92,6 @@ class Restriction:
         """Return whether `machine` has `decoder`, but not in `decoder_version`."""
         version = self.decoder_version and machine.decoder_versions.get(self.decoder or "")
         return version not in (None, self.decoder_version)
-
-    def has_replacement_version(self, machine: Machine) -> bool:
-        """Return whether `machine` could compute the work again with another `decoder_version`."""
-        is_missing = machine.decoder_versions.get(self.decoder or "") == MISSING_VERSION
-        return self.has_other_version(machine) and not is_missing
 
     def has_other_model(self) -> bool:
         """Return whether a machine has failed because it builds another decoder model."""

@@ -204,7 +204,7 @@ class Scheduler:
                     self._wait_reasons[work.key] = restriction.describe_wait() + remedy
                 continue
             self._wait_reasons[work.key] = restriction.describe_wait()
-            if any(map(restriction.has_replacement_version, machines)):
+            if any(map(restriction.has_other_version, machines)):
                 name = f'decoder "{restriction.decoder}" {restriction.decoder_version}'
                 self._review_decoder_version(work, restriction, name)
             elif work.phase == "estimate" and restriction.has_other_model():

@@ -1,19 +1,12 @@
 """The decoders that a machine may lack: those of extras, and plug-ins."""
 
-import csv
-import functools
-import hashlib
 import os
-import re
-import sys
-from collections.abc import Callable
-from importlib.metadata import Distribution, EntryPoint, distributions, entry_points
+from importlib.metadata import EntryPoint, distributions, entry_points
 from importlib.util import find_spec
-from pathlib import Path
-from typing import NamedTuple
+
+import msgspec
 
 from qpunet.errors import UnavailableError
-from qpunet.spec.plugin_sources import list_plugin_sources
 
 PLUGIN_PREFIX = "plugin:"
 """Starts the name of a decoder that the operator has installed as an entry point."""
@@ -31,48 +24,39 @@ ENTRY_POINT_GROUP = "qpunet.decoders"
 NONDETERMINISTIC_GROUP = "qpunet.nondeterministic_decoders"
 """As `ENTRY_POINT_GROUP`, for plug-ins whose predictions for one input may differ between runs."""
 
-MISSING_VERSION = "uninstalled"
-"""The version of a decoder that has been removed or moved under a running machine."""
-
-
-def _read_import_hook(path: Path) -> bytes:
-    """Return the content of `path` without setuptools' finder names, which contain the version."""
-    return re.sub(rb"__editable__[\w.+!-]+[._]finder\b", b"", path.read_bytes())
-
-
-_STARTUP_IMPORT_HOOKS = {
-    _read_import_hook(path)
-    for directory in sys.path
-    for pattern in ("*.pth", "__editable__*.py")
-    for path in Path(directory).glob(pattern)
-    if path.is_file() and os.access(path, os.R_OK) and path.stat().st_size < 1 << 20
-}
-"""Python reads these only at its start. A large `.pth` file is a model of PyTorch."""
+DECODERS_VARIABLE = "QPUNET_FROZEN_DECODERS"
+"""The environment variable in which a machine's processes inherit `get_optional_decoders`."""
 
 
 class DecoderChangedError(UnavailableError):
-    """A decoder's files are not, or have not always been, those of the expected version."""
+    """This machine cannot load a decoder in the expected version."""
 
 
-class Installation(NamedTuple):
-    """The state of a decoder's files.
+class OptionalDecoder(msgspec.Struct, frozen=True):
+    """An extra's decoder or a plug-in.
 
     Attributes:
-        version: a plug-in's has the digest of its source, since authors edit it under one version.
-        change_times_ns: they also show a reinstallation or a reverted edit, during which a process
-            may have imported other code.
+        version: of its distribution. That of a copied plug-in also has a digest.
+        target: the value of a plug-in's entry point.
+        directories: the `sys.path` entries of a copied plug-in and of its copied dependencies.
+        library_versions: of the distributions that it imports from their installed location.
     """
 
     version: str
-    change_times_ns: tuple[int, ...] = ()
-
-
-InstallationReader = Callable[[], Installation]
+    target: str = ""
+    is_nondeterministic: bool = False
+    directories: tuple[str, ...] = ()
+    library_versions: dict[str, str] = {}
 
 
 def is_optional_decoder(name: str) -> bool:
     """Return whether the value `name` of the key `decoder` needs another package."""
     return name in OPTIONAL_MODULES or name.startswith(PLUGIN_PREFIX)
+
+
+def read_installed_version(distribution_name: str) -> str:
+    """Return the version of a distribution on the disk, or "unknown" if it has no metadata."""
+    return next((x.version for x in distributions(name=distribution_name)), None) or "unknown"
 
 
 def find_plugins() -> dict[str, EntryPoint]:
@@ -84,79 +68,37 @@ def find_plugins() -> dict[str, EntryPoint]:
     return {point.name: point for point in reversed(points)}
 
 
-def list_nondeterministic_decoders() -> frozenset[str]:
-    """Return the plug-ins among `list_optional_decoders` that are in `NONDETERMINISTIC_GROUP`."""
-    points = find_plugins().values()
-    return frozenset(PLUGIN_PREFIX + x.name for x in points if x.group == NONDETERMINISTIC_GROUP)
+def find_installed_decoders() -> dict[str, OptionalDecoder]:
+    """Return the optional decoders that are on the disk now, without importing them."""
+    decoders = {}
+    for name, module in OPTIONAL_MODULES.items():
+        if find_spec(module):
+            version = read_installed_version(module)
+            decoders[name] = OptionalDecoder(version, library_versions={module: version})
+    for name, point in find_plugins().items():
+        version = (point.dist and point.dist.version) or "unknown"
+        is_nondeterministic = point.group == NONDETERMINISTIC_GROUP
+        decoders[PLUGIN_PREFIX + name] = OptionalDecoder(version, point.value, is_nondeterministic)
+    return decoders
+
+
+def get_optional_decoders() -> dict[str, OptionalDecoder]:
+    """Return the decoders as of this machine's start. Outside a machine, those on the disk."""
+    if encoded := os.environ.get(DECODERS_VARIABLE):
+        return msgspec.json.decode(encoded, type=dict[str, OptionalDecoder])
+    return find_installed_decoders()
 
 
 def list_optional_decoders() -> frozenset[str]:
-    """Return the optional decoders that are installed, without importing them."""
-    extras = [name for name, module in OPTIONAL_MODULES.items() if find_spec(module)]
-    plugins = [PLUGIN_PREFIX + name for name in find_plugins()]
-    return frozenset(extras + plugins)
+    """Return the names of `get_optional_decoders`."""
+    return frozenset(get_optional_decoders())
 
 
-def _read_extra(module: str) -> Installation:
-    if (spec := find_spec(module)) is None:
-        return Installation(MISSING_VERSION)
-    version = next((distribution.version for distribution in distributions(name=module)), None)
-    change_times_ns = (Path(spec.origin).stat().st_mtime_ns,) if spec.origin else ()
-    return Installation(version or "unknown", change_times_ns)
-
-
-def _has_new_import_hook(distribution: Distribution) -> bool:
-    """Return whether an editable installation has a location that this process does not search."""
-    record = distribution.read_text("RECORD") or ""
-    names = re.findall(r"(?m)^([^/,\n]+\.pth|__editable__[^/,\n]+\.py),", record)
-    hooks = {_read_import_hook(Path(str(distribution.locate_file(name)))) for name in names}
-    return not hooks <= _STARTUP_IMPORT_HOOKS
-
-
-@functools.lru_cache(maxsize=1024)
-def _hash_large_file(path: Path, _stat_key: tuple[int, ...]) -> bytes:
-    with path.open("rb") as file:
-        return hashlib.file_digest(file, "sha256").digest()
-
-
-def _read_fingerprint(path: Path) -> bytes:
-    """Return a file's content, or its cached digest if it is too large to read for each batch."""
-    if (stat := path.stat()).st_size < 1 << 20:
-        return path.read_bytes()
-    return _hash_large_file(path, (stat.st_ino, stat.st_size, stat.st_ctime_ns))
-
-
-def _read_plugin(distribution_name: str | None, group: str, plugin_name: str) -> Installation:
-    for distribution in distributions(name=distribution_name):
-        for point in distribution.entry_points.select(group=group, name=plugin_name):
-            if _has_new_import_hook(distribution):
-                return Installation(MISSING_VERSION)
-            rows = csv.reader((distribution.read_text("RECORD") or "").splitlines())
-            paths = list_plugin_sources(point.value, [row[0] for row in rows if row])
-            change_times_ns = tuple(path.stat().st_mtime_ns for path in paths)
-            digest = hashlib.sha256(
-                b"\0".join([point.value.encode(), *map(_read_fingerprint, paths)])
-            )
-            version = f"{distribution.version or 'unknown'}+{digest.hexdigest()[:12]}"
-            return Installation(version, change_times_ns)
-    return Installation(MISSING_VERSION)
-
-
-def create_installation_readers() -> dict[str, InstallationReader]:
-    """Map each of `list_optional_decoders` to a function that reads its state from the disk."""
-    readers: dict[str, InstallationReader] = {
-        name: functools.partial(_read_extra, module)
-        for name, module in OPTIONAL_MODULES.items()
-        if find_spec(module)
-    }
-    for point in find_plugins().values():
-        name = point.dist.name if point.dist else None
-        readers[PLUGIN_PREFIX + point.name] = functools.partial(
-            _read_plugin, name, point.group, point.name
-        )
-    return readers
+def list_nondeterministic_decoders() -> frozenset[str]:
+    """Return the plug-ins among `list_optional_decoders` that are in `NONDETERMINISTIC_GROUP`."""
+    return frozenset(name for name, x in get_optional_decoders().items() if x.is_nondeterministic)
 
 
 def get_decoder_versions() -> dict[str, str]:
-    """Return the version of the package of each of `list_optional_decoders`."""
-    return {name: read().version for name, read in create_installation_readers().items()}
+    """Return the version of each of `list_optional_decoders`."""
+    return {name: decoder.version for name, decoder in get_optional_decoders().items()}

@@ -5,7 +5,6 @@ import math
 import time
 from typing import NoReturn
 
-from qpunet.errors import UnavailableError
 from qpunet.gangs.node_pool import NodePool
 from qpunet.leases.channel import REPORT_INTERVAL_S, LeaseChannel
 from qpunet.leases.orders import CancelLease, Order, PrepareLease, ReleasePrograms, RunLease
@@ -13,7 +12,6 @@ from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepar
 from qpunet.network.concurrency import run_first
 from qpunet.processes.resources import get_available_memory_fraction
 from qpunet.spec.plans import ConfigurationKey
-from qpunet.worker.decoder_changes import wait_for_decoder_change
 from qpunet.worker.lease_runner import LeaseResources, LeaseRunner
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
 from qpunet.worker.programs import ProgramBuilder
@@ -58,7 +56,7 @@ class Executor:
         """Run the leases of `channel`, and close it when cancelled.
 
         Raises:
-            UnavailableError: the session has closed, or `info` has changed.
+            UnavailableError: the session has closed.
         """
         self._reported_programs, self._availability = {}, Availability(False, False)
         self._prepared.changed_keys.update(self._prepared.entries)
@@ -67,19 +65,12 @@ class Executor:
                 self._receive_orders(channel),
                 self._send_reports(channel),
                 self._monitor_leases(),
-                self._monitor_decoders(),
             )
         finally:
             channel.close()
             runners, self._runners, self._reports = self._runners, {}, []
             for runner in runners.values():
                 runner.cancel()
-
-    async def _monitor_decoders(self) -> NoReturn:
-        """A session has one version of each decoder, so a change needs a new session."""
-        self._resources = await wait_for_decoder_change(self._resources)
-        self.info = self._resources.info
-        raise UnavailableError(f"the decoders have changed to {self.info.decoder_versions}")
 
     async def _receive_orders(self, channel: LeaseChannel) -> NoReturn:
         while True:

@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -16,11 +16,7 @@ from qpunet.leases.channel import LeaseChannel
 from qpunet.leases.orders import Lease, PlanLease, PrepareLease, Programs, RunLease, Source
 from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.optional_decoders import (
-    MISSING_VERSION,
     DecoderChangedError,
-    Installation,
-    InstallationReader,
-    create_installation_readers,
     is_optional_decoder,
 )
 from qpunet.spec.plans import ConfigurationKey, Phase
@@ -54,9 +50,6 @@ class LeaseResources:
     subprocesses: SubprocessPool
     builder: ProgramBuilder
     prepared: PreparedPrograms
-    installation_readers: dict[str, InstallationReader] = field(
-        default_factory=create_installation_readers
-    )
 
 
 @dataclass
@@ -65,7 +58,6 @@ class _Member:
     account: CpuAccount
     batches: BatchSequence | None = None
     has_programs: bool = False
-    installation: Installation | None = None
     task: asyncio.Task[object] = field(init=False)
 
 
@@ -126,18 +118,12 @@ class LeaseRunner:
         shot_count = batches.batch.decoded_shot_count if batches and batches.batch else 0
         self._queue_report(reports.Progress(self.lease.lease_id, key, cpu_seconds, shot_count))
 
-    def _start_member(self, member: _Member, run_work: Callable[[], Awaitable[object]]) -> None:
+    def _start_member(
+        self, member: _Member, run_work: Callable[[], Coroutine[None, None, object]]
+    ) -> None:
         self.members[member.source.key] = member
-        member.task = asyncio.create_task(self._run_member(member, run_work))
+        member.task = asyncio.create_task(run_work())
         member.task.add_done_callback(lambda _: self._end_member(member))
-
-    async def _run_member(self, member: _Member, run_work: Callable[[], Awaitable[object]]) -> None:
-        await self._require_unchanged_decoder(member)
-        try:
-            await run_work()
-        except Exception:
-            await self._require_unchanged_decoder(member)  # A partly installed decoder may fail.
-            raise
 
     def _end_member(self, member: _Member) -> None:
         if member.batches:
@@ -190,26 +176,14 @@ class LeaseRunner:
                 'or use decoder = "auto"'
             )
 
-    async def _require_unchanged_decoder(self, member: _Member) -> None:
-        """Raise unless the decoder has the session's version, and is as at the member's start."""
-        name = msgspec.json.decode(member.source.configuration_json, type=_DecoderChoice).decoder
-        if (read_installation := self._resources.installation_readers.get(name)) is None:
-            return
-        info, installation = self._resources.info, await asyncio.to_thread(read_installation)
-        member.installation = member.installation or installation
-        subject, version = f'decoder "{name}" of {info.name}', installation.version
-        if version == MISSING_VERSION:
+    def _require_decoder_version(self, programs: Programs) -> None:
+        """The scheduler may still have the versions from before this machine's restart."""
+        name = msgspec.json.decode(programs.source.configuration_json, type=_DecoderChoice).decoder
+        info, expected = self._resources.info, programs.plan.decoder_version
+        if expected and (version := info.decoder_versions.get(name, expected)) != expected:
             raise DecoderChangedError(
-                f"{subject} is not installed any more, or its new location needs a restart"
+                f'decoder "{name}" of {info.name} has version {version}, expected {expected}'
             )
-        if version != (expected := info.decoder_versions.get(name, version)):
-            raise DecoderChangedError(f"{subject} has changed from {expected} to {version}")
-        if installation != member.installation:
-            raise DecoderChangedError(f"the files of {subject} were written while it ran")
-
-    async def _report_result(self, report: reports.BatchFinished | reports.RunFinished) -> None:
-        await self._require_unchanged_decoder(self.members[report.key])
-        self._queue_report(report)
 
     async def _find_plan(self, member: _Member, lease: PlanLease) -> None:
         self._require_decoder(lease.source)
@@ -244,12 +218,7 @@ class LeaseRunner:
 
     async def _run_batches(self, member: _Member, programs: Programs, lease: RunLease) -> None:
         key, prepared = programs.source.key, self._resources.prepared
-        installation, plan_version = member.installation, programs.plan.decoder_version
-        if installation and plan_version not in (None, installation.version):
-            raise DecoderChangedError(  # Another host of its machine may still state that version.
-                f"the decoder has changed: {self._resources.info.name} has version "
-                f"{installation.version}, but the plan has {plan_version}"
-            )
+        self._require_decoder_version(programs)
         if summary := lease.audited_summary:
             self._require_decoder(programs.source)
             builder = self._resources.builder
@@ -280,7 +249,7 @@ class LeaseRunner:
     ) -> None:
         result = await entry.directory.run_verified(batches.run_batch(entry.program, index))
         self._resources.prepared.changed_keys.add(key)  # The batch has refined the target count.
-        await self._report_result(reports.BatchFinished(self.lease.lease_id, key, index, result))
+        self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, result))
 
     async def _sample_without_nodes(
         self, member: _Member, entry: OpenPrograms, index: int, shot_count: int
@@ -292,9 +261,7 @@ class LeaseRunner:
             subprocesses.run(task, LocalBatch, member.account)
         )
         key = member.source.key
-        await self._report_result(
-            reports.BatchFinished(self.lease.lease_id, key, index, batch.result)
-        )
+        self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, batch.result))
 
     async def _execute_estimate_run(
         self, key: ConfigurationKey, account: CpuAccount, entry: OpenPrograms, index: int
@@ -302,4 +269,4 @@ class LeaseRunner:
         task = EstimateTask(str(entry.program.directory), entry.program.stream_key, index)
         subprocesses = self._resources.subprocesses
         run = await entry.directory.run_verified(subprocesses.run(task, EstimateRun, account))
-        await self._report_result(reports.RunFinished(self.lease.lease_id, key, index, run.result))
+        self._queue_report(reports.RunFinished(self.lease.lease_id, key, index, run.result))

@@ -20,6 +20,7 @@ from qpunet.gangs.node_options import NodeCounts, NodeOptions
 from qpunet.gangs.node_pool import NodePool
 from qpunet.logs import configure_logging
 from qpunet.network.concurrency import run_first
+from qpunet.spec.plugin_copies import freeze_decoders
 from qpunet.worker.connection import HostConnector
 from qpunet.worker.executor import Executor
 from qpunet.worker.known_batch import run_known_batch
@@ -60,6 +61,7 @@ def run_worker(
         with (
             create_work_directory(None) as sockets,
             create_work_directory(cache_directory) as cache,
+            freeze_decoders(sockets),
         ):
             options = NodeOptions(name, str(sockets), counts, memory_limit_bytes=memory_limit_bytes)
             try:

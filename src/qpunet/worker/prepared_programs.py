@@ -43,7 +43,6 @@ def load_batch_program(plan: Plan, directory: ProgramDirectory) -> BatchProgram:
         stream_key=plan.stream_key,
         batch_size=plan.batch_size,
         timeline_digest=plan.timeline_digest or "",
-        decoder_version=plan.decoder_version,
         **msgspec.structs.asdict(manifest),
     )
 

@@ -24,6 +24,7 @@ from qpunet.errors import InvalidInputError, QpunetError, RefusalError
 from qpunet.estimation import model_file
 from qpunet.processes.fork_server import fork_child, run_fork_server
 from qpunet.processes.supervisor import ChildExit, ChildReaper
+from qpunet.spec.optional_decoders import DecoderChangedError
 from qpunet.worker import subprocess_operations
 from qpunet.worker.subprocess_tasks import (
     ESTIMATE_MARKER,
@@ -42,10 +43,10 @@ def _run_task(handle_task: TaskHandler, task: bytes) -> SubprocessReply[msgspec.
         return SubprocessReply(handle_task(task), time.process_time())
     except (RefusalError, InvalidInputError) as error:
         failure = Failure("refusal", str(error))
+    except (OSError, DecoderChangedError) as error:
+        failure = Failure("host", str(error))
     except QpunetError as error:
         failure = Failure("error", str(error))
-    except OSError as error:
-        failure = Failure("host", str(error))
     except MemoryError as error:
         failure = Failure("memory", f"MemoryError: {error}")
     except Exception as error:
