@@ -13,6 +13,7 @@ import argparse
 import functools
 import itertools
 import re
+from functools import partial
 
 import numpy as np
 import stim
@@ -54,7 +55,7 @@ class Problem:
         if family == "y-noise":
             text = re.sub("DEPOLARIZE[12]", "Y_ERROR", text)
         self._compiled = compile_cut(text, qpu_count, 1 - _LINK_NOISE_RATIO * noise, "6000 s")
-        export = stim.Circuit(self._compiled.export())
+        export = stim.Circuit(self._compiled.export(should_order_faults=False))
         self.model = export.detector_error_model(approximate_disjoint_errors=True).flattened()
         self._detector_count = self.model.num_detectors
         self._faults, self._probabilities = build_fault_matrix(self.model)
@@ -63,7 +64,8 @@ class Problem:
         """Return the decoder that `name` resolves to, and its function."""
         compiled = self._compiled
         circuit = compiled.plan.evaluation.distributed.circuit
-        model = build_decoder_model(name, circuit, compiled.export, compiled.circuit)
+        export = partial(compiled.export, should_order_faults=False)
+        model = build_decoder_model(name, circuit, export, compiled.circuit)
         decode = load_product_decoder(add_lookup_tables(model), self.model.num_observables)
         return get_decoder_name(model), decode
 

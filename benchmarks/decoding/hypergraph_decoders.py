@@ -13,6 +13,7 @@ import json
 import tempfile
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -99,7 +100,8 @@ def sample_shots(compiled: CompiledConfiguration, seed: int, shot_count: int) ->
 def build_model(compiled: CompiledConfiguration, name: str, detectors: str) -> dict[str, Array]:
     options = DecoderOptions(detectors=detectors if DEFAULT_OPTIONS[name] else None)
     circuit = compiled.plan.evaluation.distributed.circuit
-    return build_decoder_model(name, circuit, compiled.export, compiled.circuit, options=options)
+    export = partial(compiled.export, should_order_faults=False)
+    return build_decoder_model(name, circuit, export, compiled.circuit, options=options)
 
 
 def load_product_decoder(model: dict[str, Array], observable_count: int) -> Decode:
@@ -187,7 +189,9 @@ def run_case(case: str, options: argparse.Namespace) -> None:
             kept = np.arange(events.shape[1])
             if detectors == "connected":
                 kept = build_model(compiled, name, detectors)["node_detectors"]
-            decode = load_library(name, analyze_export(compiled.export(), kept))
+            decode = load_library(
+                name, analyze_export(compiled.export(should_order_faults=False), kept)
+            )
             row_events = np.ascontiguousarray(events[:, kept])
         failures, cpu_s = measure_decoder(decode, row_events, flips, options.seconds)
         if name == "auto":

@@ -137,7 +137,7 @@ def run_job(options, index):
             row |= measure_estimate(compiled, directory, key)
         if row.get("exact_rate", 0) is None:
             row["exact_rate"] = enumerate_error_rate(
-                compiled.export(), map_arrays(directory / "decoder.bin")
+                compiled.export(should_order_faults=False), map_arrays(directory / "decoder.bin")
             )
         if options.suite == "pairs":
             decoder_model = map_arrays(directory / "decoder.bin")

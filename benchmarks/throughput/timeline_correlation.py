@@ -60,7 +60,7 @@ def sample_errors(compiled: CompiledConfiguration, shot_count: int) -> Array:
     reference = compiled.get_reference_sample()
     detectors = extract_samples(readout, records, shot_count, "detectors", reference)
     observables = extract_samples(readout, records, shot_count, "observables", reference)
-    model = stim.Circuit(compiled.export()).detector_error_model(
+    model = stim.Circuit(compiled.export(should_order_faults=False)).detector_error_model(
         decompose_errors=True, approximate_disjoint_errors=True
     )
     predictions = pymatching.Matching(model).decode_batch(detectors, bit_packed_shots=True)

@@ -1,8 +1,14 @@
 import dataclasses
+import itertools
+import math
+import subprocess
+import sys
+from pathlib import Path
 
 import numpy as np
 import pymatching
 import pytest
+import sinter
 import stim
 
 from qpunet.circuit import model
@@ -18,6 +24,27 @@ from tests.support.distributions import (
 )
 from tests.support.random_circuits import generate_mirror_circuit, generate_random_circuit
 from tests.support.simulation import compile_text
+
+MODEL_READERS = ["api", "flatten_loops", "flattened", "command", "command --fold_loops"]
+
+
+def read_error_model(text, reader):
+    """Return Stim's error model of `text`, from one of the ways to get it."""
+    if reader.startswith("command"):
+        command = [Path(sys.executable).with_name("stim"), "analyze_errors", *reader.split()[1:]]
+        command += ["--decompose_errors", "--approximate_disjoint_errors"]
+        return stim.DetectorErrorModel(subprocess.check_output(command, input=text, text=True))
+    circuit = stim.Circuit(text).flattened() if "flattened" in reader else stim.Circuit(text)
+    return circuit.detector_error_model(
+        decompose_errors="undecomposed" not in reader,
+        approximate_disjoint_errors=True,
+        flatten_loops=reader == "flatten_loops",
+    )
+
+
+def count_errors(text, reader, shots):
+    predictions = pymatching.Matching(read_error_model(text, reader)).decode_batch(shots.detectors)
+    return (predictions != shots.observables).any(axis=1).sum()
 
 
 def round_trip(text):
@@ -167,20 +194,67 @@ def test_leading_faults_change_only_the_order_of_the_error_model(generator, dist
     plan = {"partition": "random", "remote_gate": "gate", "packing": "full"}
     compiled = compile_text(text, {"network": {"qpu_count": 3}, "plan": plan})
     export, unordered = compiled.export(), compiled.export(should_order_faults=False)
-    expected = pytest.approx(get_error_probabilities(unordered), rel=1e-9)
-    assert get_error_probabilities(export.replace("[fault_order]", "")) == expected
-    assert get_error_probabilities(round_trip(export)) == expected
-    shots, error_counts = sample_shots(export, 10_000), []
-    for source in (export, unordered):
-        error_model = stim.Circuit(source).detector_error_model(
-            decompose_errors=True, approximate_disjoint_errors=True
+    unordered = "DETECTOR\nDETECTOR\n" + unordered
+    expected = get_error_probabilities(unordered)
+    for source in (export.replace("[fault_order]", ""), round_trip(export)):
+        probabilities = get_error_probabilities(source)
+        targets = probabilities.keys() | expected.keys()
+        assert {x: probabilities.get(x, 0) for x in targets} == pytest.approx(
+            {x: expected.get(x, 0) for x in targets}, rel=1e-9
         )
-        predictions = pymatching.Matching(error_model).decode_batch(shots.detectors)
-        error_counts.append((predictions != shots.observables).any(axis=1).sum())
-    assert 2 * error_counts[0] < error_counts[1]
+    shots = sample_shots(export, 10_000)
+    error_count = count_errors(export, "api", shots)
+    assert 2 * error_count < count_errors(unordered, "api", shots)
+    for reader in MODEL_READERS:
+        assert count_errors(export, reader, shots) == pytest.approx(error_count, rel=0.05), reader
+
+
+def export_parity_circuit(first_probability, second_probability, detector_count):
+    """Both errors flip all detectors, and only that of qubit 1 flips the observable."""
+    text = (
+        f"R 0 1\nCX 0 1\nX_ERROR({first_probability}) 0\nX_ERROR({second_probability}) 1\n"
+        + "M 0 1\n"
+        + "DETECTOR rec[-1] rec[-2]\n" * detector_count
+        + "OBSERVABLE_INCLUDE(0) rec[-1]"
+    )
+    link, qpu = {"fidelity": 1, "memory_t2": math.inf}, {"t2": math.inf, "protocol_error": 0}
+    return compile_text(text, {"network": {"qpu_count": 2}, "link": link, "qpu": qpu}).export()
+
+
+@pytest.mark.parametrize(
+    "reader",
+    [
+        *MODEL_READERS,
+        "undecomposed",
+        pytest.param(
+            "undecomposed and flattened",
+            marks=pytest.mark.xfail(
+                reason="Stim lists an edge without observables first",
+                strict=True,
+                raises=AssertionError,
+            ),
+        ),
+    ],
+)
+def test_pymatching_fails_only_on_the_unlikelier_of_parallel_faults(reader):
+    for probabilities, detector_count in itertools.product([(0.01, 0.2), (0.2, 0.01)], (1, 2)):
+        export = export_parity_circuit(*probabilities, detector_count)
+        error_count = count_errors(export, reader, sample_shots(export, 50_000))
+        assert error_count == pytest.approx(500, rel=0.2)
+
+
+def test_sinter_decodes_a_flattened_export():
+    task = sinter.Task(circuit=stim.Circuit(export_parity_circuit(0.01, 0.2, 1)).flattened())
+    [statistics] = sinter.collect(
+        num_workers=1, tasks=[task], decoders=["pymatching"], max_shots=100_000
+    )
+    assert statistics.errors == pytest.approx(1000, rel=0.25)  # 8 standard deviations.
 
 
 def test_export_without_parallel_edges_has_no_leading_faults():
     text = generate_circuit_text("surface_code:rotated_memory_z", 3, 3, 0.001)
     plan = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
-    assert "MPAD" not in compile_text(text, {"network": {"qpu_count": 3}, "plan": plan}).export()
+    assert (
+        "fault_order"
+        not in compile_text(text, {"network": {"qpu_count": 3}, "plan": plan}).export()
+    )

@@ -100,7 +100,7 @@ def compile_distributed(text, remote_gate, packing, partition="random"):
         }
     )
     compiled = compile_configuration(configuration, text)
-    return compiled.plan.evaluation.distributed.circuit, compiled.export()
+    return compiled.plan.evaluation.distributed.circuit, compiled.export(should_order_faults=False)
 
 
 @pytest.mark.parametrize("generator", [*GENERATORS, "color_code:memory_xyz"])

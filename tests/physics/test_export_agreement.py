@@ -28,7 +28,7 @@ STYLES = {
 def simulate_both(text, *layers):
     """Return the engine's batch, the export, and Stim's detectors and observables for it."""
     compiled = compile_text(text, {"link": {"success_probability": 1}}, *layers)
-    exported = stim.Circuit(compiled.export())
+    exported = stim.Circuit(compiled.export(should_order_faults=False))
     sampler = exported.compile_detector_sampler(seed=0)
     detectors, observables = sampler.sample(SHOT_COUNT, separate_observables=True)
     batch = simulate_batch(compiled, SHOT_COUNT)

@@ -32,10 +32,10 @@ _UNTAGGED_KINDS = (model.FEEDBACK, model.CORRELATED_TARGET, model.NOISE_COPY, mo
 """Protocols repeat the first three on cat copies, and a probe has its observable's tag."""
 
 _NO_FAULTS = SetTable.from_sizes(np.zeros(0, np.int64), np.zeros(0, np.int32))
-_LEADING_FAULT_PROBABILITY = 1e-15
-"""About the lowest p for which `1 - p` is below 1 in float64."""
-_MIN_LEADING_EDGE_PROBABILITY = 1000 * _LEADING_FAULT_PROBABILITY
-"""A leading fault adds at most 0.1% to the probability of the edge that it repeats."""
+_LEADING_FAULT_PROBABILITY = 1e-14
+"""Stim splits the channel into 15 faults, and `1 - p` must be below 1 for each in float64."""
+_MIN_LEADING_EDGE_PROBABILITY = 100 * _LEADING_FAULT_PROBABILITY
+"""A leading fault adds at most 0.6% to the probability of the edge that it repeats."""
 
 
 def get_export_record_indices(circuit: Circuit) -> Array:
@@ -217,22 +217,30 @@ class _StimWriter:
         return sets, records, self.record_positions[run_ends[runs]] + 1
 
     def add_leading_faults(self) -> None:
-        """Write each as a noisy `MPAD`, which `add_detectors` includes in its detectors.
+        """Write each as a channel on two qubits that are then measured and reset.
 
-        Stim sorts a model's faults by their targets, but never across a loop that it folds.
+        The first result enters the new detectors 0 and 1, and the second the fault's targets. Stim
+        sorts a model's faults by their targets, so the decomposed `D0 D1 ^ TARGETS` is first.
+        The loop also orders an undecomposed model: Stim never sorts across a loop that it folds.
         """
         faults, detector_count = self.leading_faults, len(self.circuit.detectors)
         if not (count := faults.set_count):
             return
         text = (
             "\n# [fault_order] puts the likeliest of parallel edges first in Stim's error model."
-            f"\nMPAD[fault_order]({_LEADING_FAULT_PROBABILITY}){' 0' * count}"
+            "\n# It adds detectors 0 and 1, so detector i of the input is detector i + 2 here."
         )
+        channel = f"\nDEPOLARIZE2[fault_order]({_LEADING_FAULT_PROBABILITY}) 0 1"
+        text += f"{channel}\nMR[fault_order] 0 1" * count
+        lookbacks = "".join(f" rec[-{2 * index + 2}]" for index in range(count))
+        # The fourth coordinate makes Chromobius ignore a detector.
+        text += f"\nDETECTOR[fault_order](0, 0, 0, -1){lookbacks}" * 2
         for index, target in zip(
             faults.list_rows().tolist(), faults.elements.tolist(), strict=True
         ):
             if target >= detector_count:
-                text += f"{self._format_observable(target - detector_count)} rec[{index - count}]"
+                header = self._format_observable(target - detector_count)
+                text += f"{header} rec[{2 * (index - count) + 1}]"
         text += "\nREPEAT[fault_order] 10 {\n    SHIFT_COORDS\n}"
         self._add_rows(np.zeros(1, np.int64), 0, self._intern_tokens([text]))
 
@@ -245,7 +253,7 @@ class _StimWriter:
         suffixes = self.annotations.detector_suffixes or [""] * detector_count
         faults = self.leading_faults.keep_elements(self.leading_faults.elements < detector_count)
         lookbacks = np.searchsorted(self.record_positions, positions[faults.elements])
-        lookbacks += faults.set_count - faults.list_rows()
+        lookbacks += 2 * (faults.set_count - faults.list_rows()) - 1
         tokens = np.concatenate(
             [
                 self._intern_tokens(f"\nDETECTOR{suffix}" for suffix in suffixes),
@@ -313,7 +321,8 @@ def format_circuit(
         keeps_labels: whether qubits keep their `qubit_labels`. Otherwise they are numbered without
             gaps, because Stim's tableau simulator needs memory quadratic in the largest index.
         leading_faults: the targets of negligible faults that Stim's error model lists first. Each
-            adds a measurement before those of `get_export_record_indices`.
+            adds two measurements before those of `get_export_record_indices`. If there are any,
+            two more detectors precede those of `circuit`.
     """
     if not keeps_labels:
         circuit = dataclasses.replace(circuit, qubit_labels=np.arange(circuit.qubit_count))
