@@ -1,0 +1,148 @@
+"""Compares the engine's times with the event simulator's, on seeded random circuits.
+
+python -m tests.physics.compare_timing --count 10000
+python -m tests.physics.compare_timing --reduce SEED
+"""
+
+import argparse
+import collections
+import dataclasses
+import multiprocessing
+import pprint
+import sys
+import traceback
+
+import numpy as np
+
+from qpunet.errors import RefusalError
+from tests.support.engine_times import EngineRun, describe_policy
+from tests.support.event_simulator import operations
+from tests.support.event_simulator.controller import Controller
+from tests.support.event_simulator.draws import Draws
+from tests.support.event_simulator.network import Network
+from tests.support.event_simulator.requests import Request
+from tests.support.timing_cases import generate_case
+
+SHOT_COUNT = 3
+"""Shots of each circuit."""
+
+
+class Simulation:
+    """The event simulator for the plan and policy of an `Evaluation`."""
+
+    def __init__(self, evaluation):
+        protocols, self.policy = evaluation.protocols, describe_policy(evaluation)
+        self.network = Network(evaluation.hardware, int(evaluation.pilot.tick))
+        self.graph = operations.OperationGraph(
+            protocols, self.network, self.policy.preparation_limit, self.policy.timers
+        )
+        routes = np.split(protocols.route_qpus, protocols.route_offsets[1:-1])
+        self.requests = [
+            Request(rank, routes[pair].tolist(), self.graph, self.network, self.policy)
+            for rank, pair in enumerate(self.policy.order)
+        ]
+
+    def run_shot(self, draws):
+        controller = Controller(self.graph, self.requests, self.network, self.policy, draws)
+        controller.run()
+        return controller
+
+
+def _list_plan_features(evaluation, simulation):
+    return set()
+
+
+def _get_lane_draws(run, lane):
+    return Draws(
+        lambda pair, hop, index: run.get_attempt_count(pair, lane, hop, index),
+        lambda pair, hop, index: run.get_round_threshold(pair, lane, hop, index),
+    )
+
+
+def compare_case(case):
+    """Assert equal times in `SHOT_COUNT` shots, and return the set of features that occurred."""
+    try:
+        evaluation, exchange_count = case.evaluate()
+    except RefusalError as error:
+        return {"refused " + str(error)[:30]}
+    simulation, run = Simulation(evaluation), EngineRun(evaluation, case.seed)
+    if any(
+        t[1] % simulation.network.tick
+        for t in [*simulation.policy.timers.values(), *simulation.policy.prefetch_timers.values()]
+    ):
+        return {"TMP inexact timer"}
+    features = {"compared"} | _list_plan_features(evaluation, simulation)
+    for lane in range(SHOT_COUNT):
+        controller = simulation.run_shot(_get_lane_draws(run, lane))
+        if controller.log.is_marginal:
+            features.add("marginal shot")
+            continue
+        actual = run.end_times[:, lane].tolist()
+        differences = sorted(
+            (min(time, actual[row]), row, time, actual[row])
+            for row, time in controller.list_row_end_times().items()
+            if time != actual[row]
+        )
+        assert not differences, "shot {}: row {} ends at {} ps, but at {} ps in the engine".format(
+            lane, *differences[0][1:]
+        )
+        for pair, time in controller.herald_times.items():
+            assert time == run.herald_times[pair, lane], f"shot {lane}: herald of pair {pair}"
+        features |= set(controller.log.event_counts)
+    return features
+
+
+def _try_case(case):
+    """Return the features of `case`, and the last lines of its traceback or None."""
+    try:
+        return compare_case(case), None
+    except Exception:
+        return {"FAILED"}, traceback.format_exc(limit=-1)
+
+
+def reduce_case(case):
+    """Remove instructions and keys from a failing case while it still fails."""
+    while True:
+        candidates = [
+            dataclasses.replace(case, lines=case.lines[:index] + case.lines[index + size :])
+            for size in (8, 3, 1)
+            for index in reversed(range(0, len(case.lines), size))
+        ]
+        for name in ("link", "qpu", "budget"):
+            section = case.sections.get(name, {})
+            for key in section:
+                rest = {other: value for other, value in section.items() if other != key}
+                candidates.append(dataclasses.replace(case, sections=case.sections | {name: rest}))
+        smaller = next((c for c in candidates if c.lines and _try_case(c)[1]), None)
+        if smaller is None:
+            return case
+        case = smaller
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("--count", type=int, default=10_000, help="circuits to compare")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--reduce", type=int, metavar="SEED", help="print a reduced failing case")
+    arguments = parser.parse_args()
+    if arguments.reduce is not None:
+        case = reduce_case(generate_case(arguments.reduce))
+        pprint.pprint(case)
+        compare_case(case)
+        return
+    counts = collections.Counter()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    with multiprocessing.Pool(arguments.processes) as pool:
+        results = pool.imap(_try_case, map(generate_case, seeds))
+        for seed, (features, failure) in zip(seeds, results, strict=True):
+            counts.update(features)
+            if failure:
+                print(f"seed {seed}: {failure.splitlines()[-1]}", flush=True)
+    for feature, count in sorted(counts.items()):
+        print(f"{count:6} {feature}")
+    sys.exit(counts["FAILED"] > 0)
+
+
+if __name__ == "__main__":
+    main()

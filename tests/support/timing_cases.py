@@ -1,0 +1,150 @@
+"""Seeded random circuits, hardware and plans whose durations are whole clock ticks."""
+
+import dataclasses
+import random
+
+import msgspec
+import numpy as np
+
+from qpunet.circuit.parser import parse_circuit
+from qpunet.circuit.products import sort_products
+from qpunet.compiler.evaluation import evaluate_routing
+from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.compiler.verifier import verify_plan
+from tests.support.random_routings import generate_routing
+from tests.support.simulation import build_configuration, compile_text
+
+
+@dataclasses.dataclass(frozen=True)
+class TimingCase:
+    """A circuit, the sections of a sweep file, and a plan file's `schedule`.
+
+    With a `plan` section the planner chooses the routing, and otherwise `seed` does.
+    """
+
+    seed: int
+    lines: list
+    sections: dict
+    schedule: dict
+
+    def evaluate(self):
+        """Return the evaluation of the plan, and the number of its random exchanges."""
+        text = "\n".join(self.lines)
+        if "plan" in self.sections:
+            return compile_text(text, self.sections).plan.evaluation, 0
+        hardware = Hardware.from_configuration(build_configuration(text, self.sections))
+        circuit, generator = parse_circuit(text), random.Random(self.seed)
+        placement = (circuit.qubit_labels % hardware.qpu_count).tolist()
+        circuit = sort_products(circuit, np.array(placement, np.int32))
+        routing, exchange_count = generate_routing(generator, circuit, placement, hardware)
+        options = msgspec.convert(self.schedule, ScheduleOptions)
+        evaluation = evaluate_routing(circuit, routing, hardware, options)
+        verify_plan(evaluation)
+        return evaluation, exchange_count
+
+
+def _draw_instruction(generator, kind, qubit_count):
+    qubits = generator.sample(range(qubit_count), min(4, qubit_count))
+    a, b = qubits[:2]
+    targets = " ".join(map(str, qubits[: generator.choice([1, 1, 2, 4])]))
+    factors = [f"{generator.choice('XYZ')}{q}" for q in qubits[: generator.randint(1, 4)]]
+    delay = generator.choice(["0us", "20us", "100us", "1ms", "3ms", "20ms"])
+    choices = {
+        "controlled": [f"CX {a} {b}", f"CZ {a} {b}", f"CZ {a} {b}", f"YCX {a} {b}"],
+        "native": [
+            *(f"{name} {a} {b}" for name in ("ISWAP", "SWAP", "CXSWAP", "SQRT_XX", "MZZ")),
+            *(f"{name} {'*'.join(factors)}" for name in ("MPP", "MPP", "SPP")),
+        ],
+        "single": [f"{name} {targets}" for name in ("H", "S", "X", "H[gate_part]")],
+        "measurement": [f"M {targets}", f"MX {targets}", f"M {a}\nCX rec[-1] {b}"],
+        "reset": [f"R {targets}", f"MR {targets}", f"RX {targets}", f"R {targets}\nH {targets}"],
+        "preparation": [
+            f"R {a}\nI[delay={delay}] {a}\nH {a}",
+            f"R {a} {b}\nH {a}\nCX {a} {b}",
+            f"R {a}\n" + f"SQRT_X {a}\n" * generator.randint(1, 12) + f"CZ {a} {b}",
+        ],
+        "delay": [f"I[delay={delay}] {targets}"],
+        "barrier": [f"I[barrier] {targets}", f"I[barrier] {a} {b}"],
+        "tick": ["TICK"],
+        "noise": [f"DEPOLARIZE2(0.01) {a} {b}", f"X_ERROR(0.01) {targets}"],
+    }
+    return generator.choice(choices[kind])
+
+
+def _draw_circuit(generator, qubit_count):
+    kinds = ["native", "single", "measurement", "reset", "preparation"]
+    kinds += ["delay", "barrier", "tick", "noise"]
+    weights = [generator.choice([0, 1, 2]) for _ in kinds]
+    drawn_kinds = generator.choices(
+        ["controlled", *kinds], [generator.choice([4, 10]), *weights], k=generator.randint(3, 36)
+    )
+    lines = [_draw_instruction(generator, kind, qubit_count) for kind in drawn_kinds]
+    return lines + [f"M {qubit}" for qubit in range(qubit_count) if generator.random() < 0.8]
+
+
+def _draw_link(generator):
+    return {
+        "success_probability": generator.choice([1, 0.7, 0.4, 0.4, 0.2, 0.1]),
+        "attempt_time": generator.choice(["1ms"] * 6 + ["100us", "300us", "700us", "5ms", "0ms"]),
+        "fidelity": generator.choice([0.99, 0.97, 0.95]),
+    }
+
+
+def _draw_sections(generator, qubit_count):
+    qpu_count = generator.choice([2, 2, 3, 3, 4, 5])
+    topology = generator.choice(["all_to_all"] * 4 + ["line", "ring"])
+    round_count = generator.choice([0] * 8 + [1, 1, 2])
+    has_repeaters = topology != "all_to_all" and qpu_count > 2
+    min_count = (round_count + 1) * (1 + has_repeaters)
+    counts = [min(min_count + generator.choice([0, 0, 0, 1, 1, 2, 3, 7]), 8) for _ in range(5)]
+    network = {
+        "qpu_count": qpu_count,
+        "topology": topology,
+        "data_qubits": qubit_count + generator.choice([0, 2]),
+        "comm_qubits": generator.choice([counts[0], counts[:qpu_count]]),
+    }
+    link = _draw_link(generator) | {
+        "cutoff": generator.choice(
+            ["inf", "inf", "100ms", "10ms", "4ms", "2ms", "1500us", "500us"]
+        ),
+        "purification_rounds": round_count,
+        "borrow_depth": generator.choice([0, 1, 2, 2, 4, 16]),
+        "memory_t2": generator.choice(["2s", "200ms"]),
+        "memory_t1": generator.choice(["inf", "1s"]),
+        "pair_bias": generator.choice([[1, 1, 1], [1, 0, 4], [3, 2, 1]]),
+    }
+    if generator.random() < 0.45:
+        link["max_parallel_attempts"] = generator.choice([1, 1, 2, 2, 3, 4])
+    if generator.random() < 0.4:
+        link["override"] = [{"qpus": [0, 1]} | _draw_link(generator)]
+    qpu = {
+        "tick_barrier": generator.choice(["none", "none", "qpu", "global"]),
+        "protocol_error": generator.choice([0, 0.001, 0.01]),
+    }
+    names = ["one_qubit_gate_time", "two_qubit_gate_time", "measurement_time", "reset_time"]
+    times = generator.choice([[], [], [], ["0us"], ["0us", "10us", "100us", "1ms"]])
+    qpu |= {name: generator.choice(times) for name in names if times}
+    sections = {"network": network, "link": link, "qpu": qpu}
+    if generator.random() < 0.2:
+        hop_count = qpu_count - 1 if has_repeaters else 1
+        sections["budget"] = {"min_pair_fidelity": 0.94**hop_count}
+        link["memory_t2"] = generator.choice(["50ms", "200ms"])
+    return sections
+
+
+def generate_case(seed):
+    generator = random.Random(seed)
+    qubit_count = generator.randint(3, 14)
+    lines, sections = _draw_circuit(generator, qubit_count), _draw_sections(generator, qubit_count)
+    schedule = {
+        "prefetch_depth": generator.choice([0, 0, 1, 2, 4, None]),
+        "order": generator.choice(["ready", "ready", "circuit"]),
+    }
+    if generator.random() < 0.05:
+        network = sections["network"]
+        network["data_qubits"] = -(-qubit_count // network["qpu_count"])
+        remote_gate = generator.choice(["auto", "gate", "state"])
+        sections["plan"] = {"partition": "contiguous", "remote_gate": remote_gate, "effort": 0.1}
+        sections["decoder"] = "none"
+    return TimingCase(seed, lines, sections, schedule)
