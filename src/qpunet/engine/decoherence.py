@@ -36,6 +36,7 @@ from qpunet.kernels.simd import (
     get_lane_indices,
     load,
     pack_mask,
+    prefetch,
     store,
 )
 
@@ -214,10 +215,14 @@ def sample_sparse_sites(
 
 
 @inline_kernel
-def get_segment_bytes(sampler: Row, index: int) -> Pointer:
-    """Return the start of the sites of segment `index`, for prefetching."""
-    site_start = to_pointer(sampler.segments, SEGMENT)[index].site_start
-    return to_pointer(sampler.idle_sites + site_start * _SITE_BYTES, np.uint8)
+def prefetch_sites(sampler: Row, index: int) -> None:
+    """Start to load the sites of segment `index`."""
+    segment, sites = (
+        to_pointer(sampler.segments, SEGMENT)[index],
+        to_pointer(sampler.idle_sites, np.uint8),
+    )
+    for address in range(segment.site_start * _SITE_BYTES, segment.site_stop * _SITE_BYTES, 64):
+        prefetch(sites, address)
 
 
 @int64_kernel

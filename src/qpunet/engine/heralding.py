@@ -64,7 +64,11 @@ def reserve_slots(
     own_time = wait_for_own_slots(registers, claims, trigger)
     is_borrowing = (interruption > borrow_time) & (borrow_time < own_time)
     start = select(is_borrowing, borrow_time, own_time)
-    return start, select(is_borrowing, interruption, get_max_time(registers)) - notice, own_time
+    return (
+        start,
+        select(is_borrowing, interruption, get_max_time(registers, start)) - notice,
+        own_time,
+    )
 
 
 @inline_kernel
@@ -106,7 +110,7 @@ def age_pairs(
         herald += select(is_expired, 0, max(excess, 0))
         attempts = count_attempts(hop, to_coarse_exponential(draw_words(key, retry_count)))
         attempts = select(is_expired, attempts, 0)
-        interval = (herald + hop.cutoff, get_max_time(times))
+        interval = (herald + hop.cutoff, get_max_time(times, herald))
         next_herald, _ = run_attempts(registers, claims, hop, interval, attempts)
         herald = select(is_expired, max(next_herald, herald + 1), herald)
         add_to_row(sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)

@@ -22,7 +22,17 @@ from qpunet.engine.streams import derive_key, fill_exponentials
 from qpunet.engine.timeline_format import HERALD, LANE_COUNT, READY, Timeline, TimelineTotals
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, leaf_kernel
-from qpunet.kernels.simd import Vector, allocate_aligned, get_rows, load, pack_mask, select, store
+from qpunet.kernels.simd import (
+    SHORT_LANES,
+    Vector,
+    allocate_aligned,
+    get_rows,
+    load,
+    load_short,
+    pack_mask,
+    select,
+    store,
+)
 
 DRAW_BLOCK = 16
 """The requests whose first draws are made together."""
@@ -116,33 +126,42 @@ def _store_direct_pair(
 
 @inline_kernel
 def serve_plain_request(
-    timeline: Timeline,
-    workspace: Workspace,
-    step: tuple[bool, Array],
-    stream: tuple[Any, int],
-    ready: Vector,
-) -> tuple[Vector, Vector, Vector]:
-    """Serve the request of `step` = (whether it is early, claims) and `stream` = (key, request).
+    timeline: Timeline, workspace: Workspace, step: tuple[bool, Array], stream: tuple[Any, int]
+) -> None:
+    """Like `serve_request`, for `step` = (whether it is early, claims).
 
-    Returns the times of `TimelineTotals.trace`.
+    It works on `SHORT_LANES` at a time, whose values fit the processor's registers.
     """
-    (is_early, rows), registers = step, workspace.registers
-    request = timeline.requests[np.uint64(stream[1])]
-    hop, trigger = timeline.hops[np.uint64(request.hop_start)], ready
-    if is_early:
-        trigger = min(load(registers, request.trigger_address) + request.trigger_offset, ready)
+    (is_early, rows), (_, index), registers = step, stream, workspace.registers
+    request, times = timeline.requests[np.uint64(index)], workspace.pairs.times
+    hop, notice = timeline.hops[np.uint64(request.hop_start)], timeline.parameters[0].notice
     claims = (_unroll_claim(rows[0]), _unroll_claim(rows[1]))
-    notice, attempts = timeline.parameters[0].notice, _draw_attempts(workspace, hop, stream[1])
-    start, stop, own_time = reserve_slots(registers, claims, trigger, ready, notice)
-    duration = to_ticks(hop, attempts, registers.dtype)
-    remainder = to_ticks(hop, subtract_attempts(hop, attempts, stop - start), registers.dtype)
-    first_herald = herald = select(start + duration > stop, own_time + remainder, start + duration)
+    draws = get_rows(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
+    store(draws, 0, _draw_attempts(workspace, hop, index))
+    for lane in range(0, LANE_COUNT, SHORT_LANES):
+        lanes = get_rows(registers, lane, 0)
+        attempts, ready = load_short(draws, lane), load_short(lanes, READY)
+        trigger = ready
+        if is_early:
+            trigger = min(
+                load_short(lanes, request.trigger_address) + request.trigger_offset, ready
+            )
+        start, stop, own_time = reserve_slots(lanes, claims, trigger, ready, notice)
+        duration = to_ticks(hop, attempts, lanes.dtype)
+        remainder = to_ticks(hop, subtract_attempts(hop, attempts, stop - start), lanes.dtype)
+        herald = select(start + duration > stop, own_time + remainder, start + duration)
+        store(times, START + lane, herald - duration)
+        store(times, HERALD + lane, herald)
+        if is_early:
+            store(lanes, HERALD, start)
+        else:
+            record_claims(lanes, claims, start, herald)
     if is_early:
-        herald = _store_direct_pair(workspace, get_rows(rows, 0, 0), hop, stream, (ready, herald))
+        start, ready = load(registers, HERALD), load(registers, READY)
+        times_now = (ready, load(times, HERALD))
+        herald = _store_direct_pair(workspace, get_rows(rows, 0, 0), hop, stream, times_now)
         store(registers, request.herald_address, herald)
-    consume = max(herald, ready)
-    record_claims(registers, claims, start, consume)
-    return first_herald - duration, herald, consume
+        record_claims(registers, claims, start, max(herald, ready))
 
 
 @inline_int64_kernel
@@ -172,7 +191,7 @@ def _herald_direct_pair(
     while pack_mask(remainder > 0):
         is_active = remainder > 0
         time, remainder = run_attempts(registers, claims, hop, interval, remainder)
-        interval = (own_time, get_max_time(registers))
+        interval = (own_time, get_max_time(registers, start))
         first_herald = select(is_active, time, first_herald)
     herald = _store_direct_pair(workspace, claims, hop, stream, (ready, first_herald))
     record_claims(registers, claims, start, first_herald)

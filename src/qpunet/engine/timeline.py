@@ -8,6 +8,7 @@ from qpunet.arrays import Array
 from qpunet.engine import timeline_format as columns
 from qpunet.engine.decoherence import (
     accept_candidates,
+    prefetch_sites,
     sample_segment,
     start_lane_group,
 )
@@ -35,7 +36,7 @@ from qpunet.kernels.simd import (
     store,
 )
 
-_CACHED_REGISTER_BYTES = 1 << 19
+_CACHED_REGISTER_BYTES = 1 << 20
 """Beyond this size, the registers of upcoming steps are prefetched."""
 _INPUT_LOOKAHEAD = 24
 
@@ -73,17 +74,19 @@ def _prefetch_inputs(timeline: Timeline, registers: Array, start: int, stop: int
 
 
 @inline_kernel
-def _run_gate_joins(
+def _run_binary_joins(
     timeline: Timeline, registers: Array, steps: tuple[int, int], index: int, envelope: Vector
 ) -> tuple[int, Vector]:
-    """Run the gate joins from the first of `steps` = (first, stop), whose first input is `index`.
+    """Run the binary joins from the first of `steps` = (first, stop), whose first input is `index`.
 
     Returns the next step, and `envelope` with their waits.
     """
-    step_index, stop = steps
-    while step_index < stop and timeline.steps[np.uint64(step_index)].kind == columns.GATE_JOIN:
+    (step_index, stop), is_large = steps, registers.nbytes > _CACHED_REGISTER_BYTES
+    while step_index < stop and timeline.steps[np.uint64(step_index)].kind == columns.BINARY_JOIN:
         first, second = timeline.inputs[np.uint64(index)], timeline.inputs[np.uint64(index + 1)]
-        first_time = load(registers, first.address) + first.offset
+        if is_large:
+            _prefetch_inputs(timeline, registers, index, index + 2)
+        first_time = load(registers, first.address & -LANE_COUNT) + first.offset
         second_time = load(registers, second.address & -LANE_COUNT) + second.offset
         time = max(first_time, second_time)
         store(registers, timeline.steps[np.uint64(step_index)].address, time)
@@ -108,10 +111,11 @@ def _run_steps(
     for segment_index in range(len(totals.envelopes)):
         envelope = broadcast(registers.dtype.type(0))
         stop = min(step_index + SEGMENT_STEPS, len(timeline.steps))
+        prefetch_sites(workspace.samplers[0], segment_index)
         while step_index < stop:
             step = timeline.steps[np.uint64(step_index)]
-            if step.kind == columns.GATE_JOIN:
-                next_index, envelope = _run_gate_joins(
+            if step.kind == columns.BINARY_JOIN:
+                next_index, envelope = _run_binary_joins(
                     timeline, registers, (step_index, stop), input_index, envelope
                 )
                 step_index, input_index = next_index, input_index + 2 * (next_index - step_index)
@@ -126,26 +130,24 @@ def _run_steps(
                 claims = get_rows(timeline.claims, claim_start, claim_count)
                 if request_index & DRAW_BLOCK - 1 == 0:
                     prepare_draws(timeline, workspace, stream)
+                store(registers, columns.READY, time)
                 if step.kind <= columns.EARLY_PLAIN_REQUEST:
                     is_early = step.kind == columns.EARLY_PLAIN_REQUEST
-                    times = serve_plain_request(
-                        timeline, workspace, (is_early, claims), stream, time
-                    )
+                    serve_plain_request(timeline, workspace, (is_early, claims), stream)
                 else:
-                    store(registers, columns.READY, time)
                     is_direct = step.kind == columns.DIRECT_REQUEST
                     serve_request(
                         timeline, workspace, (is_direct, claims), stream, totals, shot_count
                     )
                     if scalars[columns.ABANDONED]:
                         return False
-                    herald = load(workspace.pairs.times, columns.HERALD)
-                    times = load(workspace.pairs.times, START), herald, max(herald, time)
+                herald = load(workspace.pairs.times, columns.HERALD)
+                time = max(herald, load(registers, columns.READY))
                 if traced_count:  # Each row overwrites the surplus lanes of the one before.
+                    times = load(workspace.pairs.times, START), herald, time
                     for column, traced in enumerate(times):
                         row = request_index * columns.TRACE_COLUMN_COUNT + column
                         store(totals.trace, row * traced_count, traced)
-                time = times[2]
                 claim_start, request_index = claim_start + claim_count, request_index + 1
             elif step.kind == columns.RELEASE:
                 if timeline.claims[claim_start].size:

@@ -28,10 +28,10 @@ MAX_INT32_TICKS = 1 << 30
 READY, HERALD, FIRST_POOL_ADDRESS = range(0, 3 * LANE_COUNT, LANE_COUNT)
 """Scratch registers: when the current request's qubits are ready, and its pair is heralded."""
 
-GATE_JOIN, JOIN, RELEASE, PLAIN_REQUEST, EARLY_PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = (
+BINARY_JOIN, JOIN, RELEASE, PLAIN_REQUEST, EARLY_PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = (
     range(7)
 )
-"""Kinds of steps. A gate join has exactly two inputs, and measures both. A repeated request swaps
+"""Kinds of steps. A binary join has two inputs, and measures both. A repeated request swaps
 or purifies. A release's first input is the start of a cat copy's or temporarily moved qubit's stay,
 and it takes the next `CLAIM` row as its pool. A plain request is a direct one whose loops are
 unrolled: it has only two claims of `PLAIN_SIZE` and `PLAIN_DEPTH`. Only an early one prefetches."""
@@ -108,8 +108,8 @@ PARAMETERS = np.dtype(
     + [(name, "f4") for name in ("max_infidelity", "relaxation", "dephasing")]
 )
 """`protocol_time` is a two-qubit gate and a measurement: a swap or a purification round. `notice`
-is the policy's. No clock exceeds `max_ticks`. With `has_serial_hops`, a repeater attempts on one hop
-at a time. The last three fields describe repeated pairs, and are 1, 0 and 0 unless they affect
+is the policy's. No clock exceeds `max_ticks`. With `has_serial_hops`, a repeater attempts on one
+hop at a time. The last three fields describe repeated pairs, and are 1, 0 and 0 unless they affect
 times."""
 
 

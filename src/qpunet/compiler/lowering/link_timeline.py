@@ -248,10 +248,10 @@ def _add_pair_errors(timeline: Timeline, faults: LinkFaults, problem: TimingProb
 
 def _classify_steps(problem: TimingProblem, requests: Array, claims: Array, owners: Array) -> Array:
     """Return the kind of each step. `owners` has the request of each row of `claims`."""
-    clocks, has_state = problem.schedule.clocks[1:], problem.schedule.inputs["has_state"]
-    stops = clocks["input_stop"]
-    is_gate = (np.diff(stops, prepend=0) == 2) & has_state[stops - 1] & has_state[stops - 2]
-    kinds = np.where(is_gate, formats.GATE_JOIN, formats.JOIN)
+    clocks = problem.schedule.clocks[1:]
+    kinds = np.where(
+        np.diff(clocks["input_stop"], prepend=0) == 2, formats.BINARY_JOIN, formats.JOIN
+    )
     kinds[clocks["released_pair"] >= 0] = formats.RELEASE
     is_usual = (claims["size"] == PLAIN_SIZE) & (claims["depth"] == PLAIN_DEPTH)
     is_plain = (np.bincount(owners, is_usual, len(requests)) == 2) & problem.routes.is_direct

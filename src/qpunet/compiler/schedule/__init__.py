@@ -10,7 +10,8 @@ class ScheduleOptions:
     Attributes:
         prefetch_depth: how many requests of a QPU may start before they are ready. None sets no
             limit besides the communication qubits.
-        order: "ready" for that of an event simulation, "circuit", or the number of every pair in reservation order.
+        order: "ready" for that of an event simulation, "circuit", or the number of every pair in
+            reservation order.
     """
 
     prefetch_depth: int | None = None

@@ -74,7 +74,8 @@ def _find_shapes(schedule: Schedule) -> Array:
     sizes = np.minimum(measured_counts, _MAX_MEASURED_COUNT) + has_claims * (
         _MAX_MEASURED_COUNT + 1
     )
-    return np.asarray(2 * sizes + (other_counts > 0))
+    is_binary = ~has_claims & (measured_counts + other_counts == 2)
+    return np.where(is_binary, 0, 2 * sizes + (other_counts > 0))
 
 
 def group_steps(schedule: Schedule, graph: TaskGraph, routes: Routes, anchors: Array) -> Schedule:

@@ -52,7 +52,7 @@ class _Pools(NamedTuple):
         demands: shape (claim_count, 2), by pool and in circuit order: each claim's pair, and the
             slots that are in use with it in that order.
         ranked_pairs: each claim's pair, by pool and by priority.
-        loads: by row of `ranked_pairs`, the sum of the earlier rows' seconds per slot of their pool.
+        loads: by row of `ranked_pairs`, the sum of earlier rows' seconds per slot of their pool.
         first_rows: by pool, its first row of `ranked_pairs` whose request may not have started.
         queue_lengths: by pool, the slots for the announced requests that have not started.
     """

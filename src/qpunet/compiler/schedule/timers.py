@@ -107,7 +107,7 @@ def _fill_prefetch_timers(means: MeanTimes, timers: Array) -> None:
     for clock, row in enumerate(means.schedule.clocks):
         if row.pair >= 0:
             own = means.clocks[clock]
-            lead = own.time - own.ready_time + _MARGIN * own.queue_deviation
+            lead = own.time - own.ready_time + _MARGIN * own.deviation
             pair, delay, time = _find_timer(
                 means, own.previous_request, own.ready_time - lead, _PREFETCH_LATENESS, ranks, 0
             )
@@ -116,7 +116,7 @@ def _fill_prefetch_timers(means: MeanTimes, timers: Array) -> None:
 
 
 def choose_prefetch_timers(means: MeanTimes, resolution: int) -> Array:
-    """Return timers that start each request earlier by as long as it waits without prefetching."""
+    """Return timers that start each request early by its wait without prefetching, and a margin."""
     timers = create_timers(len(means.schedule.request_clocks))
     _fill_prefetch_timers(means, timers)
     timers["delay"] -= timers["delay"] % resolution
