@@ -37,22 +37,30 @@ def _choose_preparation_limit(routes: Routes, hardware: Hardware) -> int:
     return int(min(limit, routes.pair_deviations.max(initial=0) * scale))
 
 
-def _choose_resolution(graph: TaskGraph, routes: Routes, hardware: Hardware) -> int:
-    """Return the largest power of ten of picoseconds that divides every duration.
+def _find_time_unit(graph: TaskGraph, routes: Routes, hardware: Hardware) -> int:
+    """Return the largest power of ten of picoseconds that divides 1 s and every duration."""
+    attempt_times = hardware.link_table["attempt_time"][np.unique(routes.hop_classes)]
+    times = [*get_operation_times(hardware), hardware.link.cutoff * PICOSECONDS]
+    times += [np.gcd.reduce(graph.dependencies["offset"]), *attempt_times * PICOSECONDS]
+    times += [np.gcd.reduce(graph.tasks["lead"])]
+    divisor, unit = math.gcd(PICOSECONDS, *(round(time) for time in times if time < math.inf)), 1
+    while divisor % (10 * unit) == 0:
+        unit *= 10
+    return unit
 
-    It is also small against the standard deviation of each pair's time, because
+
+def _choose_resolution(routes: Routes, hardware: Hardware, time_unit: int) -> int:
+    """Return `time_unit`, or a smaller one that is small against each pair's standard deviation.
+
     `min_pair_fidelity` limits a pair's age to whole ticks.
     """
     links = hardware.link_table[np.unique(routes.hop_classes)]
     attempt_times, probabilities = links["attempt_time"] * PICOSECONDS, links["success_probability"]
     deviations = attempt_times * np.sqrt(1 - probabilities) / probabilities
-    limit = deviations.min() * _MAX_RELATIVE_RESOLUTION if len(links) else 0
-    times = [*get_operation_times(hardware), hardware.link.cutoff * PICOSECONDS, *attempt_times]
-    times += [np.gcd.reduce(graph.dependencies["offset"]), np.gcd.reduce(graph.tasks["lead"])]
-    divisor, resolution = math.gcd(*(round(time) for time in times if time < math.inf)), 1
-    while 10 * resolution <= limit and divisor % (10 * resolution) == 0:
-        resolution *= 10
-    return resolution
+    limit = max(deviations.min() * _MAX_RELATIVE_RESOLUTION if len(links) else 0, 1)
+    while time_unit > limit:
+        time_unit //= 10
+    return time_unit
 
 
 def _check_order(order: Array, feasible_order: Array) -> None:
@@ -67,13 +75,13 @@ def _check_order(order: Array, feasible_order: Array) -> None:
 
 @dataclass(frozen=True)
 class _PolicyBuilder:
-    """`routes` is in the order of pairs."""
+    """`routes` is in the order of pairs, and timers are multiples of `time_unit` picoseconds."""
 
     protocols: DistributedCircuit
     hardware: Hardware
     routes: Routes
     graph: TaskGraph
-    resolution: int
+    time_unit: int
 
     def build_problem(self, policy: Policy, *, should_group: bool = False) -> TimingProblem:
         schedule = assign_clocks(self.graph, policy)
@@ -85,7 +93,8 @@ class _PolicyBuilder:
             pair_times=self.routes.pair_times[pairs],
             pair_deviations=self.routes.pair_deviations[pairs],
         )
-        return TimingProblem(self.hardware, self.graph, policy, schedule, routes, self.resolution)
+        resolution = _choose_resolution(routes, self.hardware, self.time_unit)
+        return TimingProblem(self.hardware, self.graph, policy, schedule, routes, resolution)
 
     def measure_times(self, policy: Policy) -> timers.MeanTimes:
         problem = self.build_problem(policy)
@@ -128,9 +137,7 @@ class _PolicyBuilder:
         means = self.measure_times(
             policy._replace(prefetch_timers=create_timers(len(policy.order)))
         )
-        return policy._replace(
-            prefetch_timers=timers.choose_prefetch_timers(means, self.resolution)
-        )
+        return policy._replace(prefetch_timers=timers.choose_prefetch_timers(means, self.time_unit))
 
     def postpone_fresh_tasks(self, policy: Policy, *, can_reorder: bool) -> Policy:
         """Add timers, to requests too if the qubits then wait less in total."""
@@ -146,7 +153,7 @@ class _PolicyBuilder:
 
         def add_timers(postponement: timers.Postponement, order: Array) -> Policy:
             task_timers = timers.choose_task_timers(
-                graph, means, postponement, order, self.resolution
+                graph, means, postponement, order, self.time_unit
             )
             return policy._replace(order=order, task_timers=task_timers)
 
@@ -183,7 +190,7 @@ def schedule_circuit(
     preparation_limit = _choose_preparation_limit(routes, hardware)
     graph = find_tasks(protocols, hardware, preparation_limit)
     builder = _PolicyBuilder(
-        protocols, hardware, routes, graph, _choose_resolution(graph, routes, hardware)
+        protocols, hardware, routes, graph, _find_time_unit(graph, routes, hardware)
     )
     arguments, prefetch = (protocols, graph, routes, hardware), options.prefetch_depth != 0
     slot_counts = size_pools(*arguments, 0, prefetch=prefetch)

@@ -213,7 +213,8 @@ def _add_operand(builder: _TaskBuilder, index: int, task: int, has_state: bool) 
     qubit, row = builder.qubits[index], builder.graph.tasks[task]
     if qubit.last_task == task:
         return
-    _wait_for_qubit(builder, index, task, has_state and not qubit.is_reset)
+    # A reset in a communication qubit begins no state that a timer could postpone.
+    _wait_for_qubit(builder, index, task, (has_state and not qubit.is_reset) or qubit.half >= 0)
     if max(qubit.half, qubit.awaited_pair) >= 0:
         use = builder.pair_uses[builder.counts[0].pair_uses]
         use.pair = qubit.half >> 1 if qubit.half >= 0 else qubit.awaited_pair

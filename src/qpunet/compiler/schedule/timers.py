@@ -115,11 +115,11 @@ def _fill_prefetch_timers(means: MeanTimes, timers: Array) -> None:
                 timers[row.pair].pair, timers[row.pair].delay = pair, delay
 
 
-def choose_prefetch_timers(means: MeanTimes, resolution: int) -> Array:
+def choose_prefetch_timers(means: MeanTimes, time_unit: int) -> Array:
     """Return timers that start each request early by its wait without prefetching, and a margin."""
     timers = create_timers(len(means.schedule.request_clocks))
     _fill_prefetch_timers(means, timers)
-    timers["delay"] -= timers["delay"] % resolution
+    timers["delay"] -= timers["delay"] % time_unit
     return timers
 
 
@@ -234,12 +234,12 @@ def _fill_task_timers(
 
 
 def choose_task_timers(
-    graph: TaskGraph, means: MeanTimes, postponement: Postponement, order: Array, resolution: int
+    graph: TaskGraph, means: MeanTimes, postponement: Postponement, order: Array, time_unit: int
 ) -> Array:
     """Return the `task_timers` for `postponement` of a `Policy` with `order`."""
     timers = create_timers(len(graph.tasks))
     _fill_task_timers(graph, means, postponement, np.argsort(order), timers)
-    timers["delay"] -= timers["delay"] % resolution
+    timers["delay"] -= timers["delay"] % time_unit
     return timers
 
 
