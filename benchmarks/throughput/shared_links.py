@@ -46,7 +46,7 @@ def build_configuration(
 def create_members(case: str, count: int) -> list[LinkMember]:
     configurations = [build_configuration(index, **_CASES[case]) for index in range(count)]
     routing = compile_configuration(configurations[0], None).plan.routing
-    plan, members = serialize_plan(routing, ScheduleOptions(prefetch=case == "prefetch")), []
+    plan, members = serialize_plan(routing, ScheduleOptions(None if case == "prefetch" else 0)), []
     for configuration in configurations:
         compiled = compile_configuration(configuration, None, serialized_plan=plan)
         link_file = lower_sampling_files(compiled.plan.evaluation).contents[0]

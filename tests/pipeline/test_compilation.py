@@ -104,7 +104,7 @@ def test_extreme_times_keep_the_mean_attempt_count(layer):
     link, batch = compiled.configuration.link, simulate_batch(compiled, 20_000)
     attempt_count = batch.get_mean("link_attempt_count")
     assert attempt_count == pytest.approx(1 / link.success_probability, rel=0.04)
-    expected_duration = attempt_count * link.attempt_time + 1.2e-3
+    expected_duration = attempt_count * link.attempt_time + 0.7e-3  # A gate and a measurement.
     assert batch.to_seconds(batch.get_mean("duration")) == pytest.approx(
         expected_duration, rel=1e-4
     )

@@ -9,6 +9,7 @@ from qpunet.circuit import codes
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.cache import StageCache
+from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.estimation.prediction_walks import compute_weight
 from qpunet.planner.candidates import CandidateBuilder
 from qpunet.planner.generators import list_generators
@@ -36,7 +37,9 @@ def run_modes(*arguments):
     for generator in list_generators(builder.configuration):
         if generator.mode not in trials:
             candidate = builder.start_candidate(generator)
-            trials[generator.mode] = builder.run_trial(candidate, [False])
+            trials[generator.mode] = builder.run_trial(
+                candidate, [ScheduleOptions(prefetch_depth=0)]
+            )
             calibrated = dataclasses.replace(candidate, timing=next(iter(trials.values())).timing)
             estimates[generator.mode] = builder.estimate_objective(calibrated)
     return trials, estimates
@@ -151,7 +154,7 @@ def test_each_purification_value_is_calibrated_by_its_own_pilot():
     finalists, _ = search_candidates([builder], ThreadPool())
     assert {item.generator.purification_rounds for item in finalists} == {0, 1}
     for item in finalists:
-        start = builder.run_trial(builder.start_candidate(item.generator), [True])
+        start = builder.run_trial(builder.start_candidate(item.generator), [ScheduleOptions()])
         assert item.timing.duration_s == pytest.approx(start.mean_duration_s, rel=0.3)
 
 

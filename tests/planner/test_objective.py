@@ -133,7 +133,9 @@ def test_nothing_purifies_where_waiting_costs_more():
 @pytest.mark.parametrize(("memory_t2", "t2", "expected"), [(0.2, "inf", False), ("inf", 2, True)])
 def test_pairs_are_prefetched_only_if_they_keep_better_than_data(memory_t2, t2, expected):
     sections = {"network": {"qpu_count": 2}, "qpu": {"t2": t2}, "link": {"memory_t2": memory_t2}}
-    assert compile_memories(3, sections, BASELINE)[0].plan.options.prefetch == expected
+    assert compile_memories(3, sections, BASELINE)[0].plan.options.prefetch_depth == (
+        None if expected else 0
+    )
 
 
 def test_duration_objective_unloads_a_line():

@@ -61,6 +61,7 @@ def test_defaults(read_sweep):
         "plan.packing": "auto",
         "plan.objective": "accuracy",
         "plan.max_imbalance": 0.1,
+        "plan.prefetch_depth": "auto",
         "budget.max_ebits": None,
     }
     assert sweep.name == "study"

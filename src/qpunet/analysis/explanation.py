@@ -22,11 +22,38 @@ from qpunet.analysis.tables import build_table
 from qpunet.spec.units import format_time
 
 _MAX_ROW_COUNT = 16
+_ORDER_DESCRIPTIONS = {
+    "ready": "as requests get ready in a simulation",
+    "circuit": "as in the circuit",
+    "explicit": "as listed in the plan file",
+}
 
 
 def _describe_budget(parameters: Mapping[str, Any]) -> str:
     limits = describe_parameters(parameters, [k for k in parameters if k.startswith("budget.")])
     return f"met ({limits})" if limits else "no limits"
+
+
+def _list_policy_fields(policy: Mapping[str, Any]) -> Iterator[tuple[str, str]]:
+    count = policy["ordered_qpu_count"]
+    yield (
+        "Request order",
+        f"{_ORDER_DESCRIPTIONS[policy['order']]}; QPUs that can run short of slots: {count:,}",
+    )
+    depth, notice = policy["borrow_depth"], format_time(policy["notice_s"])
+    yield "Overtaking", f"depth {depth}, with {notice} of notice" if depth else "none"
+    depth, count = policy["prefetch_depth"], policy["prefetch_timer_count"]
+    limit = "on any free communication qubit" if depth == "inf" else f"depth {depth}"
+    yield "Prefetching", f"{limit}; requests that may start early: {count:,}" if depth else "off"
+    limit = format_time(policy["preparation_limit_s"])
+    yield (
+        "Preparations",
+        f"up to {limit}, directly before their use"
+        if policy["preparation_limit_s"]
+        else "by timers only",
+    )
+    counts = policy["operation_timer_count"], policy["request_timer_count"]
+    yield "Timers", "on operations: {:,}, on requests: {:,}".format(*counts)
 
 
 def _list_summary_fields(result: Result) -> Iterator[tuple[str, str]]:
@@ -41,6 +68,8 @@ def _list_summary_fields(result: Result) -> Iterator[tuple[str, str]]:
     duration, bound = predicted["mean_duration_s"], predicted["duration_lower_bound_s"]
     yield "Duration", f"{format_time(duration)} (lower bound {format_time(bound)})"
     yield "Bottleneck", plan["bottleneck"]
+    if "policy" in plan and plan["ebits_per_shot"]:
+        yield from _list_policy_fields(plan["policy"])
     if predicted["mean_pair_fidelity"] is not None:
         mean, lowest = predicted["mean_pair_fidelity"], predicted["min_pair_fidelity"]
         yield "Pair fidelity", f"{mean:.4f} on average, {lowest:.4f} at the lowest"

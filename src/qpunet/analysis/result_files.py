@@ -39,7 +39,7 @@ _PARAMETER_TYPES: dict[str, Any] = {
     "postselected_detectors": Literal["all"] | list[_Count],
     "network.topology": str | list[tuple[_Count, _Count]],
     "link.fidelity": _Rate,
-    "link.purification_rounds": _Count | Literal["auto"],
+    **dict.fromkeys(["link.purification_rounds", "plan.prefetch_depth"], _Count | Literal["auto"]),
     "plan.partition": str | list[_Count | None],
     "estimate.precision": _Quantity | None,
 }

@@ -41,6 +41,10 @@ def plan_sweep(
     write_plan: Annotated[
         Path | None, typer.Option(help="Write one plan to a JSON file that plan.file can name.")
     ] = None,
+    resolve_policy: Annotated[
+        bool,
+        typer.Option("--resolve-policy", help="List the order and every timer in that plan file."),
+    ] = False,
     workers: Annotated[
         int | None, typer.Option(min=1, help="Processes to plan in. Default: one per core.")
     ] = None,
@@ -57,6 +61,8 @@ def plan_sweep(
         raise InvalidInputError(
             f"{option} needs --index: {sweep_file} has {len(sweep)} configurations"
         )
+    if resolve_policy and not write_plan:
+        raise InvalidInputError("--resolve-policy needs --write-plan")
     if write_partition:
         get_partition_suffix(write_partition)
         if write_plan and os.path.realpath(write_plan) == os.path.realpath(write_partition):
@@ -66,6 +72,7 @@ def plan_sweep(
         with_distance=distance,
         with_suggestions=explain,
         write_plan=write_plan,
+        resolve_policy=resolve_policy,
         worker_count=workers,
         show_progress=True,
     )

@@ -288,10 +288,14 @@ class Client:
         path += f"/batches/{_format_integer('batch', batch)}/samples"
         return SampleBatch.from_response(self.request("GET", path, params={"kind": kind}))
 
-    def export_plan(self, sweep_id: str, index: int = 0) -> str:
-        """Return the plan file of a configuration that the cluster has planned."""
+    def export_plan(self, sweep_id: str, index: int = 0, *, resolve_policy: bool = False) -> str:
+        """Return the plan file of a configuration that the cluster has planned.
+
+        `resolve_policy` lists the order and every timer, as in `Sweep.export_plan`.
+        """
         path = f"{_get_configuration_path(sweep_id, index)}/plan-file"
-        return self.request("GET", path).text
+        parameters = {"resolve_policy": "true"} if resolve_policy else {}
+        return self.request("GET", path, params=parameters).text
 
     def get_cluster_status(self) -> Document:
         """Return the cluster's processes, hosts, workers and users' shares."""

@@ -36,6 +36,7 @@ def plan_configuration(
     with_distance: bool,
     with_suggestions: bool,
     write_plan: Path | None,
+    resolve_policy: bool,
     thread_count: int,
 ) -> Document:
     """Return a result in which the pilot run's predictions stand in for measured figures."""
@@ -53,7 +54,7 @@ def plan_configuration(
     except InvalidInputError as error:
         raise InvalidInputError(f"configuration {index}: {error}") from None
     if write_plan:
-        write_output_file(write_plan, compiled.export_plan())
+        write_output_file(write_plan, compiled.export_plan(resolve_policy=resolve_policy))
     plan = dict(compiled.summary)
     if with_suggestions:
         plan["suggestions"] = list_suggestions(compiled, cache_directory)

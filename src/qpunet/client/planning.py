@@ -24,6 +24,7 @@ def plan_sweep(
     with_distance: bool,
     with_suggestions: bool,
     write_plan: Path | None,
+    resolve_policy: bool,
     process_count: int | None,
     show_progress: bool,
 ) -> Results:
@@ -43,6 +44,7 @@ def plan_sweep(
                 with_distance=with_distance,
                 with_suggestions=with_suggestions,
                 write_plan=write_plan,
+                resolve_policy=resolve_policy,
                 thread_count=max((process_count or count_cores()) // len(indices), 1),
             )
             for index in indices

@@ -109,6 +109,7 @@ class Sweep:
         with_distance: bool = False,
         with_suggestions: bool = False,
         write_plan: str | os.PathLike[str] | None = None,
+        resolve_policy: bool = False,
         worker_count: int | None = None,
         show_progress: bool = False,
     ) -> Results:
@@ -120,6 +121,7 @@ class Sweep:
             with_suggestions: also plan with alternating rounds and with purification, and list in
                 the plan's `suggestions` those that more than halve the predicted error rate.
             write_plan: where to save the plan file of the only configuration that is planned.
+            resolve_policy: as in `export_plan`, for the file `write_plan`.
             worker_count: processes to plan in. By default, one per core.
             show_progress: draw a progress bar on stderr.
         """
@@ -128,12 +130,15 @@ class Sweep:
         indices = range(len(self)) if index is None else [check_index("index", index, len(self))]
         if write_plan and len(indices) > 1:
             raise InvalidInputError(f"write_plan needs index: there are {len(self)} configurations")
+        if resolve_policy and not write_plan:
+            raise InvalidInputError("resolve_policy needs write_plan")
         return plan_sweep(
             self.submission,
             indices,
             with_distance=with_distance,
             with_suggestions=with_suggestions,
             write_plan=Path(write_plan).absolute() if write_plan else None,
+            resolve_policy=resolve_policy,
             process_count=worker_count,
             show_progress=show_progress,
         )
@@ -146,13 +151,17 @@ class Sweep:
         """
         return self._compile_configuration(index).export()
 
-    def export_plan(self, index: int = 0) -> str:
+    def export_plan(self, index: int = 0, *, resolve_policy: bool = False) -> str:
         """Return the text of configuration `index`'s plan file, which `plan.file` can name.
+
+        Args:
+            resolve_policy: list the order of all pairs and every timer. Otherwise the file leaves
+                them to the planner, and so also suits other links and round counts.
 
         Raises:
             RefusalError: the configuration cannot run as specified.
         """
-        return self._compile_configuration(index).export_plan()
+        return self._compile_configuration(index).export_plan(resolve_policy=resolve_policy)
 
     def _compile_configuration(self, index: int) -> "CompiledConfiguration":
         from qpunet.pipeline.compilation import compile_configuration

@@ -22,7 +22,7 @@ from qpunet.compiler.schedule.order import simulate_orders, sort_requests
 from qpunet.compiler.schedule.policy import Policy, create_timers
 from qpunet.compiler.schedule.slots import choose_notice, size_pools
 from qpunet.compiler.schedule.tasks import TaskGraph, find_tasks
-from qpunet.errors import InvalidInputError
+from qpunet.compiler.schedule.user_policy import UserTimers, find_timer_operations
 
 _PREPARATION_SHARE = 1 / 8
 """A preparation can delay its use by its own length, so it is short against a pair's time."""
@@ -37,12 +37,12 @@ def _choose_preparation_limit(routes: Routes, hardware: Hardware) -> int:
     return int(min(limit, routes.pair_deviations.max(initial=0) * scale))
 
 
-def _find_time_unit(graph: TaskGraph, routes: Routes, hardware: Hardware) -> int:
-    """Return the largest power of ten of picoseconds that divides 1 s and every duration."""
+def _find_time_unit(graph: TaskGraph, routes: Routes, hardware: Hardware, delays: Array) -> int:
+    """Return the largest power of ten of picoseconds that divides 1 s, durations and `delays`."""
     attempt_times = hardware.link_table["attempt_time"][np.unique(routes.hop_classes)]
     times = [*get_operation_times(hardware), hardware.link.cutoff * PICOSECONDS]
     times += [np.gcd.reduce(graph.dependencies["offset"]), *attempt_times * PICOSECONDS]
-    times += [np.gcd.reduce(graph.tasks["lead"])]
+    times += [np.gcd.reduce(graph.tasks["lead"]), np.gcd.reduce(delays)]
     divisor, unit = math.gcd(PICOSECONDS, *(round(time) for time in times if time < math.inf)), 1
     while divisor % (10 * unit) == 0:
         unit *= 10
@@ -63,25 +63,24 @@ def _choose_resolution(routes: Routes, hardware: Hardware, time_unit: int) -> in
     return time_unit
 
 
-def _check_order(order: Array, feasible_order: Array) -> None:
-    if (is_displaced := order != feasible_order).any():
-        index = int(is_displaced.argmax())
-        raise InvalidInputError(
-            f"schedule.order[{index}] = {order[index]} waits for a pair that comes later, or for a "
-            "communication qubit that a later pair needs; "
-            f"pair {feasible_order[index]} can go there"
-        )
-
-
 @dataclass(frozen=True)
 class _PolicyBuilder:
-    """`routes` is in the order of pairs, and timers are multiples of `time_unit` picoseconds."""
+    """Builds and compares the policies of one circuit.
+
+    Attributes:
+        routes: in the order of pairs.
+        time_unit: the picoseconds of which timers are multiples.
+        order_graph: `graph` with the user's timers as dependencies.
+        has_prefetch_timers: whether the user's replace those of `add_prefetching`.
+    """
 
     protocols: DistributedCircuit
     hardware: Hardware
     routes: Routes
     graph: TaskGraph
     time_unit: int
+    order_graph: TaskGraph
+    has_prefetch_timers: bool
 
     def build_problem(self, policy: Policy, *, should_group: bool = False) -> TimingProblem:
         schedule = assign_clocks(self.graph, policy)
@@ -103,36 +102,26 @@ class _PolicyBuilder:
     def measure_total_wait(self, policy: Policy) -> float:
         return timers.compute_total_wait(self.graph, self.measure_times(policy))
 
-    def choose_order(
-        self, policy: Policy, order: str | tuple[int, ...], cache_directory: Path | None
-    ) -> Array:
-        """Return the order for `policy`, which has that of the circuit."""
-        graph, pair_count, slot_counts = self.graph, len(policy.order), policy.slot_counts
-        if order == "circuit" or (order == "ready" and pair_count == 0):
+    def choose_order(self, policy: Policy, cache_directory: Path | None) -> Array:
+        """Return the order of an event simulation for `policy`, whose own order is feasible."""
+        graph, pair_count, slot_counts = self.order_graph, len(policy.order), policy.slot_counts
+        if pair_count == 0:
             return policy.order
-        if order == "ready":
-            # Without its operations, the graph is equal in circuits that differ only in noise.
-            tasks = graph._replace(
-                operation_tasks=graph.operation_tasks[:0],
-                operation_offsets=graph.operation_offsets[:0],
-            )
-            orders = call_cached(cache_directory, simulate_orders, tasks, self.routes, slot_counts)
-            if not slot_counts.any() or np.array_equal(orders["time"], orders["layers"]):
-                return orders["time"]
-            policies = [policy._replace(order=orders[name]) for name in ("time", "layers")]
-            return min(policies, key=self.measure_total_wait).order
-        pairs = np.array(order, np.int64)
-        if not np.array_equal(np.sort(pairs), np.arange(pair_count)):
-            raise InvalidInputError(
-                f"schedule.order has {len(pairs):,} entries, expected each of the plan's "
-                f"{pair_count:,} pairs once, numbered from 0"
-            )
-        ranks = np.argsort(pairs)
-        _check_order(pairs, sort_requests(graph, self.routes, slot_counts, ranks))
-        return pairs
+        # Without its operations, the graph is equal in circuits that differ only in noise.
+        tasks = graph._replace(
+            operation_tasks=graph.operation_tasks[:0],
+            operation_offsets=graph.operation_offsets[:0],
+        )
+        orders = call_cached(cache_directory, simulate_orders, tasks, self.routes, slot_counts)
+        if min(map(len, orders.values())) < pair_count:  # Only a user's timer can block it.
+            return policy.order
+        if not slot_counts.any() or np.array_equal(orders["time"], orders["layers"]):
+            return orders["time"]
+        policies = [policy._replace(order=orders[name]) for name in ("time", "layers")]
+        return min(policies, key=self.measure_total_wait).order
 
     def add_prefetching(self, policy: Policy) -> Policy:
-        if policy.prefetch_depth == 0 or len(policy.order) == 0:
+        if self.has_prefetch_timers or policy.prefetch_depth == 0 or len(policy.order) == 0:
             return policy
         means = self.measure_times(
             policy._replace(prefetch_timers=create_timers(len(policy.order)))
@@ -185,30 +174,43 @@ def schedule_circuit(
         cache_directory: the `directory` of `call_cached`.
 
     Raises:
-        InvalidInputError: `options.order` lists an order in which the pairs cannot be made.
+        InvalidInputError: the order or a timer of `options` is infeasible.
     """
-    preparation_limit = _choose_preparation_limit(routes, hardware)
-    graph = find_tasks(protocols, hardware, preparation_limit)
+    if (preparation_limit := options.preparation_limit) is None:
+        preparation_limit = _choose_preparation_limit(routes, hardware)
+    operations = find_timer_operations(protocols, options)
+    graph = find_tasks(protocols, hardware, preparation_limit, operations)
+    user_timers = UserTimers.from_options(protocols, graph, routes, options)
     builder = _PolicyBuilder(
-        protocols, hardware, routes, graph, _find_time_unit(graph, routes, hardware)
+        protocols,
+        hardware,
+        routes,
+        graph,
+        _find_time_unit(graph, routes, hardware, user_timers.entries["delay"]),
+        user_timers.build_order_graph(user_timers.entries),
+        options.prefetch_timers is not None,
     )
     arguments, prefetch = (protocols, graph, routes, hardware), options.prefetch_depth != 0
     slot_counts = size_pools(*arguments, 0, prefetch=prefetch)
-    borrow_depth = hardware.link.borrow_depth if slot_counts.any() else 0
+    if (borrow_depth := options.borrow_depth) is None:
+        borrow_depth = hardware.link.borrow_depth
+    borrow_depth = borrow_depth if slot_counts.any() else 0
     if notice := choose_notice(graph, hardware) if borrow_depth else 0:
         slot_counts = size_pools(*arguments, notice, prefetch=prefetch)
     prefetch_depth = options.prefetch_depth
     policy = Policy(
-        np.arange(len(graph.requests)),
+        user_timers.find_order(options.order, slot_counts),
         slot_counts,
         borrow_depth,
         notice,
         int(hardware.comm_qubits.max()) if prefetch_depth is None else prefetch_depth,
         preparation_limit,
-        create_timers(len(graph.tasks)),
-        create_timers(len(graph.requests)),
+        *user_timers.build_timers(),
     )
-    policy = policy._replace(order=builder.choose_order(policy, options.order, cache_directory))
+    if options.order == "ready":
+        policy = policy._replace(order=builder.choose_order(policy, cache_directory))
     policy = builder.add_prefetching(policy)
-    policy = builder.postpone_fresh_tasks(policy, can_reorder=options.order == "ready")
+    if options.timers is None:
+        can_reorder = options.order == "ready" and len(user_timers.entries) == 0
+        policy = builder.postpone_fresh_tasks(policy, can_reorder=can_reorder)
     return builder.build_problem(policy, should_group=True)

@@ -1,6 +1,5 @@
 """The stored form of a plan: the planner's decisions, from which its programs are rebuilt."""
 
-import dataclasses
 import json
 
 import msgspec
@@ -23,7 +22,7 @@ def serialize_plan(routing: Routing, options: ScheduleOptions) -> bytes:
     arrays = {name: routing.actions[name] for name in ACTION.names or ()}
     arrays |= {name: np.diff(arrays[name], prepend=np.int32(0)) for name in _DELTA_FIELDS}
     arrays |= {"placement": routing.placement, "purification": routing.purification}
-    arrays["options"] = np.frombuffer(json.dumps(dataclasses.asdict(options)).encode(), np.uint8)
+    arrays["options"] = np.frombuffer(msgspec.json.encode(options), np.uint8)
     return bytes([SERIALIZED_PLAN_VERSION]) + zstandard.compress(pack_arrays(arrays), 12)
 
 

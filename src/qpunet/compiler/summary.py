@@ -9,6 +9,9 @@ from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
+from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.compiler.schedule.durations import PICOSECONDS
+from qpunet.compiler.schedule.policy import NO_TIMER
 from qpunet.compiler.timeline_summary import summarize_timeline
 from qpunet.error_model.detector_model import build_error_model
 from qpunet.error_model.logical_operators import describe_basis
@@ -90,6 +93,23 @@ def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> Document:
     }
 
 
+def _summarize_policy(evaluation: Evaluation, options: ScheduleOptions) -> Document:
+    policy, graph = evaluation.policy, evaluation.graph
+    has_timer = policy.task_timers["pair"] != NO_TIMER
+    request_timer_count = int(has_timer[graph.requests["task"]].sum())
+    return {
+        "order": options.order if isinstance(options.order, str) else "explicit",
+        "ordered_qpu_count": int(policy.slot_counts.any(axis=0).sum()),
+        "borrow_depth": policy.borrow_depth,
+        "notice_s": policy.notice / PICOSECONDS,
+        "prefetch_depth": "inf" if options.prefetch_depth is None else options.prefetch_depth,
+        "prefetch_timer_count": int((policy.prefetch_timers["pair"] != NO_TIMER).sum()),
+        "preparation_limit_s": policy.preparation_limit / PICOSECONDS,
+        "operation_timer_count": int(has_timer.sum()) - request_timer_count,
+        "request_timer_count": request_timer_count,
+    }
+
+
 def _list_partition(qubit_labels: Array, placement: Array) -> list[int | None] | None:
     """Return the QPU of each Stim qubit index, unless the indices are too sparse to list."""
     index_count = int(qubit_labels.max(initial=-1)) + 1
@@ -119,7 +139,7 @@ def _count_used_observables(circuit: Circuit, distributed: Circuit) -> int:
     return len(np.unique(targets[targets >= len(distributed.detectors)])) or count
 
 
-def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
+def summarize_plan(circuit: Circuit, evaluation: Evaluation, options: ScheduleOptions) -> Document:
     """Return the summary of a plan for the input `circuit`."""
     hardware, pilot, routes = evaluation.hardware, evaluation.pilot, evaluation.routes
     protocols, placement = evaluation.protocols, evaluation.routing.placement
@@ -154,6 +174,7 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
         "pairs_by_style": styles,
         "predicted": _summarize_pilot(evaluation, float(np.max([generation_times, busy_times]))),
         "bottleneck": _describe_bottleneck(generation_times, busy_times, pair_counts),
+        "policy": _summarize_policy(evaluation, options),
         "expected_faults": evaluation.expected_faults,
         "predicted_error_rate": predict_error_rate(evaluation.distributed.circuit, circuit),
         "qpus": [

@@ -3,7 +3,8 @@
 The physical operations show that gates are local, that each finds the state of its input qubit,
 that no state is overwritten and that every cat copy is closed. The schedule shows that there is no
 wait cycle: every clock reads only earlier ones, every operation's clock waits for its predecessors,
-and every request follows the release of the communication qubits that it needs.
+and every request follows the release of the communication qubits that it needs. It also shows that
+the policy's order and timers hold, whoever chose them.
 """
 
 import numpy as np
@@ -14,6 +15,7 @@ from qpunet.circuit.products import enumerate_members
 from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.compiler.schedule.durations import compute_durations
+from qpunet.compiler.schedule.policy import NO_TIMER
 from qpunet.errors import QpunetError
 from qpunet.kernels.jit import kernel, leaf_kernel
 
@@ -252,13 +254,23 @@ def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Arr
     order = np.lexsort((gaps, keys))
     keys, gaps = keys[order], gaps[order]
 
+    def find_unordered(earlier_clocks: Array, clocks: Array, min_gaps: Array) -> Array:
+        """Return whether each of `clocks` can be less than its gap after the earlier one."""
+        queries = clocks * clock_count + earlier_clocks
+        rows = np.searchsorted(keys, queries, "right") - 1
+        return np.asarray((keys[rows] != queries) | (gaps[rows] < min_gaps))
+
     def find_early(earlier: Array, clocks: Array, offsets: Array | int) -> Array:
         """Return whether each time can precede the end of its operation in `earlier`."""
         ends = schedule.task_times.take(graph.operation_tasks[earlier])
-        queries = clocks * clock_count + ends["clock"]
-        rows = np.searchsorted(keys, queries, "right") - 1
-        is_short = gaps[rows] + offsets < ends["offset"] + graph.operation_offsets[earlier]
-        return np.asarray((keys[rows] != queries) | is_short)
+        min_gaps = ends["offset"] + graph.operation_offsets[earlier] - offsets
+        return find_unordered(ends["clock"], clocks, min_gaps)
+
+    tasks = np.flatnonzero(evaluation.policy.task_timers["pair"] != NO_TIMER)
+    timers, starts = evaluation.policy.task_timers[tasks], schedule.task_times[tasks]
+    anchors = np.append(request_clocks[np.argsort(evaluation.request_pairs)], 0)[timers["pair"]]
+    is_early = find_unordered(anchors, starts["clock"], timers["delay"] - starts["offset"])
+    _reject_any(is_early, "task {} can start before its timer", tasks)
 
     predecessors = np.full((len(operations), 2), -1, np.int32)
     last_uses = np.empty(len(request_clocks), np.int64)
@@ -280,6 +292,23 @@ def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Arr
     return np.searchsorted(request_clocks, release_clocks, "right") - 1
 
 
+def _check_request_ranks(evaluation: Evaluation) -> None:
+    """Check that each QPU serves its requests in the policy's order, and prefetches causally."""
+    protocols, policy, pairs = evaluation.protocols, evaluation.policy, evaluation.request_pairs
+    if not np.array_equal(np.sort(policy.order), np.arange(len(pairs))):
+        raise _build_error("the policy's order does not have each pair once")
+    owners = np.arange(len(pairs)).repeat(np.diff(protocols.route_offsets))
+    ranks, requests = np.argsort(policy.order), np.argsort(pairs)
+    rows = np.lexsort((ranks[owners], protocols.route_qpus))
+    is_early = (np.diff(requests[owners[rows]]) < 0) & (np.diff(protocols.route_qpus[rows]) == 0)
+    _reject_any(is_early, "pair {} is served ahead of the policy's order", owners[rows[1:]])
+    anchors = policy.prefetch_timers["pair"]
+    is_late = (anchors >= 0) & (requests[anchors.clip(0)] >= requests)
+    _reject_any(is_late, "wait cycle: pair {} is prefetched after itself or a later pair")
+    if policy.prefetch_depth == 0:
+        _reject_any(anchors != NO_TIMER, "pair {} is prefetched at prefetch_depth = 0")
+
+
 def _check_reservations(evaluation: Evaluation, release_requests: Array) -> None:
     """Check that the slots which earlier requests still hold leave enough for each request."""
     protocols, hardware, pairs = evaluation.protocols, evaluation.hardware, evaluation.request_pairs
@@ -295,8 +324,10 @@ def _check_reservations(evaluation: Evaluation, release_requests: Array) -> None
     release_keys = np.sort(destination_keys + release_requests)
     keys = qpus * len(pairs) + requests
     held_counts = np.searchsorted(hold_keys, keys) - np.searchsorted(release_keys, keys)
+    pool_sizes = evaluation.policy.slot_counts[0]
+    _reject_any(pool_sizes > hardware.comm_qubits, "the pool of QPU {} exceeds network.comm_qubits")
     _reject_any(
-        held_counts + demands > hardware.comm_qubits[qpus],
+        held_counts + demands > np.where(pool_sizes, pool_sizes, hardware.comm_qubits)[qpus],
         "wait cycle: request {} needs a communication qubit that only a later request frees",
         requests,
     )
@@ -310,4 +341,5 @@ def verify_plan(evaluation: Evaluation) -> None:
     _check_occupancy(evaluation, is_ignored)
     _check_states(evaluation, is_ignored)
     request_clocks = _check_request_order(evaluation)
+    _check_request_ranks(evaluation)
     _check_reservations(evaluation, _check_operation_order(evaluation, request_clocks))

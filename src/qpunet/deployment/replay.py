@@ -96,10 +96,12 @@ async def verify_batch(agent: Agent, key: ConfigurationKey, batch_index: int, di
     return False
 
 
-async def export_plan(agent: Agent, key: ConfigurationKey, plan: Plan) -> PlanExport:
-    """Return the plan file of a committed plan, whatever its engine version."""
+async def export_plan(
+    agent: Agent, key: ConfigurationKey, plan: Plan, *, resolve_policy: bool
+) -> PlanExport:
+    """Return the plan file of a committed plan. Only its own engine can resolve its policy."""
     spec = agent.host.state.get_spec(key)
     circuit = await agent.host.get_blob(spec.circuit_digest) if spec.circuit_digest else None
-    task = PlanExportTask(spec.configuration_json, circuit, plan.serialized_plan)
+    task = PlanExportTask(spec.configuration_json, circuit, plan.serialized_plan, resolve_policy)
     with _convert_unsupported_errors(agent):
         return await agent.subprocesses.run(task, PlanExport, CpuAccount(is_urgent=False))

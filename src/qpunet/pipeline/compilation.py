@@ -34,6 +34,7 @@ from qpunet.compiler.program_files import (
     hash_sampling_files,
     list_program_files,
 )
+from qpunet.compiler.schedule.user_policy import resolve_options
 from qpunet.compiler.serialized_plans import deserialize_plan, serialize_plan
 from qpunet.compiler.summary import summarize_plan
 from qpunet.compiler.verifier import verify_plan
@@ -167,9 +168,14 @@ class CompiledConfiguration:
             should_order_faults=should_order_faults,
         )
 
-    def export_plan(self) -> str:
-        """Return the plan file that reproduces the plan."""
-        return write_plan_file(self.circuit, self.plan.routing, self.plan.options)
+    def export_plan(self, *, resolve_policy: bool = False) -> str:
+        """Return the plan file that reproduces the plan, optionally with its order and timers."""
+        options, evaluation = self.plan.options, self.plan.evaluation
+        if resolve_policy:
+            options = resolve_options(
+                options, evaluation.protocols, evaluation.graph, evaluation.policy
+            )
+        return write_plan_file(self.circuit, self.plan.routing, options)
 
     def get_reference_sample(self) -> Array:
         """Return one noiseless result of every measurement, which records are flips against."""
@@ -182,7 +188,7 @@ class CompiledConfiguration:
 
     @cached_property
     def _plan_summary(self) -> dict[str, Any]:
-        return summarize_plan(self.circuit, self.plan.evaluation)
+        return summarize_plan(self.circuit, self.plan.evaluation, self.plan.options)
 
     @cached_property
     def _decoder_cost(self) -> DecoderCost | None:

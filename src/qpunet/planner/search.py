@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.compiler.schedule import list_prefetch_options
 from qpunet.errors import RefusalError
 from qpunet.planner.candidates import Candidate, CandidateBuilder, Refinement, Trial
 from qpunet.planner.generators import (
@@ -96,9 +96,9 @@ class Search:
         return sorted(self.trials.values(), key=lambda trial: trial.rank)
 
     def run_trials(self, candidates: Sequence[Candidate]) -> None:
-        """Pilot `candidates`. They prefetch if the best trial so far does; the first try both."""
+        """Pilot `candidates`. They prefetch if the best trial so far does; the first try all."""
         values = [trial.options for trial in self.list_trials()[:1]]
-        values = values or [ScheduleOptions(prefetch_depth=0), ScheduleOptions()]
+        values = values or list_prefetch_options(self.builder.configuration.plan.prefetch_depth)
 
         def run_trial(candidate: Candidate) -> Trial | str:
             try:

@@ -15,7 +15,7 @@ from qpunet.compiler.cache import StageCache
 from qpunet.compiler.evaluation import Evaluation, evaluate_routing
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import ACTION, Routing
-from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.compiler.schedule import ScheduleOptions, list_prefetch_options
 from qpunet.errors import RefusalError
 from qpunet.planner.candidates import CandidateBuilder, Trial
 from qpunet.planner.generators import MODES, Generator
@@ -242,10 +242,11 @@ class Planner:
             RefusalError: no candidate can run.
         """
         circuit, builder = self._circuit, self._create_builder(configuration)
+        choices = list_prefetch_options(configuration.plan.prefetch_depth)
         if not self._has_gates:
             placement = builder.placer.get_placement(builder.placer.first_partition)
             yield self._create_plan(
-                Routing(placement, np.zeros(0, ACTION)), builder, ScheduleOptions(), []
+                Routing(placement, np.zeros(0, ACTION)), builder, choices[-1], []
             )
             return
         candidates, rows = self._rank_finalists(builder)
@@ -260,7 +261,7 @@ class Planner:
             routing = builder.route_candidate(
                 candidate, extract_interactions(sorted_circuit), assignment
             )
-            options = ScheduleOptions(prefetch_depth=None if row["prefetch"] else 0)
+            options = choices[-1 if row["prefetch"] else 0]
             selected = [item | {"outcome": "selected"} if item is row else item for item in rows]
             yield self._create_plan(routing, builder, options, selected)
 

@@ -321,16 +321,29 @@ async def get_result(views: ViewsDependency, configuration: _Configuration) -> R
 
 @router.get("/{sweep_id}/configurations/{index}/plan-file", response_model=dict[str, object])
 async def export_plan(
-    request: Request, agent: AgentDependency, user: CurrentUser, configuration: _Configuration
+    request: Request,
+    agent: AgentDependency,
+    user: CurrentUser,
+    configuration: _Configuration,
+    resolve_policy: bool = False,
 ) -> Response:
-    """Return the committed plan as a file that `plan.file` can name."""
+    """Return the committed plan as a file that `plan.file` can name.
+
+    With `resolve_policy`, it lists the order of all pairs and every timer.
+    """
     key = configuration.key
     if (plan := agent.host.state.get_plan(key)) is None:
         raise HTTPException(
             status.HTTP_404_NOT_FOUND, f"configuration {key.configuration_index} has no plan"
         )
+    if resolve_policy and plan.engine_version != ENGINE_VERSION:
+        raise HTTPException(
+            status.HTTP_409_CONFLICT,
+            f"resolve_policy needs a plan of engine {ENGINE_VERSION}, but configuration "
+            f"{key.configuration_index} ran on engine {plan.engine_version}",
+        )
     async with request.app.state.replay_slots.hold_slot(user.name):
-        export = await replay.export_plan(agent, key, plan)
+        export = await replay.export_plan(agent, key, plan, resolve_policy=resolve_policy)
     return Response(export.content, media_type="application/json")
 
 

@@ -27,6 +27,8 @@ MAX_SHOTS = 10**12
 MAX_BATCH_SIZE = 1 << 24
 MAX_BATCH_COUNT = 1_000_000
 """Applies where `batch_size` is given."""
+MAX_BORROW_DEPTH = 16
+MAX_PREFETCH_DEPTH = 1000
 DEFAULT_DATA_QUBITS = 50
 DEFAULT_PRECISION = 1.3
 MAX_PRECISION = 100
@@ -101,6 +103,7 @@ Distance = Annotated[int, Field(ge=2, le=100_000), NOT_BOOLEAN]
 _Weight = Annotated[float, Field(ge=0, le=1e12), NOT_BOOLEAN]
 _PairBias = Annotated[tuple[_Weight, _Weight, _Weight], AfterValidator(_check_pair_bias)]
 _ProtocolError = Annotated[float, Field(ge=0, le=0.5), NOT_BOOLEAN]
+_Automatic = Annotated[Literal["auto"], build_choice_validator(["auto"]), Tag("@auto")]
 _Digest = Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
 NoiseModel = Annotated[NoiseModelName, build_choice_validator(get_args(NoiseModelName))]
 
@@ -218,12 +221,11 @@ class Link(FrozenModel):
     memory_t2: TimeLimit = 2.0
     cutoff: TimeLimit = 0.1
     purification_rounds: Annotated[
-        Annotated[int, Field(ge=0, le=16), NOT_BOOLEAN, _SCALAR]
-        | Annotated[Literal["auto"], build_choice_validator(["auto"]), Tag("@auto")],
+        Annotated[int, Field(ge=0, le=16), NOT_BOOLEAN, _SCALAR] | _Automatic,
         Discriminator(_classify_automatic),
     ] = 0
     max_parallel_attempts: Annotated[int, Field(ge=1, le=MAX_QPU_SIZE), NOT_BOOLEAN] | None = None
-    borrow_depth: Annotated[int, Field(ge=0, le=16), NOT_BOOLEAN] = 2
+    borrow_depth: Annotated[int, Field(ge=0, le=MAX_BORROW_DEPTH), NOT_BOOLEAN] = 2
     override: Annotated[tuple[LinkOverride, ...], _FAIL_FAST] = ()
 
     @model_validator(mode="after")
@@ -277,8 +279,9 @@ class PlanOptions(FrozenModel):
     Attributes:
         partition: a strategy, or the initial QPU by Stim qubit index (None for an unused index).
         partition_name: a label for results: the file that an explicit partition came from.
-        file: a plan that replaces the search, so that the other options have no effect.
+        file: a plan that replaces the search, and every other option but `prefetch_depth`.
         effort: a factor on the work of the search.
+        prefetch_depth: "auto" is the better of 0 and no limit, or the plan file's depth.
     """
 
     partition: Annotated[
@@ -296,11 +299,16 @@ class PlanOptions(FrozenModel):
     )
     max_imbalance: UnboundedRatio = 0.1
     effort: Annotated[float, Field(ge=0.1, le=100), NOT_BOOLEAN] = 1.0
+    prefetch_depth: Annotated[
+        Annotated[int, Field(ge=0, le=MAX_PREFETCH_DEPTH), NOT_BOOLEAN, _SCALAR] | _Automatic,
+        Discriminator(_classify_automatic),
+    ] = "auto"
     file: StoredPlanFile | None = None
 
     @model_validator(mode="after")
     def _check_file_alone(self) -> Self:
-        if self.file and (keys := self.model_dump(exclude_defaults=True, exclude={"file"})):
+        allowed = {"file", "prefetch_depth"}
+        if self.file and (keys := self.model_dump(exclude_defaults=True, exclude=allowed)):
             raise ValueError(f"file = {self.file.name!r} fixes the plan, so remove {min(keys)}")
         return self
 

@@ -1,6 +1,5 @@
 """Times with units, such as "200 us"."""
 
-import math
 import re
 from decimal import Decimal
 
@@ -25,18 +24,20 @@ _DURATION_UNITS = {
 }
 
 
-def parse_time(text: str) -> float:
-    """Return the seconds in `text`: "inf", or a number with an optional unit.
-
-    The scaling is decimal, so "200 us" and 0.0002 are the same float and give the same shots.
-    """
+def parse_exact_time(text: str) -> Decimal:
+    """Return the seconds in `text`: "inf", or a number with an optional unit."""
     folded = text.strip().casefold()
     if folded in ("inf", "infinity"):
-        return math.inf
+        return Decimal("inf")
     match = _TIME.fullmatch(folded)
     if match is None or (match[2] or "s") not in _UNIT_EXPONENTS:
         raise ValueError('expected seconds, "inf", or a number with the unit ns, us, ms or s')
-    return float(Decimal(match[1]).scaleb(_UNIT_EXPONENTS[match[2] or "s"]))
+    return Decimal(match[1]).scaleb(_UNIT_EXPONENTS[match[2] or "s"])
+
+
+def parse_time(text: str) -> float:
+    """Round `parse_exact_time`, so "200 us" and 0.0002 are one float and give the same shots."""
+    return float(parse_exact_time(text))
 
 
 def format_time(seconds: float) -> str:

@@ -76,7 +76,8 @@ def run_task(task: Task) -> Result:
         compiled = compile_configuration(
             configuration, task.circuit, serialized_plan=task.serialized_plan
         )
-        return PlanExport(memoryview(compiled.export_plan().encode()))
+        text = compiled.export_plan(resolve_policy=task.resolve_policy)
+        return PlanExport(memoryview(text.encode()))
     return _compile_programs(task) if isinstance(task, CompileTask) else _replay_batch(task)
 
 

@@ -120,6 +120,7 @@ class PlanExportTask(msgspec.Struct, frozen=True, tag=True):
     configuration_json: str
     circuit: bytes | None
     serialized_plan: bytes
+    resolve_policy: bool = False
 
 
 class PlanExport(msgspec.Struct, frozen=True, tag=True):

@@ -305,7 +305,10 @@ def lower_timeline(
     requests["hop_stop"] = requests["hop_start"] + routes.hop_counts
     herald_addresses = zero_address + problem.herald_clocks * LANE_COUNT
     requests["herald_address"] = np.where(is_prefetched, herald_addresses, formats.HERALD)
-    requests["trigger_address"], triggers = formats.READY, lower_times(_list_triggers(problem))
+    triggers = _list_triggers(problem)
+    # A trigger after the end of the shot has no effect, but must not overflow the clock.
+    triggers["offset"] = triggers["offset"].clip(max=min((max_ticks - 1) * tick, 1 << 62))
+    requests["trigger_address"], triggers = formats.READY, lower_times(triggers)
     requests["trigger_address"][is_prefetched] = triggers["address"]
     requests["trigger_offset"][is_prefetched] = triggers["offset"]
 

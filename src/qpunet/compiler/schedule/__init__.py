@@ -1,18 +1,47 @@
 """Decides in which order pairs are requested, and what each operation waits for."""
 
 from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+
+class Timer(NamedTuple):
+    """`target` starts no sooner than `delay` picoseconds after the consumption of pair `anchor`.
+
+    Attributes:
+        target: the pair of a request, or an index among the input circuit's timed operations.
+        anchor: -1 for the start of the shot.
+    """
+
+    is_request: bool
+    target: int
+    anchor: int
+    delay: int
 
 
 @dataclass(frozen=True)
 class ScheduleOptions:
-    """The choices from which `choose_policy` derives a plan's policy.
+    """The choices from which `schedule_circuit` derives a plan's policy. Stored plans hold them.
+
+    Pairs are numbered in the order of the routing's actions. Every sequence has the order of its
+    list in the plan file, so that errors can name an entry.
 
     Attributes:
         prefetch_depth: how many requests of a QPU may start before they are ready. None sets no
             limit besides the communication qubits.
-        order: "ready" for that of an event simulation, "circuit", or the number of every pair in
-            reservation order.
+        order: "ready" for that of an event simulation, "circuit", or every pair once.
+        borrow_depth: None for `link.borrow_depth`.
+        preparation_limit: picoseconds, or None for the planner's.
+        timers, prefetch_timers: None for the planner's.
     """
 
     prefetch_depth: int | None = None
-    order: str | tuple[int, ...] = "ready"
+    order: Literal["ready", "circuit"] | tuple[int, ...] = "ready"
+    borrow_depth: int | None = None
+    preparation_limit: int | None = None
+    timers: tuple[Timer, ...] | None = None
+    prefetch_timers: tuple[Timer, ...] | None = None
+
+
+def list_prefetch_options(depth: int | Literal["auto"]) -> list[ScheduleOptions]:
+    """Return the options among which the planner chooses at `plan.prefetch_depth` = `depth`."""
+    return [ScheduleOptions(value) for value in ((0, None) if depth == "auto" else (depth,))]

@@ -328,7 +328,8 @@ def _complete_requests(graph: TaskGraph, pair_uses: Array, first_finish_task: in
     return dependencies[:count]
 
 
-def _sort_dependencies(graph: TaskGraph, dependencies: Array) -> TaskGraph:
+def sort_dependencies(graph: TaskGraph, dependencies: Array) -> TaskGraph:
+    """Return `graph` with these `DEPENDENCY` rows."""
     order, offsets = sort_by_key(dependencies["after"].copy(), len(graph.tasks))
     return graph._replace(dependencies=dependencies.take(order), dependency_offsets=offsets)
 
@@ -340,12 +341,16 @@ def _select_barriers(waits: Array, has_tick_barriers: bool) -> Array:
 
 
 def find_tasks(
-    distributed: DistributedCircuit, hardware: Hardware, preparation_limit: int
+    distributed: DistributedCircuit,
+    hardware: Hardware,
+    preparation_limit: int,
+    timer_operations: Array,
 ) -> TaskGraph:
     """Return the tasks of a circuit from `write_protocols`.
 
     Args:
         preparation_limit: the picoseconds of the longest preparation.
+        timer_operations: the operations that have timers. A preparation with one of them is none.
     """
     operations, qpu_count = distributed.circuit.operations, hardware.qpu_count
     tick_barrier, qubit_count = hardware.qpu.tick_barrier, distributed.circuit.qubit_count
@@ -354,6 +359,10 @@ def find_tasks(
     uses, gaps = find_preparation_uses(
         operations, durations, barriers, qubit_count, preparation_limit
     )
+    if (uses[timer_operations] >= 0).any():
+        keys = uses.astype(np.int64) * qubit_count + operations["a"]
+        is_ordinary = np.isin(keys, keys[timer_operations])
+        uses[is_ordinary], gaps[is_ordinary] = -1, 0
     is_cat = operations["code"][operations["kind"] == model.PAIR] == CAT_PAIR
     row_count = len(operations) + len(barriers)
     task_capacity = row_count * (3 if tick_barrier == "qpu" else 1) + qpu_count
@@ -384,7 +393,7 @@ def find_tasks(
     counts = builder.counts[0]
     graph.operation_tasks[uses >= 0] = graph.operation_tasks[uses[uses >= 0]]
     graph = graph._replace(tasks=graph.tasks[: counts["tasks"]].copy())
-    graph = _sort_dependencies(graph, graph.dependencies[: counts["dependencies"]])
+    graph = sort_dependencies(graph, graph.dependencies[: counts["dependencies"]])
     pair_uses = builder.pair_uses[: counts["pair_uses"]]
     added = _complete_requests(graph, pair_uses, len(graph.tasks) - qpu_count)
-    return _sort_dependencies(graph, np.concatenate([graph.dependencies, added]))
+    return sort_dependencies(graph, np.concatenate([graph.dependencies, added]))

@@ -2,7 +2,6 @@
 
 import dataclasses
 
-import msgspec
 import numpy as np
 
 from qpunet.arrays import Array
@@ -13,13 +12,12 @@ from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.protocols import MissingRouteError
 from qpunet.compiler.routing_actions import Routing
-from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.planner.plan_files.expansion import expand_entries
+from qpunet.planner.plan_files.schedule import ScheduleNames
 from qpunet.planner.plan_files.schema import PlanFile, locate_plan_errors, parse_plan_file
 from qpunet.planner.selection import SelectedPlan
 from qpunet.spec.configuration import Configuration
-from qpunet.spec.validation import format_value
 
 
 def _read_placement(plan_file: PlanFile, circuit: Circuit, hardware: Hardware) -> Array:
@@ -54,24 +52,15 @@ def _read_purification(plan_file: PlanFile, hardware: Hardware) -> Array:
     return np.array(rows, np.int32).reshape(-1, 3)
 
 
-def _read_options(plan_file: PlanFile) -> ScheduleOptions:
-    names = [field.name for field in dataclasses.fields(ScheduleOptions)]
-    values = dict(plan_file.schedule)
-    if isinstance(values.get("prefetch"), bool):
-        values.setdefault("prefetch_depth", None if values.pop("prefetch") else 0)
-    for key in values:
-        if key not in names:
-            raise InvalidInputError(f"schedule: {format_value(key)} is not one of {names}")
-    try:
-        return msgspec.convert(values, ScheduleOptions)
-    except msgspec.ValidationError as error:
-        raise InvalidInputError(f"schedule = {format_value(plan_file.schedule)}: {error}") from None
-
-
-def _evaluate_plan_file(plan_file: PlanFile, circuit: Circuit, hardware: Hardware) -> SelectedPlan:
-    placement, options = _read_placement(plan_file, circuit, hardware), _read_options(plan_file)
+def _evaluate_plan_file(
+    plan_file: PlanFile, circuit: Circuit, hardware: Hardware, prefetch_depth: int | str
+) -> SelectedPlan:
+    placement = _read_placement(plan_file, circuit, hardware)
     circuit = sort_products(circuit, placement)
     actions, sources = expand_entries(plan_file, circuit, placement, hardware)
+    options = ScheduleNames(circuit, actions).read_table(plan_file.schedule)
+    if isinstance(prefetch_depth, int):
+        options = dataclasses.replace(options, prefetch_depth=prefetch_depth)
     routing = Routing(placement, actions, _read_purification(plan_file, hardware))
     try:
         return SelectedPlan(
@@ -92,7 +81,9 @@ def read_plan_file(
     """
     assert configuration.plan.file is not None
     with locate_plan_errors(configuration.plan.file.name):
-        plan = _evaluate_plan_file(parse_plan_file(text), circuit, hardware)
+        plan = _evaluate_plan_file(
+            parse_plan_file(text), circuit, hardware, configuration.plan.prefetch_depth
+        )
     budget = configuration.budget
     if violation := check_budget(*bound_means(plan.evaluation.pilot, budget), budget):
         raise RefusalError(violation)

@@ -3,7 +3,6 @@
 Actions that a gate's protocol implies are left out, and the others are listed.
 """
 
-import dataclasses
 from collections import defaultdict
 from typing import NamedTuple
 
@@ -25,6 +24,7 @@ from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import QpunetError
 from qpunet.planner.interactions import NO_PIN, extract_interactions
 from qpunet.planner.plan_files.expansion import iterate_events
+from qpunet.planner.plan_files.schedule import ScheduleNames
 from qpunet.planner.plan_files.schema import (
     ACTION_KINDS,
     PLAN_FILE_VERSION,
@@ -164,7 +164,8 @@ class _PlanFileWriter:
 
 def write_plan_file(circuit: Circuit, routing: Routing, options: ScheduleOptions) -> str:
     """Return the plan file of `routing`, whose actions must adjoin a gate or precede a reset."""
-    interactions = extract_interactions(sort_products(circuit, routing.placement))
+    circuit = sort_products(circuit, routing.placement)
+    interactions = extract_interactions(circuit)
     writer, pin_qubits = _PlanFileWriter(circuit, routing), interactions.qubits.tolist()
     events = list(iterate_events(interactions))
     positions = {position for position, _, _ in events}
@@ -181,11 +182,11 @@ def write_plan_file(circuit: Circuit, routing: Routing, options: ScheduleOptions
             version=PLAN_FILE_VERSION,
             gate_count=len(interactions.positions),
             placement=dict(zip(writer.labels, routing.placement.tolist(), strict=True)),
-            schedule=dataclasses.asdict(options),
             purification=[
                 PurificationEntry((a, b), n) for a, b, n in routing.purification.tolist()
             ],
             gates=writer.gates,
             resets=writer.resets,
-        )
+        ),
+        ScheduleNames(circuit, routing.actions).build_table(options),
     )
