@@ -325,12 +325,15 @@ def _check_reservations(evaluation: Evaluation, release_requests: Array) -> None
     keys = qpus * len(pairs) + requests
     held_counts = np.searchsorted(hold_keys, keys) - np.searchsorted(release_keys, keys)
     pool_sizes = evaluation.policy.slot_counts[0]
-    _reject_any(pool_sizes > hardware.comm_qubits, "the pool of QPU {} exceeds network.comm_qubits")
+    capacities = np.where(pool_sizes, pool_sizes, hardware.comm_qubits).clip(
+        0, hardware.comm_qubits
+    )
     _reject_any(
-        held_counts + demands > np.where(pool_sizes, pool_sizes, hardware.comm_qubits)[qpus],
+        held_counts + demands > capacities[qpus],
         "wait cycle: request {} needs a communication qubit that only a later request frees",
         requests,
     )
+    _reject_any(pool_sizes > hardware.comm_qubits, "the pool of QPU {} exceeds network.comm_qubits")
 
 
 def verify_plan(evaluation: Evaluation) -> None:
