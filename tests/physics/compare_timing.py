@@ -12,44 +12,15 @@ import pprint
 import sys
 import traceback
 
-import numpy as np
-
 from qpunet.errors import RefusalError
 from tests.support.engine_times import EngineRun, describe_policy
-from tests.support.event_simulator import operations
-from tests.support.event_simulator.controller import Controller
 from tests.support.event_simulator.draws import Draws
-from tests.support.event_simulator.network import Network
-from tests.support.event_simulator.requests import Request
+from tests.support.event_simulator.simulation import Simulation
 from tests.support.timing_cases import generate_case
+from tests.support.timing_features import EXPECTED_FEATURES, list_plan_features
 
 SHOT_COUNT = 3
 """Shots of each circuit."""
-
-
-class Simulation:
-    """The event simulator for the plan and policy of an `Evaluation`."""
-
-    def __init__(self, evaluation):
-        protocols, self.policy = evaluation.protocols, describe_policy(evaluation)
-        self.network = Network(evaluation.hardware, int(evaluation.pilot.tick))
-        self.graph = operations.OperationGraph(
-            protocols, self.network, self.policy.preparation_limit, self.policy.timers
-        )
-        routes = np.split(protocols.route_qpus, protocols.route_offsets[1:-1])
-        self.requests = [
-            Request(rank, routes[pair].tolist(), self.graph, self.network, self.policy)
-            for rank, pair in enumerate(self.policy.order)
-        ]
-
-    def run_shot(self, draws):
-        controller = Controller(self.graph, self.requests, self.network, self.policy, draws)
-        controller.run()
-        return controller
-
-
-def _list_plan_features(evaluation, simulation):
-    return set()
 
 
 def _get_lane_draws(run, lane):
@@ -63,24 +34,23 @@ def compare_case(case):
     """Assert equal times in `SHOT_COUNT` shots, and return the set of features that occurred."""
     try:
         evaluation, exchange_count = case.evaluate()
-    except RefusalError as error:
-        return {"refused " + str(error)[:30]}
-    simulation, run = Simulation(evaluation), EngineRun(evaluation, case.seed)
-    if any(
-        t[1] % simulation.network.tick
-        for t in [*simulation.policy.timers.values(), *simulation.policy.prefetch_timers.values()]
-    ):
-        return {"TMP inexact timer"}
-    features = {"compared"} | _list_plan_features(evaluation, simulation)
+    except RefusalError:
+        return {"refused"}
+    simulation, run = (
+        Simulation(evaluation, describe_policy(evaluation)),
+        EngineRun(evaluation, case.seed),
+    )
+    features = {"compared"} | list_plan_features(evaluation, simulation, exchange_count)
     for lane in range(SHOT_COUNT):
         controller = simulation.run_shot(_get_lane_draws(run, lane))
         if controller.log.is_marginal:
             features.add("marginal shot")
             continue
-        actual = run.end_times[:, lane].tolist()
+        actual, expected = run.end_times[:, lane].tolist(), controller.list_row_end_times()
+        assert set(expected) == {row for row, time in enumerate(actual) if time >= 0}
         differences = sorted(
             (min(time, actual[row]), row, time, actual[row])
-            for row, time in controller.list_row_end_times().items()
+            for row, time in expected.items()
             if time != actual[row]
         )
         assert not differences, "shot {}: row {} ends at {} ps, but at {} ps in the engine".format(
@@ -89,6 +59,12 @@ def compare_case(case):
         for pair, time in controller.herald_times.items():
             assert time == run.herald_times[pair, lane], f"shot {lane}: herald of pair {pair}"
         features |= set(controller.log.event_counts)
+    if "borrow" in features:
+        features.add(f"borrow at depth {simulation.policy.borrow_depth}")
+    if "prefetch" in features and simulation.policy.prefetch_depth in (1, 2, 4):
+        features.add(f"prefetch at depth {simulation.policy.prefetch_depth}")
+    if "plan" in case.sections and simulation.requests:
+        features.add("planner's routing")
     return features
 
 
@@ -141,7 +117,9 @@ def main():
                 print(f"seed {seed}: {failure.splitlines()[-1]}", flush=True)
     for feature, count in sorted(counts.items()):
         print(f"{count:6} {feature}")
-    sys.exit(counts["FAILED"] > 0)
+    missing = sorted(EXPECTED_FEATURES - set(counts))
+    if counts["FAILED"] or missing:
+        sys.exit(f"{counts['FAILED']} circuits failed, and these features are missing: {missing}")
 
 
 if __name__ == "__main__":

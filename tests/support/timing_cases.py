@@ -72,12 +72,13 @@ def _draw_instruction(generator, kind, qubit_count):
     return generator.choice(choices[kind])
 
 
-def _draw_circuit(generator, qubit_count):
+def _draw_circuit(generator, qubit_count, is_congested):
     kinds = ["native", "single", "measurement", "reset", "preparation"]
     kinds += ["delay", "barrier", "tick", "noise"]
     weights = [generator.choice([0, 1, 2]) for _ in kinds]
+    gate_weight, min_count = (generator.choice([8, 25]), 15) if is_congested else (5, 3)
     drawn_kinds = generator.choices(
-        ["controlled", *kinds], [generator.choice([4, 10]), *weights], k=generator.randint(3, 36)
+        ["controlled", *kinds], [gate_weight, *weights], k=generator.randint(min_count, 36)
     )
     lines = [_draw_instruction(generator, kind, qubit_count) for kind in drawn_kinds]
     return lines + [f"M {qubit}" for qubit in range(qubit_count) if generator.random() < 0.8]
@@ -91,13 +92,14 @@ def _draw_link(generator):
     }
 
 
-def _draw_sections(generator, qubit_count):
-    qpu_count = generator.choice([2, 2, 3, 3, 4, 5])
+def _draw_sections(generator, qubit_count, is_congested):
+    qpu_count = generator.choice([3, 4, 4, 5] if is_congested else [2, 2, 3, 3, 4, 5])
     topology = generator.choice(["all_to_all"] * 4 + ["line", "ring"])
     round_count = generator.choice([0] * 8 + [1, 1, 2])
     has_repeaters = topology != "all_to_all" and qpu_count > 2
     min_count = (round_count + 1) * (1 + has_repeaters)
-    counts = [min(min_count + generator.choice([0, 0, 0, 1, 1, 2, 3, 7]), 8) for _ in range(5)]
+    spare_counts = [0, 0, 1] if is_congested else range(8)
+    counts = [min(min_count + generator.choice(spare_counts), 8) for _ in range(5)]
     network = {
         "qpu_count": qpu_count,
         "topology": topology,
@@ -135,8 +137,11 @@ def _draw_sections(generator, qubit_count):
 
 def generate_case(seed):
     generator = random.Random(seed)
-    qubit_count = generator.randint(3, 14)
-    lines, sections = _draw_circuit(generator, qubit_count), _draw_sections(generator, qubit_count)
+    # Requests borrow and preempt only if many of them compete for few slots.
+    is_congested = generator.random() < 0.55
+    qubit_count = generator.randint(10, 24) if is_congested else generator.randint(3, 12)
+    lines = _draw_circuit(generator, qubit_count, is_congested)
+    sections = _draw_sections(generator, qubit_count, is_congested)
     schedule = {
         "prefetch_depth": generator.choice([0, 0, 1, 2, 4, None]),
         "order": generator.choice(["ready", "ready", "circuit"]),

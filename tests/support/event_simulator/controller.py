@@ -153,10 +153,9 @@ class Controller:
             return False
         earlier_states = self._states[: state.request.rank]
         unready = [other.request for other in earlier_states if other.ready_time > time]
-        return all(
-            sum(qpu in other.route for other in unready) < self._policy.prefetch_depth
-            for qpu in state.request.route
-        )
+        depth = max(sum(qpu in other.route for other in unready) for qpu in state.request.route)
+        self.log.count("prefetch limited by depth", depth >= self._policy.prefetch_depth)
+        return depth < self._policy.prefetch_depth
 
     def _allocate_qubits(self, state, time):
         """Apply rules 1 to 3 for `time`."""

@@ -1,5 +1,6 @@
 """The hardware's times and errors as plain Python values."""
 
+import itertools
 import math
 from typing import NamedTuple
 
@@ -38,7 +39,7 @@ class Network:
     def list_hops(self, route):
         """Return the hops of `route`, a list of QPUs from the source to the destination."""
         hops = []
-        for qpus in zip(route, route[1:], strict=False):
+        for qpus in itertools.pairwise(route):
             link = self._hardware.link_table[self._hardware.link_classes[qpus]]
             x, z, y = link["pair_errors"].tolist()
             round_count = int(self._hardware.purification_rounds[qpus])

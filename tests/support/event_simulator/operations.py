@@ -60,7 +60,7 @@ def _list_operations(protocols, network):
     operations, qpus, native = [], protocols.qubit_qpus.tolist(), None
     for index, row in enumerate([*protocols.circuit.operations.tolist(), None]):
         for qubits in waits[index]:
-            if qubits == [-1] and network.tick_barrier != "none" and operations:
+            if qubits == [-1] and network.tick_barrier != "none":
                 operations.append(Operation(TICK, [], len(operations)))
             elif len(set(qubits)) > 1:
                 operations.append(Operation(BARRIER, sorted(set(qubits)), len(operations)))
@@ -139,7 +139,7 @@ class OperationGraph:
 
     def _add_tick(self, tick, qpus):
         qubits = [qubit for qubit, qpu in enumerate(self._qpus) if qpu in qpus]
-        self._cancel_preparations(qubits)
+        self._cancel_preparations(q for q in qubits if self._histories[q] or self._preparations[q])
         for qpu in qpus:
             tick.predecessors += [(operation, 0) for operation in self._since_tick[qpu]]
             self._last_ticks[qpu], self._since_tick[qpu] = tick, [tick]
@@ -174,13 +174,17 @@ class OperationGraph:
         else:
             self._append(operation)
 
+    def find_copy_store(self, pair):
+        """Return the first operation on a pair's destination if it stores a cat copy, or None."""
+        consumption, *operations = self.half_operations[pair][1]
+        is_cat_copy = self._rows["code"][consumption.rows[0]] == CAT_PAIR
+        return operations[0] if is_cat_copy and operations[0].kind == model.TRANSFER else None
+
     def list_prerequisites(self, pair):
         """Return the operations that must end before the request of `pair` is ready."""
         (consumption, *source_operations), (_, *destination_operations) = self.half_operations[pair]
         consumers = [consumption, *source_operations[:1], *destination_operations[:1]]
-        is_cat_copy = self._rows["code"][consumption.rows[0]] == CAT_PAIR
-        if is_cat_copy and consumers[-1].kind == model.TRANSFER:
-            store = consumers[-1]
+        if store := self.find_copy_store(pair):
             history = self._histories[store.qubits[1]]
             consumers += history[history.index(store) + 1 :][:1]
         return {

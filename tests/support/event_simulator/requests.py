@@ -66,7 +66,7 @@ class Request:
             self.holdings.append(Holding(rank, qpu, count, self.consumption, rank, False))
 
     def _compute_hold_time(self, operations):
-        """Return the time from the consumption to the last operation's end, or inf if it is kept."""
+        """Return how long a qubit is held after the consumption, or inf if it is kept."""
         end_times = dict.fromkeys([self.consumption, *self.prerequisites], 0)
         for operation in operations[1:]:
             if operation.timer or any(p not in end_times for p, _ in operation.predecessors):
