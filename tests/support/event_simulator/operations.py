@@ -95,10 +95,11 @@ class OperationGraph:
         self._rows, self._qpus = protocols.circuit.operations, protocols.qubit_qpus.tolist()
         self._timers, self.operations, self.half_operations = timers, [], {}
         # By qubit. One is in `_preparations` only while its preparation may continue.
-        self._last_operations, self._histories = {}, collections.defaultdict(list)
+        self._histories = collections.defaultdict(list)
         self._preparations = {qubit: [] for qubit in range(len(self._qpus))}
-        # By QPU.
-        self._last_ticks, self._since_tick = {}, collections.defaultdict(list)
+        # By QPU: its last `TICK` if it has had one, and its operations from that one on.
+        self._last_ticks = collections.defaultdict(list)
+        self._since_tick = collections.defaultdict(list)
         for operation in _list_operations(protocols, network):
             if operation.kind == TICK:
                 qpus = range(len(network.comm_qubits))
@@ -115,10 +116,8 @@ class OperationGraph:
             preparation = self._preparations.pop(qubit, [])
             if preparation:
                 operation.preparations.append(preparation)
-            if qubit in self._last_operations:
-                predecessor = self._last_operations[qubit]
+            for predecessor in self._histories[qubit][-1:] + self._last_ticks[self._qpus[qubit]]:
                 operation.predecessors.append((predecessor, sum_durations(preparation)))
-            self._last_operations[qubit] = operation
             self._histories[qubit].append(operation)
             self._since_tick[self._qpus[qubit]].append(operation)
         for member in [operation, *(m for members in operation.preparations for m in members)]:
@@ -142,17 +141,13 @@ class OperationGraph:
         self._cancel_preparations(q for q in qubits if self._histories[q] or self._preparations[q])
         for qpu in qpus:
             tick.predecessors += [(operation, 0) for operation in self._since_tick[qpu]]
-            self._last_ticks[qpu], self._since_tick[qpu] = tick, [tick]
-        self._last_operations |= dict.fromkeys(qubits, tick)
+            self._last_ticks[qpu], self._since_tick[qpu] = [tick], [tick]
         self._append(tick)
 
     def _add_pair(self, operation):
         """A pair takes any free communication qubits, so it does not wait for their last users."""
         self._cancel_preparations(operation.qubits)
         for qubit in operation.qubits:
-            self._last_operations.pop(qubit, None)
-            if self._qpus[qubit] in self._last_ticks:
-                operation.predecessors.append((self._last_ticks[self._qpus[qubit]], 0))
             self._histories[qubit] = []
         self._append(operation)
         self.half_operations[operation.pair] = [self._histories[q] for q in operation.qubits]
