@@ -14,8 +14,6 @@ import time
 import numba
 import numpy as np
 
-from qpunet.compiler.evaluation import change_options
-from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.estimation.prediction import predict_error_rate
 from qpunet.kernels.sorting import sort_by_key
 from qpunet.pipeline.compilation import compile_configuration
@@ -131,7 +129,12 @@ def compare_policies(qpu_count, distance, rounds, shot_count):
     settings = {
         "circuit": circuit | {"distance": distance, "rounds": rounds},
         "network": {"qpu_count": qpu_count},
-        "plan": {"partition": "graph", "remote_gate": "gate", "packing": "none"},
+        "plan": {
+            "partition": "graph",
+            "remote_gate": "gate",
+            "packing": "none",
+            "prefetch_depth": 0,
+        },
     }
     serialized_plan = compile_configuration(
         Configuration.model_validate(settings), None
@@ -139,12 +142,14 @@ def compare_policies(qpu_count, distance, rounds, shot_count):
     for depth in (0, 1, 3, 8, 2):
         configuration = Configuration.model_validate(settings | {"link": {"borrow_depth": depth}})
         compiled = compile_configuration(configuration, None, serialized_plan=serialized_plan)
-        evaluation = change_options(compiled.plan.evaluation, ScheduleOptions(False))
+        evaluation = compiled.plan.evaluation
         rate = predict_error_rate(evaluation.distributed.circuit, compiled.circuit)
         print(f"{qpu_count} depth {depth}: {evaluation.pilot.mean_duration_s:.2f} s, {rate:.2e}")
     schedule = evaluation.schedule
     stops, sources = schedule.clocks["input_stop"].copy(), schedule.inputs["clock"].astype(np.int32)
-    steps = (stops, schedule.clocks["request"].copy(), sources, schedule.inputs["offset"] / 1e12)
+    requests = np.full(len(stops), -1)
+    requests[schedule.request_clocks] = np.arange(len(schedule.request_clocks))
+    steps = (stops, requests, sources, schedule.inputs["offset"] / 1e12)
     qpus = evaluation.routes.qpus.reshape(-1, 2)
     readers = np.arange(len(stops)).repeat(np.diff(stops, prepend=0))
     for name, run_shot, arguments in [

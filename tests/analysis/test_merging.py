@@ -137,6 +137,7 @@ def test_results_without_newer_keys_pool_with_their_defaults():
     for key in ("label", "link.pair_bias", "qpu.tick_barrier", "plan.effort", "plan.file"):
         del result["parameters"][key]
     del (
+        result["parameters"]["plan.prefetch_depth"],
         result["parameters"]["circuit.noise_model"],
         result["parameters"]["circuit.alternate_rounds"],
     )

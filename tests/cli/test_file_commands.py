@@ -83,6 +83,19 @@ def test_written_plan_gives_the_same_circuit(write_sweep, tmp_path):
     )
 
 
+def test_explanation_describes_the_resolved_policy_of_a_plan_file(write_sweep, tmp_path):
+    path = write_sweep(SWEEP + "plan.prefetch_depth = 1")
+    assert (
+        "needs --write-plan" in run_qpunet("plan", path, "--resolve-policy", expected_code=2).stderr
+    )
+    options = ["--write-plan", tmp_path / "cut.plan.json", "--resolve-policy"]
+    expected = run_qpunet("plan", path, *options).stdout
+    assert "Prefetching       depth 1" in expected and "Overtaking        depth 2" in expected
+    output = run_qpunet("plan", write_sweep(SWEEP + 'plan.file = "cut.plan.json"')).stdout
+    assert "Request order     as listed in the plan file" in output
+    assert output.partition("Overtaking")[2][:400] == expected.partition("Overtaking")[2][:400]
+
+
 def test_export_of_a_refused_configuration_gives_the_reason(write_sweep):
     process = run_qpunet("export", write_sweep(SWEEP + BUDGETS), "--index", 1, expected_code=3)
     assert process.stdout == "" and "max_ebits" in process.stderr

@@ -24,6 +24,18 @@ def test_plan_file_from_the_cluster_reproduces_its_shots(shared_cluster, tmp_pat
         client.export_plan(replayed["sweep_id"], 1)
 
 
+def test_resolved_policy_of_a_swept_prefetch_depth_reproduces_its_shots(shared_cluster, tmp_path):
+    client, path = shared_cluster.client, tmp_path / "cut.plan.json"
+    original = client.run(create_sweep(sweep={"plan.prefetch_depth": [0, 1, "auto"]}))
+    depths = [result["parameters"]["plan.prefetch_depth"] for result in original.configurations]
+    assert depths == [0, 1, "auto"]
+    path.write_text(client.export_plan(original["sweep_id"], 1, resolve_policy=True))
+    replayed = client.run(create_sweep(plan={"file": path}))
+    assert get_outcomes(replayed)[0] == get_outcomes(original)[1] != get_outcomes(original)[0]
+    assert replayed.configurations[0]["plan"]["policy"]["order"] == "explicit"
+    assert client.export_plan(replayed["sweep_id"]) == path.read_text()
+
+
 def test_qiskit_barrier_makes_a_qubit_on_another_qpu_dephase_during_a_delay(shared_cluster):
     circuit = qiskit.QuantumCircuit(2, 1)
     circuit.h(0)
