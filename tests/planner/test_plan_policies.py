@@ -12,7 +12,7 @@ from qpunet import Sweep
 from qpunet.circuit import model
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.verifier import InvalidPlanError, verify_plan
-from qpunet.errors import InvalidInputError
+from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.pipeline.compilation import compile_configuration
 from tests.support.engine_times import EngineRun, list_durations
 from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit
@@ -161,6 +161,17 @@ def test_infeasible_policy_names_the_entry(schedule, message):
         compile_schedule(schedule, **KEPT_COPY)
 
 
+@pytest.mark.parametrize(
+    "layer", [{"link": {"cutoff": "10 ms"}}, {"budget": {"min_pair_fidelity": 0.96}}]
+)
+def test_prefetch_timer_whose_pairs_expire_too_often_is_refused(layer):
+    schedule = {"timers": [{"request": 1, "delay": "1e5 s"}]}
+    with pytest.raises(RefusalError, match=r"prefetch_timers\[1\]: .* 1e\+05 s .* 10,000 times"):
+        compile_schedule(schedule | {"prefetch_timers": [{"request": 0}, {"request": 1}]}, layer)
+    late_timers = {"prefetch_timers": [{"request": 1, "delay": "99999 s"}]}
+    assert compile_schedule(schedule | late_timers, layer).summary["policy"]["prefetch_timer_count"]
+
+
 def test_written_file_follows_the_borrow_depth_of_the_link_unless_it_is_resolved():
     compiled = compile_schedule({})
     for resolve_policy, expected in ((False, 5), (True, 2)):
@@ -284,7 +295,7 @@ def test_edited_policy_keeps_the_physics_or_names_an_entry(seed):
         edit_schedule(plan := copy.deepcopy(resolved), rng)
         try:
             compiled = compile_plan_file(text, plan, sections)
-        except InvalidInputError as error:
+        except (InvalidInputError, RefusalError) as error:
             assert re.match(r"plan.file = 'cut.plan.json': schedule\.\w+\[\d+\]", str(error))
         else:
             assert_physical_times(compiled.plan.evaluation, compiled.plan.options)

@@ -10,6 +10,7 @@ from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.compiler.cache import call_cached
 from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.lowering.link_resources import list_max_ages
 from qpunet.compiler.lowering.link_timeline import TimingProblem
 from qpunet.compiler.pilot import sample_clocks
 from qpunet.compiler.protocols import DistributedCircuit
@@ -175,6 +176,7 @@ def schedule_circuit(
 
     Raises:
         InvalidInputError: the order or a timer of `options` is infeasible.
+        RefusalError: a prefetch timer of `options` lets too many pairs expire.
     """
     if (preparation_limit := options.preparation_limit) is None:
         preparation_limit = _choose_preparation_limit(routes, hardware)
@@ -207,6 +209,12 @@ def schedule_circuit(
         preparation_limit,
         *user_timers.build_timers(),
     )
+    if user_timers.entries["is_prefetch"].any():
+        means = builder.measure_times(
+            policy._replace(prefetch_timers=create_timers(len(policy.order)))
+        )
+        cutoff = int(min(hardware.link.cutoff * PICOSECONDS, 1 << 60))
+        user_timers.check_expiries(means, list_max_ages(hardware, 1 / PICOSECONDS, cutoff))
     if options.order == "ready":
         policy = policy._replace(order=builder.choose_order(policy, cache_directory))
     policy = builder.add_prefetching(policy)

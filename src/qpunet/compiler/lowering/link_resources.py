@@ -120,6 +120,13 @@ def _align_cutoffs(hops: Array, requests: Array, ratios: Array, cutoff_ticks: fl
         hops["purification_time"][is_aligned] = purification_times
 
 
+def list_max_ages(hardware: Hardware, tick_s: float, cutoff: int) -> Array:
+    """Return by row of `link_table` the ticks, up to `cutoff`, for which a pair may be stored."""
+    rates = (tick_s / hardware.link.memory_t1, tick_s / hardware.link.memory_t2)
+    errors = hardware.link_table["pair_errors"].copy()
+    return np.array([find_max_age(rates, x, hardware.min_pair_fidelity, cutoff) for x in errors])
+
+
 def build_hops(
     routes: Routes,
     hardware: Hardware,
@@ -131,12 +138,8 @@ def build_hops(
 ) -> tuple[Array, Array]:
     """Return the `HOP` rows without `route_errors`, and the first row of each request."""
     table, link, link_count = hardware.link_table, hardware.link, len(routes.links)
-    errors = table["pair_errors"].copy()
-    rates = (tick_s / link.memory_t1, tick_s / link.memory_t2)
     cutoff = int(min(link.cutoff / tick_s * (1 + 1e-14), max_ticks))
-    max_ages = np.array(
-        [find_max_age(rates, row, hardware.min_pair_fidelity, cutoff) for row in errors]
-    )
+    max_ages = list_max_ages(hardware, tick_s, cutoff)
     repeated = np.flatnonzero(~routes.is_direct[routes.hop_requests])
     classes = np.append(hardware.link_classes[tuple(routes.links.T)], routes.hop_classes[repeated])
     hops = np.zeros(len(classes), HOP)
@@ -161,7 +164,7 @@ def build_hops(
         )
         _align_cutoffs(route_hops, routes.hop_requests[repeated], ratios, link.cutoff / tick_s)
     ends = routes.qpus[np.add.outer(routes.hop_entries[repeated], [0, 1])]
-    route_hops["errors"] = np.where(is_purified, errors[classes[link_count:]], 0)
+    route_hops["errors"] = np.where(is_purified, table["pair_errors"][classes[link_count:]], 0)
     route_hops["protocol_errors"] = hardware.qpu_table["protocol_error"][ends] * is_purified
     route_hops["purification_rounds"] = routes.hop_rounds[repeated]
     route_hops["parallel_attempts"] = routes.hop_attempt_counts[repeated]

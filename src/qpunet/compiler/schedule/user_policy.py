@@ -15,6 +15,7 @@ from qpunet.circuit import model
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule import ScheduleOptions, Timer
+from qpunet.compiler.schedule.durations import PICOSECONDS
 from qpunet.compiler.schedule.order import sort_requests
 from qpunet.compiler.schedule.policy import NO_TIMER, Policy, create_timers
 from qpunet.compiler.schedule.tasks import (
@@ -24,11 +25,14 @@ from qpunet.compiler.schedule.tasks import (
     get_dependency_rows,
     sort_dependencies,
 )
-from qpunet.errors import InvalidInputError
+from qpunet.compiler.schedule.timers import MeanTimes
+from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.kernels.jit import kernel
 
 _ENTRY = np.dtype([(name, "i8") for name in ("task", "pair", "delay")] + [("is_prefetch", "?")])
 """A `TIMER` with the task that it delays or prefetches."""
+_MAX_EXPIRY_COUNT = 10_000
+"""The engine draws every expired pair."""
 _TIMED_KINDS = (model.GATE1, model.GATE2, model.MEASURE, model.RESET)
 
 
@@ -146,6 +150,30 @@ class UserTimers:
         index = self.entries["is_prefetch"].astype(np.intp), self.entries["task"]
         timers["pair"][index], timers["delay"][index] = self.entries["pair"], self.entries["delay"]
         return timers[0], timers[1][self.graph.requests["task"]]
+
+    def check_expiries(self, means: MeanTimes, max_ages: Array) -> None:
+        """Refuse a prefetch timer whose pairs would expire so often that a shot takes too long.
+
+        Args:
+            means: without prefetching.
+            max_ages: by row of the hardware's `link_table`, the picoseconds until a pair expires.
+        """
+        graph, routes, entries = self.graph, self.routes, self.entries
+        cycles = np.full(len(graph.requests), np.inf)
+        np.minimum.at(cycles, routes.hop_requests, max_ages[routes.hop_classes])
+        cycles += routes.pair_times * PICOSECONDS
+        starts = np.append(means.task_starts[graph.requests["task"]], 0)[entries["pair"]]
+        ready_times = means.clocks["ready_time"][
+            means.schedule.task_times["clock"][entries["task"]]
+        ]
+        waits = (ready_times - starts - entries["delay"]) * entries["is_prefetch"]
+        limits = _MAX_EXPIRY_COUNT * cycles[graph.tasks["pair"][entries["task"]]]
+        for index in np.flatnonzero(waits > limits):
+            raise RefusalError(
+                f"{self._get_entry_name(index)}: the request may start "
+                f"{waits[index] / PICOSECONDS:.3g} s before it is ready, in which its pair can "
+                f"expire more than {_MAX_EXPIRY_COUNT:,} times; start it later or raise link.cutoff"
+            )
 
     def build_order_graph(self, entries: Array) -> TaskGraph:
         """Return the graph in which `entries` are dependencies, for choosing an order only.
