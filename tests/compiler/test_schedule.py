@@ -2,9 +2,9 @@ import numpy as np
 import pytest
 
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.model import PAULI_Z
+from qpunet.circuit.model import GATE2, PAULI_Z
 from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler.evaluation import change_options, evaluate_routing
+from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routing
 from qpunet.compiler.schedule import ScheduleOptions
@@ -12,6 +12,7 @@ from qpunet.compiler.serialized_plans import serialize_plan
 from qpunet.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD
 from qpunet.pipeline.compilation import compile_configuration
 from tests.support.distributions import assert_rate
+from tests.support.engine_times import change_options
 from tests.support.simulation import (
     IDEAL_NETWORK,
     build_configuration,
@@ -60,9 +61,7 @@ def test_ring_of_requests_is_not_served_as_a_chain():
 
 def test_prefetch_trades_pair_age_for_duration():
     evaluation = evaluate_text("CX 0 1\nH 0 1\n" * 2, [0, 1], INSTANT_OPERATIONS)
-    early, late = (
-        change_options(evaluation, ScheduleOptions(flag)).pilot for flag in (True, False)
-    )
+    early, late = (change_options(evaluation, ScheduleOptions(depth)).pilot for depth in (None, 0))
     # The mean of the larger of two geometric counts, and of their sum, at p = 0.05.
     assert early.mean_duration_s == pytest.approx(0.040 - 1e-3 / (1 - 0.95**2), rel=0.05)
     assert late.mean_duration_s == pytest.approx(0.040, rel=0.05)
@@ -72,7 +71,7 @@ def test_prefetch_trades_pair_age_for_duration():
 def test_generation_starts_just_before_the_end_of_a_long_local_step():
     text = "REPEAT 100 {\nM 0 1\n}\nCX 0 1"
     evaluation = evaluate_text(text, [0, 1], CERTAIN_LINKS)
-    pilot = change_options(evaluation, ScheduleOptions(prefetch=True)).pilot
+    pilot = change_options(evaluation, ScheduleOptions()).pilot
     assert pilot.mean_duration_s == pytest.approx(100 * 500e-6 + 700e-6)
     assert pilot.statistics.max_pair_age == 0
 
@@ -93,7 +92,7 @@ def test_independent_chains_overlap_although_written_one_after_the_other():
         f"CX {qubit} {qubit + 1}\nH {qubit} {qubit + 1}\n" * 6 for qubit in (0, 2, 4, 6)
     )
     layers = (INSTANT_OPERATIONS, CERTAIN_LINKS, {"network": {"comm_qubits": 2}})
-    evaluation = change_options(evaluate_text(chains, [0, 1] * 4, *layers), ScheduleOptions(False))
+    evaluation = change_options(evaluate_text(chains, [0, 1] * 4, *layers), ScheduleOptions(0))
     assert evaluation.pilot.mean_duration_s == pytest.approx(0.12)
 
 
@@ -108,25 +107,19 @@ def test_borrowing_brings_a_surface_code_near_the_bound_of_its_busiest_qpu():
     for link in ({"borrow_depth": 0}, {}):
         hardware = Hardware.from_configuration(build_configuration(text, sections, {"link": link}))
         evaluation = evaluate_routing(
-            parse_circuit(text), plan.routing, hardware, ScheduleOptions(False)
+            parse_circuit(text), plan.routing, hardware, ScheduleOptions(0)
         )
         bound = np.bincount(evaluation.routes.qpus).max() * 0.02 / 4
         ratios.append(evaluation.pilot.mean_duration_s / bound)
     assert 1 < ratios[1] < min(1.3, 0.93 * ratios[0])
 
 
-@pytest.mark.parametrize(
-    "max_step_count",
-    [
-        4.4,
-        pytest.param(4, marks=pytest.mark.xfail(reason="it needs late measurements", strict=True)),
-    ],
-)
-def test_surface_code_has_few_steps_for_each_pair(max_step_count):
+def test_surface_code_has_at_most_one_step_for_each_two_qubit_gate_and_pair():
     text = generate_circuit_text("surface_code:rotated_memory_x", 15, 15, 0)
     plan = {"partition": "tiles", "remote_gate": "gate", "packing": "none"}
     evaluation = compile_text(text, {"network": {"qpu_count": 16}, "plan": plan}).plan.evaluation
-    assert len(evaluation.schedule.clocks) < max_step_count * len(evaluation.request_pairs)
+    gate_count = np.count_nonzero(evaluation.circuit.operations["kind"] == GATE2)
+    assert len(evaluation.schedule.clocks) < gate_count + len(evaluation.request_pairs)
 
 
 def test_serialized_plan_purifies_only_the_links_that_it_names():
@@ -144,7 +137,7 @@ def test_serialized_plan_purifies_only_the_links_that_it_names():
     assert_rate(flips[:, 1], 0.3**2 / (0.3**2 + 0.7**2))
 
 
-def test_deep_local_circuit_is_one_block_that_takes_its_longest_path():
+def test_deep_local_circuit_needs_no_step_and_takes_its_longest_path():
     text = "REPEAT 500 {\nCX 0 1 2 3\nCX 1 2 3 0\n}\nM 0 1 2 3"
     evaluation = evaluate_text(text, [0] * 4)
     assert len(evaluation.schedule.clocks) == 1

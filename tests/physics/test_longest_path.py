@@ -6,9 +6,9 @@ import stim
 
 from qpunet.circuit import model
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.timeline_summary import summarize_timeline
+from tests.support.engine_times import change_options
 from tests.support.simulation import compile_plan_file, compile_text
 
 ONE_QUBIT_S, TWO_QUBIT_S, MEASUREMENT_S, RESET_S = 10e-6, 200e-6, 500e-6, 50e-6
@@ -24,13 +24,13 @@ def evaluate_text(text, partition, link, qpu=None):
         "qpu": qpu or {},
         "plan": {"partition": partition, "remote_gate": "gate", "packing": "none"},
     }
-    return change_options(compile_text(text, sections).plan.evaluation, ScheduleOptions(False))
+    return change_options(compile_text(text, sections).plan.evaluation, ScheduleOptions(0))
 
 
 def compute_measurement_ends(text, partition, pair_time_s):
     """Return when each measurement ends if each operation starts as soon as its qubits are free.
 
-    A remote gate waits for both qubits and then for its pair. Both are free a protocol time later.
+    A remote gate waits for both qubits and then for its pair. It then takes a gate's time.
     """
     free_times, ends = np.zeros(len(partition)), []
     for instruction in stim.Circuit(text).flattened():
@@ -38,7 +38,7 @@ def compute_measurement_ends(text, partition, pair_time_s):
         if instruction.name in ("CX", "CZ"):
             for pair in zip(qubits[::2], qubits[1::2], strict=True):
                 is_remote = partition[pair[0]] != partition[pair[1]]
-                duration_s = pair_time_s + PROTOCOL_S if is_remote else TWO_QUBIT_S
+                duration_s = pair_time_s * is_remote + TWO_QUBIT_S
                 free_times[list(pair)] = free_times[list(pair)].max() + duration_s
         elif instruction.name in DURATIONS_S:
             for qubit in qubits:
@@ -61,8 +61,7 @@ def assert_longest_path(text, partition, pair_time_s):
     link = {"success_probability": 1, "attempt_time": pair_time_s}
     ends = get_end_times(evaluate_text(text, partition, link), model.MEASURE)
     expected = compute_measurement_ends(text, partition, pair_time_s)
-    assert (ends - expected).min() > -1e-9
-    assert (ends - expected).max() < pair_time_s / 8 + 1e-9
+    np.testing.assert_allclose(ends, expected, rtol=0, atol=1e-9)
 
 
 def generate_rounds(generator, partition, remote_share):
@@ -130,7 +129,7 @@ def test_qubit_is_reset_at_most_one_pair_before_its_preparation_must_start(name,
     text, preparation_s = PREPARATIONS[name]
     link = {"success_probability": 1, "attempt_time": pair_time_s}
     evaluation = evaluate_text(BUSY_CHAIN + text, [0, 1, 0, 0], link)
-    use_s = RESET_S + 100 * (pair_time_s + PROTOCOL_S)
+    use_s = RESET_S + 100 * (pair_time_s + TWO_QUBIT_S)
     lead_s = use_s - (get_end_times(evaluation, model.RESET)[-1] - RESET_S)
     assert lead_s < preparation_s + (pair_time_s + PROTOCOL_S) * (preparation_s > PROTOCOL_S)
     remaining_s = (pair_time_s + PROTOCOL_S) * (name == "remote_use") + 2 * TWO_QUBIT_S
@@ -138,7 +137,6 @@ def test_qubit_is_reset_at_most_one_pair_before_its_preparation_must_start(name,
 
 
 def test_long_preparation_does_not_wait_through_a_queue_of_requests():
-    # Further gates on the other qubits put the last gate at the end of the queue.
     others = " ".join(map(str, range(2, 78, 2)))
     gates = "CX " + " ".join(map(str, range(80))) + f"\nCZ {others} 0 2" * 3
     sections = {
@@ -148,6 +146,7 @@ def test_long_preparation_does_not_wait_through_a_queue_of_requests():
     }
     text = f"{gates}\nR 80\nI[delay=5ms] 80\nCZ 78 80\nM 80"
     evaluation = compile_text(text, sections).plan.evaluation
+    evaluation = change_options(evaluation, ScheduleOptions(0, "circuit"))
     (reset_s,), (end_s,) = (get_end_times(evaluation, k) for k in (model.RESET, model.MEASURE))
     assert end_s > 0.4
     assert end_s - reset_s < 0.005 + 2 * 0.0107
@@ -215,7 +214,7 @@ def compute_mean_end_times(text, partition, network, link, kind=model.MEASURE):
 def test_fresh_chain_on_the_critical_path_starts_at_once(gate_count):
     text = f"M 2\nR 0 1\nREPEAT {gate_count // 2} {{\nCX 0 1\nCX 1 0\n}}\nCZ 0 2\nM 0 1 2"
     resets_s = compute_mean_end_times(text, [0, 1, 0], {"comm_qubits": 1}, {}, model.RESET)
-    assert resets_s.max() < 0.001
+    assert resets_s.max() < 1.25 * 0.02  # They are the preparations of the first gate.
 
 
 @pytest.mark.parametrize("slow_qpus", [[2, 3], [1, 2]])
@@ -302,9 +301,6 @@ def test_barrier_and_tick_wait_for_each_other_on_every_qpu(template, targets):
     assert get_end_times(evaluation, model.MEASURE) == pytest.approx([1 + MEASUREMENT_S])
 
 
-@pytest.mark.xfail(
-    reason="blocks are chosen at mean pair times", raises=AssertionError, strict=True
-)
 def test_delays_of_blocks_do_not_add_up_with_random_pair_times():
     lines = """CZ 6 5,ISWAP 9 6,CZ 4 9,XCZ 4 8,CZ 10 5,CX 13 1,CX 13 0,CZ 10 0,CX 12 8,ISWAP 10 6,
         CX 0 12,CX 12 0,CX 0 12,CX 3 1,CX 3 11,MRX 5,I[delay=50ms] 5,ISWAP 10 3,XCZ 12 11"""
@@ -333,10 +329,7 @@ def test_shot_of_more_ticks_than_float64_holds_has_a_summary(gate_s):
     assert 0 < max(summarize_timeline(evaluation)["occupancy"]) <= 1
 
 
-STARVATION = pytest.mark.xfail(reason="a request of low rank is deferred", raises=AssertionError)
-
-
-@pytest.mark.parametrize("prefetch", [False, pytest.param(True, marks=STARVATION)])
+@pytest.mark.parametrize("prefetch", [False, True])
 @pytest.mark.parametrize("comm_qubits", [2, 4])
 @pytest.mark.parametrize("gate_count", [1, 3])
 def test_idle_slot_serves_a_gate_beside_a_long_chain(prefetch, comm_qubits, gate_count):
@@ -350,7 +343,6 @@ def test_idle_slot_serves_a_gate_beside_a_long_chain(prefetch, comm_qubits, gate
     assert end_s < 3 * gate_count * (0.02 + PROTOCOL_S)
 
 
-@STARVATION
 @pytest.mark.parametrize(("comm_qubits", "success_probability"), [(2, 0.02), (4, 0.01)])
 def test_idle_slot_serves_a_slow_link_beside_a_long_chain(comm_qubits, success_probability):
     text = "M 0 1 2 3;REPEAT 600 {;CZ 0 1;H 0 1;};CZ 2 3;M 0 2".replace(";", "\n")

@@ -5,7 +5,6 @@ import pytest
 import stim
 
 from qpunet.circuit import model
-from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.schedule import ScheduleOptions
 from tests.physics.test_longest_path import (
     DURATIONS_S,
@@ -16,6 +15,7 @@ from tests.physics.test_longest_path import (
     evaluate_text,
     get_end_times,
 )
+from tests.support.engine_times import change_options
 from tests.support.simulation import compile_plan_file, simulate_batch
 from tests.support.timelines import get_mean_duration
 
@@ -31,7 +31,7 @@ def compute_latest_reset_ends(text, partition, pair_time_s):
             name, qubits = instruction.name, [target.value for target in group]
             is_remote = len({partition[qubit] for qubit in qubits}) == 2
             local_s = DURATIONS_S.get(name, TWO_QUBIT_S)
-            duration_s = pair_time_s + PROTOCOL_S if is_remote else local_s
+            duration_s = pair_time_s * is_remote + local_s
             is_preparation = name == "R" or (is_fresh[qubits].all() and not is_remote)
             is_fresh[qubits] = is_preparation = is_preparation and name != "M"
             operations.append((name, qubits, free_times[qubits].max(), duration_s, is_preparation))
@@ -98,7 +98,7 @@ def test_long_preparation_is_in_time_for_prefetched_pairs(measurement, gap):
         text += f";R 2;I[delay={delay_s}s] 2;CX 1 2;M 1 2"
         link = {"success_probability": 1, "attempt_time": 0.02}
         evaluation = evaluate_text(text.replace(";", "\n"), [0, 1, 1], link)
-        evaluation = change_options(evaluation, ScheduleOptions(prefetch=True))
+        evaluation = change_options(evaluation, ScheduleOptions())
         ends_s.append(get_end_times(evaluation, model.MEASURE)[-1])
     assert ends_s[1] < ends_s[0] + 0.02 + PROTOCOL_S
     assert ends_s[1] - get_end_times(evaluation, model.RESET)[-1] < 1 + 3 * (0.02 + PROTOCOL_S)
@@ -116,14 +116,11 @@ def test_preparation_after_a_remote_gate_runs_just_in_time():
     assert compute_mean_end_times(*arguments)[-1] - reset_s < 3 * (0.02 + PROTOCOL_S)
 
 
-LOW_RANK = pytest.mark.xfail(reason="a request's rank omits delays", raises=AssertionError)
-
-
 @pytest.mark.parametrize(
     ("gate", "prefetch", "sections"),
     [
         ("", True, {"link": {"cutoff": 1e-3}}),
-        pytest.param("CZ 2 3", True, {}, marks=LOW_RANK),
+        ("CZ 2 3", True, {}),
         ("", False, {"network": {"comm_qubits": 1}}),
     ],
 )
@@ -162,7 +159,7 @@ def test_reset_beside_a_long_preparation_runs_just_in_time(text, partition):
     assert compute_mean_end_times(*arguments)[-1] - reset_s < 3 * (0.02 + PROTOCOL_S)
 
 
-@pytest.mark.parametrize("gate", ["", pytest.param("CZ 8 9", marks=LOW_RANK)])
+@pytest.mark.parametrize("gate", ["", "CZ 8 9"])
 def test_long_preparation_ends_near_its_use_after_parallel_pairs(gate):
     """A layer waits for the slowest of four pairs, which takes twice their mean time."""
     layer = "CZ 0 4 1 5 2 6 3 7;CX 0 1 2 3 4 5 6 7;CX 1 2 3 0 5 6 7 4"
@@ -216,7 +213,6 @@ def test_remote_preparation_with_few_slots_is_not_early(layer, delay_s, comm_qub
     assert compute_reset_lead(layer, delay_s, [0, 2], comm_qubits) < 0.3
 
 
-@pytest.mark.xfail(reason="a request is never later than its rough time", raises=AssertionError)
 def test_remote_preparation_on_idle_qpus_ends_near_its_use_after_parallel_pairs():
     assert compute_reset_lead(PARALLEL_LAYER, 2, [2, 3], 4) < 0.3
 
@@ -287,7 +283,6 @@ def test_remote_preparation_on_idle_qpus_is_in_time_for_prefetched_pairs():
     assert resets_s[-1] + 4 == pytest.approx(measurements_s[2], abs=0.3)
 
 
-@pytest.mark.xfail(reason="a preparation is timed by mean times", raises=AssertionError)
 def test_data_delay_beside_a_slow_link_does_not_lengthen_rounds():
     """Without the pairs' measured mean times, a shot takes 9.35 s."""
     gates = "R 1 3 5 7;CX 0 1 2 3 4 5 6 7;CX 2 1 4 3 6 5 8 7;M 1 3 5 7"

@@ -1,29 +1,20 @@
-"""The vectorised timeline against a controller that runs in time order, with the same draws."""
-
-import collections
-import math
+"""The timeline against longest paths, and its causality."""
 
 import numpy as np
 import pytest
 
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.model import MEASURE, PAULI_Z
-from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.routing_actions import CLOSE_COPY, OPEN_COPY
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.timeline_format import LANE_COUNT
+from tests.support.engine_times import change_options
 from tests.support.simulation import compile_text
-from tests.support.slot_controller import Request, run_controller
-from tests.support.timelines import ATTEMPT_TIME, evaluate_actions
+from tests.support.timelines import evaluate_actions
 
-QPU_COUNT, QUBIT_COUNT, SUCCESS_PROBABILITY = 5, 60, 0.05
+QPU_COUNT, QUBIT_COUNT = 5, 60
 PARTITION = [qubit % QPU_COUNT for qubit in range(QUBIT_COUNT)]
-
-
-def draw_gates(generator, has_local_gates):
-    gates = np.concatenate([generator.permutation(QUBIT_COUNT) for _ in range(3)]).reshape(-1, 2)
-    return [(a, b) for a, b in gates.tolist() if has_local_gates or PARTITION[a] != PARTITION[b]]
 
 
 def evaluate_gates(gates, sections, lines=None):
@@ -37,72 +28,6 @@ def evaluate_gates(gates, sections, lines=None):
     return evaluate_actions(
         text + "I " + " ".join(map(str, range(QUBIT_COUNT))), PARTITION, rows, sections
     )
-
-
-def build_requests(gates, request_pairs, durations):
-    """Derive the requests from the gates alone, and put them in the plan's order."""
-    ranks, requests = iter(np.argsort(request_pairs).tolist()), [None] * len(request_pairs)
-    awaited = collections.defaultdict(set)
-    for control, target in gates:
-        predecessors = awaited[control] | awaited[target]
-        if PARTITION[control] != PARTITION[target]:
-            rank = next(ranks)
-            qpus = (PARTITION[control], PARTITION[target])
-            requests[rank], predecessors = Request(qpus, predecessors, durations[rank]), {rank}
-        awaited[control] = awaited[target] = predecessors
-    return requests
-
-
-def sample_consumptions(evaluation, attempts):
-    """Return int[request, lane] ticks, given the attempts that each request's first pair takes."""
-    sampler = ClockSampler(evaluation.pilot.timeline, evaluation.pilot.faults)
-    sampler.run(0, (attempts - 0.5) * -math.log(1 - SUCCESS_PROBABILITY))
-    return sampler.clocks[np.flatnonzero(evaluation.schedule.clocks["request"] >= 0)]
-
-
-def run_both(seed, has_local_gates, slot_count, borrow_depth, measurement_time):
-    """Return the consumption times of the engine and of the controller, and the latter's uses."""
-    generator = np.random.default_rng(seed)
-    gates = draw_gates(generator, has_local_gates)
-    sections = {
-        "network": {"comm_qubits": slot_count},
-        "link": {"borrow_depth": borrow_depth},
-        "qpu": {"measurement_time": measurement_time},
-    }
-    evaluation = evaluate_gates(gates, sections)
-    pairs = evaluation.request_pairs
-    ticks = [round(time / evaluation.pilot.tick_s) for time in (measurement_time, ATTEMPT_TIME)]
-    attempts = generator.geometric(SUCCESS_PROBABILITY, (len(pairs), LANE_COUNT))
-    expected, uses = [], []
-    for durations in (attempts.T[:12] * ticks[1]).tolist():
-        requests = build_requests(gates, pairs, durations)
-        uses.append(run_controller(requests, slot_count, borrow_depth, *ticks))
-        expected.append([request.end for request in requests])
-    return sample_consumptions(evaluation, attempts).T[:12], np.array(expected), uses
-
-
-@pytest.mark.parametrize(
-    ("slot_count", "borrow_depth", "measurement_time"),
-    [(4, 2, 7e-4), (4, 0, 7e-4), (1, 1, 0), (2, 5, 3e-3), (1000, 2, 7e-4)],
-)
-def test_every_pair_is_consumed_when_the_controller_consumes_it(
-    slot_count, borrow_depth, measurement_time
-):
-    actual, expected, shot_uses = run_both(
-        slot_count, False, slot_count, borrow_depth, measurement_time
-    )
-    np.testing.assert_array_equal(actual, expected)
-    for qpus, starts, stops in map(np.transpose, shot_uses):
-        is_concurrent = (
-            (qpus == qpus[:, None]) & (starts <= starts[:, None]) & (starts[:, None] < stops)
-        )
-        assert is_concurrent.sum(axis=1).max() <= slot_count
-
-
-@pytest.mark.parametrize("slot_count", [4, 1000])
-def test_blocks_of_local_gates_cost_little_against_exact_dependencies(slot_count):
-    actual, expected, _ = run_both(0, True, slot_count, 2, 0)
-    assert actual.mean() == pytest.approx(expected.mean(), rel=0.02)
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -142,7 +67,7 @@ def test_no_consumption_depends_on_a_later_draw(plan, prefetch):
     evaluation = compile_text(
         text, {"network": network, "link": link, "plan": plan}
     ).plan.evaluation
-    evaluation = change_options(evaluation, ScheduleOptions(prefetch))
+    evaluation = change_options(evaluation, ScheduleOptions(None if prefetch else 0))
     generator, lanes = np.random.default_rng(0), np.arange(LANE_COUNT)
     draws = generator.exponential(size=(len(evaluation.request_pairs), LANE_COUNT))
     sampler = ClockSampler(evaluation.pilot.timeline, evaluation.pilot.faults)

@@ -10,6 +10,7 @@ import numba
 import numpy as np
 
 from qpunet.circuit import model
+from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.schedule.durations import compute_durations
 from qpunet.compiler.schedule.policy import NO_TIMER
 from qpunet.engine.clock_sampler import ClockSampler
@@ -66,6 +67,11 @@ def describe_policy(evaluation):
         timers,
         _list_timers(policy.prefetch_timers),
     )
+
+
+def change_options(evaluation, options):
+    """Return the evaluation of the same routing with other `ScheduleOptions`."""
+    return evaluate_routing(evaluation.circuit, evaluation.routing, evaluation.hardware, options)
 
 
 def list_durations(evaluation):

@@ -28,12 +28,13 @@ from qpunet.kernels.sorting import sort_by_key
 
 TASK = np.dtype(
     [("duration", "i8"), ("lead", "i8"), ("qpu", "i4"), ("pair", "i4")]
-    + [(name, "?") for name in ("is_fixed", "is_two_qubit")],
+    + [(name, "?") for name in ("is_fixed", "is_measurement", "begins_state", "is_two_qubit")],
     align=True,
 )
 """`lead` is the length of its longest preparation. `pair` is -1 unless it is a request, whose `qpu`
-is its source. A fixed task is never postponed: it is a barrier, precedes one, or holds a
-measurement of the input circuit."""
+is its source. A fixed task is a barrier or precedes one. A measurement is one of the input circuit.
+A task begins a state if an operand has none before it. For a task on a half of a pair, its request
+does instead, because nothing may postpone it while the communication qubit is occupied."""
 
 REQUEST = np.dtype(
     [("hold_times", "i8", 2), ("task", "i4"), ("release_task", "i4"), ("qpus", "i4", 2)]
@@ -213,15 +214,15 @@ def _add_operand(builder: _TaskBuilder, index: int, task: int, has_state: bool) 
     qubit, row = builder.qubits[index], builder.graph.tasks[task]
     if qubit.last_task == task:
         return
-    # A reset in a communication qubit begins no state that a timer could postpone.
-    _wait_for_qubit(builder, index, task, (has_state and not qubit.is_reset) or qubit.half >= 0)
+    has_state = has_state and qubit.last_task >= 0 and not qubit.is_reset
+    _wait_for_qubit(builder, index, task, has_state)
     if max(qubit.half, qubit.awaited_pair) >= 0:
         use = builder.pair_uses[builder.counts[0].pair_uses]
         use.pair = qubit.half >> 1 if qubit.half >= 0 else qubit.awaited_pair
         use.side = qubit.half & 1 if qubit.half >= 0 else -1
         use.task, use.is_awaited = task, qubit.awaited_pair >= 0
         builder.counts[0].pair_uses += 1
-    row.lead = max(row.lead, qubit.lead)
+    row.lead, row.begins_state = max(row.lead, qubit.lead), row.begins_state or not has_state
     qubit.last_task, qubit.barrier, qubit.awaited_pair = task, -1, -1
     qubit.lead, qubit.is_reset = 0, False
 
@@ -252,11 +253,12 @@ def _add_tasks(
             task = _add_task(builder, qpu, durations[index])
         native_task = -1 if operation.flags & model.PROTOCOL else task
         row, awaited_pair = graph.tasks[task], first.awaited_pair
-        row.is_fixed |= operation.kind == model.MEASURE and task == native_task
+        row.is_measurement |= operation.kind == model.MEASURE and task == native_task
         row.is_two_qubit |= operation.kind == model.GATE2
         graph.operation_tasks[index], graph.operation_offsets[index] = task, row.duration
         for operand, qubit in enumerate((int(operation.a), get_second_qubit(operation))):
             _add_operand(builder, qubit, task, not is_overwritten(operation, operand))
+        row.begins_state &= operation.kind != model.TRANSFER or row.lead > 0
         if operation.kind == model.TRANSFER and awaited_pair >= 0 and is_cat[awaited_pair]:
             qubits[operation.b].awaited_pair = awaited_pair
     _add_barriers(builder, barriers, barrier_index, len(operations))
@@ -307,6 +309,8 @@ def _complete_requests(graph: TaskGraph, pair_uses: Array, first_finish_task: in
                 start = max(start, request.hold_times[use.side] + gap)
             elif use.side == 1:
                 is_kept[use.pair] = True
+        tasks[request.task].begins_state |= use.is_awaited and task.begins_state
+        task.begins_state &= use.side < 0
         if use.side >= 0:
             last_tasks[use.pair, use.side] = use.task
             request.hold_times[use.side] = start + task.duration

@@ -123,31 +123,6 @@ def choose_prefetch_timers(means: MeanTimes, time_unit: int) -> Array:
     return timers
 
 
-@kernel
-def find_fresh_tasks(graph: TaskGraph) -> tuple[Array, Array]:
-    """Return by task whether it is fresh, and whether it also begins a state that is used later.
-
-    A task is fresh unless it is fixed, or qubits' states connect it to an earlier fixed task.
-    A code's data qubits are thus fresh until its first check is measured.
-    """
-    is_fresh, parents = np.empty(len(graph.tasks), np.bool_), np.arange(len(graph.tasks))
-    for index, task in enumerate(graph.tasks):
-        is_fresh[index] = not task.is_fixed
-    is_first = is_fresh.copy()
-    for row in graph.dependencies:
-        if row.has_state:
-            root = row.before  # The root of a connected component is its latest task.
-            while parents[root] != root:
-                parents[root] = parents[parents[root]]
-                root = parents[root]
-            is_fresh[row.after] &= is_fresh[root]
-            parents[root], is_first[row.after] = row.after, False
-    is_used = ~is_fresh
-    for row in graph.dependencies[::-1]:
-        is_used[row.before] |= row.has_state and is_used[row.after]
-    return is_fresh, is_first & is_used
-
-
 class Postponement(NamedTuple):
     """Arrays by task.
 
@@ -243,8 +218,8 @@ def choose_task_timers(
     return timers
 
 
-def compute_total_wait(graph: TaskGraph, means: MeanTimes) -> float:
-    """Return the mean picoseconds for which all qubits together hold states."""
-    rows, starts = graph.dependencies[graph.dependencies["has_state"]], means.task_starts
+def compute_total_wait(graph: TaskGraph, starts: Array) -> float:
+    """Return the time for which all qubits together hold states, given the start of each task."""
+    rows = graph.dependencies[graph.dependencies["has_state"]]
     rows = rows[graph.tasks["pair"][rows["after"]] < 0]
     return math.fsum(starts[rows["after"]] - starts[rows["before"]])
