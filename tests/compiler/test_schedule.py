@@ -151,7 +151,7 @@ def test_slot_that_outlasts_its_source_gate_is_not_shared(comm_qubits):
         "version": 1,
         "placement": [0] + [1] * 20,
         "schedule": {"prefetch": False},
-        "gates": [{"gate": gate, "pair": gate // 2} for gate in range(40)],
+        "gates": [{"gate": gate, "pair": gate // 2, "slot": "comm"} for gate in range(40)],
     }
     sections = {"network": {"comm_qubits": comm_qubits}, "link": {"success_probability": 1}}
     pilot = evaluate_plan_file(text, plan, sections).pilot

@@ -18,7 +18,6 @@ from qpunet.compiler.routes import Routes, order_routes
 from qpunet.compiler.schedule import ScheduleOptions, timers
 from qpunet.compiler.schedule.clocks import assign_clocks
 from qpunet.compiler.schedule.durations import PICOSECONDS, get_operation_times
-from qpunet.compiler.schedule.fresh_tasks import find_fresh_tasks
 from qpunet.compiler.schedule.grouping import group_steps
 from qpunet.compiler.schedule.order import simulate_orders, sort_requests
 from qpunet.compiler.schedule.policy import Policy, create_timers
@@ -102,7 +101,7 @@ class _PolicyBuilder:
         return timers.average_clocks(problem.schedule, problem.routes, *sample_clocks(problem))
 
     def measure_total_wait(self, policy: Policy) -> float:
-        return timers.compute_total_wait(self.graph, self.measure_times(policy).task_starts)
+        return timers.compute_total_wait(self.graph, self.measure_times(policy))
 
     def choose_order(self, policy: Policy, cache_directory: Path | None) -> Array:
         """Return the order of an event simulation for `policy`, whose own order is feasible."""
@@ -131,32 +130,20 @@ class _PolicyBuilder:
         return policy._replace(prefetch_timers=timers.choose_prefetch_timers(means, self.time_unit))
 
     def postpone_fresh_tasks(self, policy: Policy, *, can_reorder: bool) -> Policy:
-        """Add timers to local tasks, and to requests too if the qubits then wait less in total."""
+        """Add the timers of the postponement after which the qubits wait least."""
         graph, request_tasks = self.graph, self.graph.requests["task"]
-        fresh = find_fresh_tasks(graph, frees_measurements=False)
-        wider = find_fresh_tasks(graph, frees_measurements=True)
-        if not (graph.tasks["begins_state"] & (fresh.is_fresh | wider.is_fresh)).any():
-            return policy
         means, pair_times = self.measure_times(policy), self.routes.pair_times * PICOSECONDS
-        options = [fresh._replace(is_fresh=fresh.is_fresh & (graph.tasks["pair"] < 0)), fresh]
-        options += [wider] * (not np.array_equal(wider.is_fresh, fresh.is_fresh))
-        candidates: list[Policy] = []
-        for is_fresh, is_used in options:
-            is_first = is_fresh & is_used & graph.tasks["begins_state"]
-            postponement = timers.compute_postponement(
-                graph, means, is_fresh, is_first, self.hardware.qpu_count
-            )
+        candidates = []
+        for postponement in timers.list_postponements(graph, means, self.hardware.qpu_count):
             order, delays = policy.order, postponement.delays[request_tasks]
-            if candidates and not (delays > pair_times).any():
-                continue
-            if candidates and can_reorder:
+            if delays.any() and can_reorder:
                 starts = means.task_starts[request_tasks] - pair_times + delays
                 order = sort_requests(graph, self.routes, policy.slot_counts, starts)
             task_timers = timers.choose_task_timers(
                 graph, means, postponement, order, self.time_unit
             )
             candidate = policy._replace(order=order, task_timers=task_timers)
-            candidates.append(self.add_prefetching(candidate) if candidates else candidate)
+            candidates.append(self.add_prefetching(candidate) if delays.any() else candidate)
         return min(candidates, key=self.measure_total_wait) if candidates[1:] else candidates[0]
 
 

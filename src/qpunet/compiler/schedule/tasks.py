@@ -281,8 +281,8 @@ def _bound_remaining_times(graph: TaskGraph, first_finish_task: int) -> Array:
 
 
 @kernel
-def _complete_requests(graph: TaskGraph, pair_uses: Array, first_finish_task: int) -> Array:
-    """Fill in how long each request holds its qubits, and return the missing dependencies.
+def _list_request_dependencies(graph: TaskGraph, pair_uses: Array, first_finish_task: int) -> Array:
+    """Return the dependencies that `_add_tasks` leaves out, and move `begins_state` to requests.
 
     A request waits for the earlier predecessors of its awaited tasks. The end of a QPU waits for
     the last task on each of its halves, unless that is implied: each would keep a register live.
@@ -292,32 +292,22 @@ def _complete_requests(graph: TaskGraph, pair_uses: Array, first_finish_task: in
     for use in pair_uses:
         capacity += use.is_awaited * (offsets[use.task + 1] - offsets[use.task])
     dependencies, count = np.empty(capacity, DEPENDENCY), 0
-    last_tasks, is_kept = np.empty((len(requests), 2), np.int32), np.zeros(len(requests), np.bool_)
+    last_tasks = np.empty((len(requests), 2), np.int32)
     for pair, request in enumerate(requests):
         last_tasks[pair] = request.task
     for use in pair_uses:
         request, task = requests[use.pair], tasks[use.task]
-        start = task.lead
         for row in graph.dependencies[get_dependency_rows(graph, use.task)]:
             if use.is_awaited and row.before < request.task:
                 dependencies[count] = row
                 dependencies[count].after = request.task
                 dependencies[count].offset = tasks[row.before].duration
                 count += 1
-            elif use.side >= 0 and row.before == last_tasks[use.pair, use.side]:
-                gap = row.offset - tasks[row.before].duration
-                start = max(start, request.hold_times[use.side] + gap)
-            elif use.side == 1:
-                is_kept[use.pair] = True
         tasks[request.task].begins_state |= use.is_awaited and task.begins_state
-        task.begins_state &= use.side < 0
         if use.side >= 0:
-            last_tasks[use.pair, use.side] = use.task
-            request.hold_times[use.side] = start + task.duration
+            last_tasks[use.pair, use.side], task.begins_state = use.task, False
     remaining_times = _bound_remaining_times(graph, first_finish_task)
     for pair, request in enumerate(requests):
-        if is_kept[pair]:
-            request.release_task, request.hold_times[1] = last_tasks[pair, 1], 0
         for side, task in enumerate(last_tasks[pair]):
             remaining_time = remaining_times[task]
             if offsets[task + 1] == offsets[task] + 1:
@@ -330,6 +320,32 @@ def _complete_requests(graph: TaskGraph, pair_uses: Array, first_finish_task: in
                 row.offset, row.has_state = tasks[task].duration, False
                 count += 1
     return dependencies[:count]
+
+
+@kernel
+def _fill_hold_times(graph: TaskGraph, pair_uses: Array) -> None:
+    """Fill in the `hold_times` and the `release_task` of each request."""
+    tasks, requests = graph.tasks, graph.requests
+    last_tasks = np.empty((len(requests), 2), np.int32)
+    for pair, request in enumerate(requests):
+        last_tasks[pair] = request.task
+    for use in pair_uses:
+        if use.side < 0:
+            continue
+        request, start = requests[use.pair], tasks[use.task].lead
+        is_kept = use.side == 1 and request.release_task >= 0
+        for row in graph.dependencies[get_dependency_rows(graph, use.task)]:
+            if row.before == last_tasks[use.pair, use.side]:
+                gap = row.offset - tasks[row.before].duration
+                start = max(start, request.hold_times[use.side] + gap)
+                continue
+            is_awaited = False
+            for awaited in graph.dependencies[get_dependency_rows(graph, request.task)]:
+                is_awaited |= awaited.before == row.before
+            is_kept |= not is_awaited
+        last_tasks[use.pair, use.side] = use.task
+        request.hold_times[use.side] = 0 if is_kept else start + tasks[use.task].duration
+        request.release_task = use.task if is_kept else request.release_task
 
 
 def sort_dependencies(graph: TaskGraph, dependencies: Array) -> TaskGraph:
@@ -399,5 +415,7 @@ def find_tasks(
     graph = graph._replace(tasks=graph.tasks[: counts["tasks"]].copy())
     graph = sort_dependencies(graph, graph.dependencies[: counts["dependencies"]])
     pair_uses = builder.pair_uses[: counts["pair_uses"]]
-    added = _complete_requests(graph, pair_uses, len(graph.tasks) - qpu_count)
-    return sort_dependencies(graph, np.concatenate([graph.dependencies, added]))
+    added = _list_request_dependencies(graph, pair_uses, len(graph.tasks) - qpu_count)
+    graph = sort_dependencies(graph, np.concatenate([graph.dependencies, added]))
+    _fill_hold_times(graph, pair_uses)
+    return graph

@@ -14,6 +14,7 @@ from qpunet.arrays import Array
 from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.clocks import Schedule, find_last_requests
 from qpunet.compiler.schedule.durations import PICOSECONDS
+from qpunet.compiler.schedule.fresh_tasks import find_fresh_tasks, find_unmeasured_tasks
 from qpunet.compiler.schedule.policy import SHOT_START, create_timers
 from qpunet.compiler.schedule.tasks import TaskGraph, get_dependency_rows
 from qpunet.engine.timeline_format import LANE_COUNT
@@ -146,7 +147,7 @@ def _get_start(graph: TaskGraph, means: MeanTimes, task: int) -> float:
 
 
 @kernel
-def compute_postponement(
+def _compute_postponement(
     graph: TaskGraph, means: MeanTimes, is_movable: Array, is_first: Array, qpu_count: int
 ) -> Postponement:
     """Start each task of `is_first` as late as only tasks of `is_movable` notice on average."""
@@ -186,6 +187,32 @@ def compute_postponement(
     return Postponement(delays, is_first & (delays > 0), limiting_clocks)
 
 
+def list_postponements(graph: TaskGraph, means: MeanTimes, qpu_count: int) -> list[Postponement]:
+    """Return a postponement of local tasks, and those of further tasks that gain more than noise.
+
+    The first delays no request. The second also postpones fresh requests, and the third begins the
+    states that would otherwise wait for much longer than any queue.
+    """
+
+    def compute(is_movable: Array, is_first: Array) -> Postponement:
+        is_first = is_movable & is_first & graph.tasks["begins_state"]
+        return _compute_postponement(graph, means, is_movable, is_first, qpu_count)
+
+    fresh, requests = find_fresh_tasks(graph), graph.requests["task"]
+    results = [compute(fresh.is_fresh & (graph.tasks["pair"] < 0), fresh.is_used)]
+    remote = compute(*fresh)
+    pair_times = means.clocks["pair_time"][means.schedule.task_times["clock"][requests]]
+    results += [remote] * bool((remote.delays[requests] > pair_times).any())
+    unmeasured = find_unmeasured_tasks(graph)
+    longest_wait = (means.clocks["time"] - means.clocks["ready_time"]).max()
+    gains = compute(*unmeasured).delays - remote.delays
+    if (is_early := graph.tasks["begins_state"] & (gains > 2 * longest_wait)).any():
+        results.append(
+            compute(unmeasured.is_fresh, remote.is_first | is_early & unmeasured.is_used)
+        )
+    return results
+
+
 @kernel
 def _fill_task_timers(
     graph: TaskGraph, means: MeanTimes, postponement: Postponement, ranks: Array, timers: Array
@@ -218,8 +245,8 @@ def choose_task_timers(
     return timers
 
 
-def compute_total_wait(graph: TaskGraph, starts: Array) -> float:
-    """Return the time for which all qubits together hold states, given the start of each task."""
-    rows = graph.dependencies[graph.dependencies["has_state"]]
+def compute_total_wait(graph: TaskGraph, means: MeanTimes) -> float:
+    """Return the mean picoseconds for which all qubits together hold states."""
+    rows, starts = graph.dependencies[graph.dependencies["has_state"]], means.task_starts
     rows = rows[graph.tasks["pair"][rows["after"]] < 0]
     return math.fsum(starts[rows["after"]] - starts[rows["before"]])
