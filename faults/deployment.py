@@ -182,8 +182,7 @@ class Deployment:
     def grow(self, host_count: int) -> None:
         """Add hosts until there are `host_count`, and return once they are ready."""
         if self.network:
-            while len(self.hosts) < host_count:
-                self._add_member(self.network)
+            self._create_members(self.network, host_count)
             return
         machine = self.machines[0] if self.machines else self._add_machine("--qpu-nodes", "6")
         machine.run_command("up", "--hosts", host_count, *machine.options)
@@ -327,7 +326,7 @@ class Deployment:
         self.machines.append(machine)
         return machine
 
-    def _add_member(self, network: Network) -> None:
+    def _add_member(self, network: Network) -> Host:
         """With 2 QPU nodes a machine and one QPU a node, every gang spans machines."""
         machine = self._add_machine("--qpu-nodes", "2", "--qpus-per-node", "1")
         machine.address = network.add_machine()
@@ -336,9 +335,19 @@ class Deployment:
             *self.command_prefix,
         ]
         machine.enable_clock_jumps()
-        name = f"host-{len(self.hosts)}"
-        command = ("join", self.machines[0].directory / "join.json") if self.hosts else ("init",)
-        machine.run_command(
-            *command, "--address", machine.address, "--name", name, *machine.options
-        )
-        self.hosts.append(Host(name, machine, f"https://{machine.address}:{_PORT}"))
+        return Host(f"host-{len(self.machines) - 1}", machine, f"https://{machine.address}:{_PORT}")
+
+    def _create_members(self, network: Network, host_count: int) -> None:
+        """Start a new cluster with one machine for each host."""
+        assert not self.hosts, "a cluster with a network does not grow"
+        first, *peers = hosts = [self._add_member(network) for _ in range(host_count)]
+        keys_directory = self.directory / "keys"
+        options = [f"--peer={peer.name}={peer.machine.address}" for peer in peers]
+        options += [f"--keys-dir={keys_directory}" if peers else "--single-host"]
+        options += ["--address", first.machine.address, "--name", first.name]
+        first.machine.run_command("init", *options, *first.machine.options)
+        for peer in peers:
+            join_file = keys_directory / f"join-{peer.name}.json"
+            peer.machine.run_command("join", join_file, *peer.machine.options)
+        self.hosts += hosts
+        self.wait_until_ready()

@@ -18,7 +18,6 @@ from faults.history import History
 from faults.workload import wait_until
 from qpunet.network.identity import load_identity
 from qpunet.replication.high_water_mark import get_mark_path
-from qpunet.replication.membership_record import get_membership_record_path
 
 _THROTTLE_PERIOD_S = 0.1
 _SLOWDOWN = 10
@@ -205,8 +204,6 @@ def erase_memory(host: Host) -> None:
 def roll_back_machine(host: Host) -> None:
     """Roll back every file of a stopped host, as a snapshot of its virtual machine does."""
     erase_memory(host)
-    identity = load_identity(host.machine.directory, host.name)
-    get_membership_record_path(identity).unlink(missing_ok=True)
     roll_back_disk(host)
     shutil.rmtree(host.identity_directory)
     shutil.copytree(_get_saved_identity(host), host.identity_directory)

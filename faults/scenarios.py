@@ -6,7 +6,7 @@ import os
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 
 import psutil
@@ -15,7 +15,7 @@ from faults import client_outages, etcd_outages
 from faults.delayed_duplicates import delay_changes_on_every_host
 from faults.deployment import Deployment, Host
 from faults.etcd_outages import install_etcd_wrapper
-from faults.expected_results import CONFIGURATION_NAMES, build_submission
+from faults.expected_results import CONFIGURATION_NAMES
 from faults.forced_requests import send_forced_requests
 from faults.injector import DISK_DAMAGES, erase_memory, roll_back_disk, roll_back_machine, wipe_disk
 from faults.measurements import CommitProbe
@@ -271,7 +271,7 @@ def _save_initial_member_and_grow(run: Run) -> list[Host]:
 
 
 def roll_back_initial_member(run: Run) -> None:
-    """A host returns with a disk from when it was the only member, while the others are paused."""
+    """A host returns with a disk from before the cluster grew, while the others are paused."""
     deployment = run.deployment
     initial_member, *others = _save_initial_member_and_grow(run)
     with create_fault(run, "pause", "host", others):
@@ -284,43 +284,33 @@ def roll_back_initial_member(run: Run) -> None:
 
 
 def split_initial_member(run: Run) -> None:
-    """As `roll_back_initial_member`, but with its identity too, so that it runs as a cluster of
-    one.
+    """As `roll_back_initial_member`, but with its identity and memory too, as in a machine image.
 
-    Nothing can protect a client that sends no position to the split-brain host, so of the recorded
-    clients only one that does send it asks the split-brain host. An unrecorded one makes the
-    split-brain host's ledger diverge.
+    A recorded client that sends no position asks that host, which must serve it nothing.
     """
     deployment, settings = run.deployment, run.workload.settings
     initial_member, *others = _save_initial_member_and_grow(run)
-    run.workload.settings = replace(settings, endpoints=tuple(host.endpoint for host in others))
     run.workload.wait_for_new_sweep()
-    names = list(CONFIGURATION_NAMES[:1])
+    endpoint, names = initial_member.endpoint, list(CONFIGURATION_NAMES[:1])
     with open_http_client(settings, 10) as http:
-        session = Session("split_brain-client", http, run.workload.history, sends_position=True)
+        session = Session("split_brain-client", http, run.workload.history, sends_position=False)
 
         def list_sweeps() -> bool:
-            return session.call(initial_member.endpoint, "list").is_successful
+            return session.call(endpoint, "list").is_successful
 
         wait_until(list_sweeps, "the initial member does not answer")
         with create_fault(run, "pause", "host", others):
             with run.injector.crash_hosts([initial_member], "roll back machine"):
                 roll_back_machine(initial_member)
             wait_until(
-                lambda: (
-                    deployment.get_document(initial_member, "/health").get("reason", "") is None
-                ),
-                "the split-brain host does not start",
+                lambda: deployment.get_document(initial_member, "/health"),
+                "the rolled-back host does not start",
             )
-            submission = build_submission("split_brain", names)
-            http.post(f"{initial_member.endpoint}/v1/sweeps", json=submission).raise_for_status()
-            list_sweeps()
-            session.call(
-                initial_member.endpoint, "submit", "refused-by-split_brain", argument=names
-            )
+            submission = session.call(endpoint, "submit", "split_brain", argument=names)
+            is_serving = submission.is_successful or list_sweeps()
+            run.require(not is_serving, "the rolled-back host serves alone")
         run.workload.wait_for_new_sweep()
         wait_until(list_sweeps, "the initial member does not rejoin")
-    run.workload.settings = deployment.settings
 
 
 def measure_failover(run: Run) -> None:
@@ -409,8 +399,8 @@ CAMPAIGN_SCENARIOS = {
     "cold-start": Scenario(restart_with_old_disk, 3),
     "growth": Scenario(grow_under_faults, 3),
     "removal": Scenario(shrink_under_faults, 5, has_network=True),
-    "initial-member": Scenario(roll_back_initial_member, 1),
-    "split-brain": Scenario(split_initial_member, 1),
+    "initial-member": Scenario(roll_back_initial_member, 2),
+    "split-brain": Scenario(split_initial_member, 2),
     "backlog": Scenario(client_outages.queue_many_sweeps, 3),
     "busy-user": Scenario(client_outages.overload_one_host, 3),
     "idle-connections": Scenario(client_outages.hold_idle_connections, 1, True, restrict_resources),

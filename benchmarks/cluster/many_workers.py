@@ -73,12 +73,16 @@ def start_hosts(directory: Path) -> Iterator[Client]:
     """Yield the administrator's client of three hosts that do no computing."""
     address = f"127.78.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
     with contextlib.ExitStack() as cleanup:
+        peers = [f"--peer=h{index}={address}:{7420 + 10 * index}" for index in (1, 2)]
         for index in range(3):
             cleanup.callback(launcher.stop_local_cluster, directory / str(index))
-            command = ("join", directory / "0/join.json") if index else ("init",)
-            options = "--address", address, "--port", 7420 + 10 * index, "--cores", 0
+            command = (
+                ("join", directory / f"keys/join-h{index}.json")
+                if index
+                else ("init", "--address", address, "--keys-dir", directory / "keys", *peers)
+            )
             process = run_command(
-                "cluster", *command, "--data-dir", directory / str(index), *options
+                "cluster", *command, "--data-dir", directory / str(index), "--cores", 0
             )
             assert process.returncode == 0, process.stderr
         yield cleanup.enter_context(Client(directory / "0/client.toml"))

@@ -106,12 +106,12 @@ class SimulatedHost(Process):
         self.send_event(events.HealthChanged(events.HostHealth(report, is_writable, is_writable)))
 
     def send_request(
-        self, method: Method[Any, Any], request: object, handle_response: Callback, epoch: int = 0
+        self, method: Method[Any, Any], request: object, handle_response: Callback
     ) -> None:
-        """Give the state machine a request from a caller in `epoch`."""
+        """Give the state machine a request."""
         request_id = next(self._request_ids)
         self._response_handlers[request_id] = handle_response
-        self.send_event(events.RequestReceived(request_id, method, request, epoch))
+        self.send_event(events.RequestReceived(request_id, method, request))
 
     def send_event(self, event: events.Event) -> None:
         """Give the state machine `event`, and start its instructions."""
@@ -161,7 +161,6 @@ class SimulatedHost(Process):
         """Pass the response or an error to `handle_result`. A late request is still served."""
         world, name, handlers = self.world, call.peer.name, [handle_result]
         is_remote = name != self.name
-        epoch = self.state.promised_epoch if is_remote else 0
 
         def finish_call(result: object) -> None:
             if handlers:
@@ -172,7 +171,7 @@ class SimulatedHost(Process):
                 world.call_later(is_remote and world.draw_latency(), self, finish_call, response)
 
         def receive_request(_: None) -> None:
-            peer.send_request(call.method, call.request, send_response, epoch)
+            peer.send_request(call.method, call.request, send_response)
 
         timeout_s = call.timeout_s / self._clock_rate
         world.call_later(timeout_s, self, finish_call, UnavailableError("the call timed out"))

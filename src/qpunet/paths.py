@@ -30,17 +30,6 @@ def _is_private(path: Path) -> bool:
     return status.st_uid == os.getuid() and not stat.S_IMODE(status.st_mode) & 0o077
 
 
-def list_cache_directories() -> list[Path]:
-    """Return the directories that `get_cache_directory` may have returned to earlier processes."""
-    directories = []
-    with contextlib.suppress(RuntimeError):  # The user may have no home directory.
-        directories.append(get_home_cache_directory())
-    with contextlib.suppress(OSError):
-        if _is_private(substitute := _get_temporary_cache_directory()):
-            directories.append(substitute)
-    return directories
-
-
 def get_cache_directory() -> Path:
     """Create and return a writable directory for compiled kernels and downloaded programs.
 

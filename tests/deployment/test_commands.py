@@ -31,7 +31,7 @@ def run_cluster_command(command, directory, *arguments):
 
 def test_restored_cluster_keeps_results_samples_and_accounts(tmp_path):
     with RunningCluster(tmp_path / "old") as old:
-        _, user = old.add_user()
+        name, user = old.add_user()
         results = user.run(create_sweep())
         path = f"/v1/sweeps/{results['sweep_id']}/configurations/0/batches/1/samples"
         samples = user.request("GET", path, params={"kind": "detectors"}).content
@@ -40,6 +40,7 @@ def test_restored_cluster_keeps_results_samples_and_accounts(tmp_path):
     run_cluster_command("restore", tmp_path / "new", tmp_path / "backup")
     with RunningCluster(tmp_path / "new", replace(SMALL_SIZE, hosts=1)) as new:
         assert get_outcomes(new.client.get_results(results["sweep_id"])) == get_outcomes(results)
+        new.client.enable_user(name)
         with Client(replace(new.settings, token=user.settings.token)) as user:
             assert user.request("GET", path, params={"kind": "detectors"}).content == samples
         assert new.open_session(token=old.settings.token).get("/v1/sweeps").status_code == 401
@@ -48,15 +49,17 @@ def test_restored_cluster_keeps_results_samples_and_accounts(tmp_path):
 def test_client_that_saw_a_dropped_commit_never_accepts_the_restored_cluster(tmp_path):
     size = replace(SMALL_SIZE, hosts=1)
     with RunningCluster(tmp_path / "old", size) as old:
-        token = old.add_user()[1].settings.token
+        token = old.add_user("ada")[1].settings.token
         run_cluster_command("backup", tmp_path / "old", "--output", tmp_path / "backup")
         user = Client(replace(old.settings, token=token), retry_timeout=2)
         user.submit(create_sweep())
     run_cluster_command("restore", tmp_path / "new", tmp_path / "backup")
     port = urlsplit(old.settings.endpoints[0]).port
     launcher.start_local_cluster(tmp_path / "new", size, port=port)
-    with RunningCluster(tmp_path / "new", size), user, pytest.raises(QpunetError, match="lacks"):
-        user.list_sweeps()
+    with RunningCluster(tmp_path / "new", size) as new, user:
+        new.client.enable_user("ada")
+        with pytest.raises(QpunetError, match="lacks"):
+            user.list_sweeps()
 
 
 def test_host_drains_and_leaves_and_a_wiped_cluster_recovers(tmp_path):

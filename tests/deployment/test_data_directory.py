@@ -1,51 +1,33 @@
 """The operator's commands delete and replace only what they may, and start no wrong cluster."""
 
-import os
 import shutil
 import socket
 import subprocess
 import sys
 from dataclasses import replace
 
-import psutil
 import pytest
 
 from qpunet import Client
 from qpunet.deployment import launcher
 from qpunet.deployment.client_file import read_client_file
+from qpunet.deployment.join_files import resolve_host
 from qpunet.deployment.machine import DataDirectory, lock_directory
 from qpunet.deployment.temporary_keys import enable_temporary_keys
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.worker.worker_file import read_worker_file
 from tests.support.cluster import SMALL_SIZE, RunningCluster, run_command, wait_until
 from tests.support.killed_command import run_killed_command
+from tests.support.machines import (
+    ADDRESS,
+    Machines,
+    list_members,
+    run_cluster_command,
+    start_single_host,
+    stop_clusters,  # noqa: F401
+)
 
-ADDRESS = f"127.80.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
 IDLE_SIZE = replace(SMALL_SIZE, hosts=1, cores=0)
-
-
-@pytest.fixture(autouse=True)
-def stop_clusters(tmp_path):
-    yield
-    for path in tmp_path.glob("*/machine.json"):
-        launcher.stop_local_cluster(path.parent)
-
-
-def run_cluster_command(command, directory, *arguments, expected_code=0):
-    process = run_command("cluster", command, "--data-dir", directory, *arguments)
-    assert process.returncode == expected_code, process.stderr
-    return process.stderr
-
-
-def start_member(directory, port, join_file=None, expected_code=0):
-    options = ("--address", ADDRESS, "--port", port, "--cores", 0, *filter(None, [join_file]))
-    command = "join" if join_file else "init"
-    return run_cluster_command(command, directory, *options, expected_code=expected_code)
-
-
-def list_members(client_file):
-    with Client(client_file) as client:
-        return [host["host"] for host in client.get_cluster_status()["hosts"]]
 
 
 def test_simultaneous_leaves_remove_one_host(tmp_path):
@@ -54,13 +36,13 @@ def test_simultaneous_leaves_remove_one_host(tmp_path):
             return any("->" in line and f" {process.pid} " in line for line in locks)
 
     command = [sys.executable, "-m", "qpunet", "cluster", "leave", "--data-dir", tmp_path]
-    with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=2)):
+    with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=3)):
         with lock_directory(tmp_path):
             processes = [subprocess.Popen(command) for _ in range(2)]
             wait_until(lambda: all(map(is_waiting_for_lock, processes)))
         assert [process.wait() for process in processes] == [0, 0]
-        assert [path.parts[-3] for path in tmp_path.glob("*/ledger/replica.sqlite")] == ["host-0"]
-        assert list_members(tmp_path / "client.toml") == ["host-0"]
+        names = sorted(path.parts[-3] for path in tmp_path.glob("*/ledger/replica.sqlite"))
+        assert names == list_members(tmp_path / "client.toml") == ["host-0", "host-1"]
 
 
 def test_cluster_starts_with_a_host_whose_leave_was_interrupted(tmp_path):
@@ -93,9 +75,8 @@ def test_start_repairs_settings_that_a_running_cluster_has_lost(tmp_path):
 
 
 def test_directory_whose_host_has_left_starts_no_cluster_and_lends_no_token(tmp_path):
-    first, second = tmp_path / "first", tmp_path / "second"
-    start_member(first, 7420)
-    start_member(second, 7430, first / "join.json")
+    machines = Machines(tmp_path).start_cluster(3)
+    first, second = machines[0], machines[1]
     former = read_client_file(first / "client.toml")
     run_cluster_command("backup", second, "--output", tmp_path / "backup")
     assert run_killed_command(0, first, "cluster", "leave", "--data-dir", first)
@@ -140,7 +121,7 @@ def test_files_that_appear_in_a_stopped_cache_are_kept(tmp_path):
 @pytest.mark.parametrize("name", ["cache", "logs", "sockets", "founding-ledger"])
 def test_host_cannot_have_the_name_of_another_directory(tmp_path, name):
     with pytest.raises(InvalidInputError, match="reserved"):
-        launcher.create_member(tmp_path, ADDRESS, 7420, name, None)
+        launcher.create_first_member(tmp_path, resolve_host(ADDRESS, 7420, name))
     assert not list(tmp_path.iterdir())
 
 
@@ -153,15 +134,17 @@ def test_existing_host_named_cache_keeps_its_ledger(tmp_path):
 
 
 def test_refused_start_creates_no_host(tmp_path):
-    for expected_names in ([], ["host-0"]):
+    for expected_names in ([], ["host-0", "host-1"]):
         with socket.create_server(("127.0.0.1", 0)) as listener:
             options = ("--hosts", 5, "--port", listener.getsockname()[1])
             run_cluster_command("up", tmp_path, *options, expected_code=1)
         with pytest.raises(QpunetError, match="etcd"):
             launcher.start_local_cluster(tmp_path, SMALL_SIZE, etcd_path=tmp_path / "missing")
-        assert [path.name for path in tmp_path.glob("**/host-?")] == 2 * expected_names
-        with RunningCluster(tmp_path, IDLE_SIZE):
-            assert list_members(tmp_path / "client.toml") == ["host-0"]
+        assert sorted(path.name for path in tmp_path.glob("**/host-?")) == sorted(
+            2 * expected_names
+        )
+        with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=2)):
+            assert list_members(tmp_path / "client.toml") == ["host-0", "host-1"]
 
 
 def test_start_keeps_the_token_of_the_client_file(tmp_path):
@@ -178,7 +161,7 @@ def test_start_keeps_the_token_of_the_client_file(tmp_path):
 
 def test_member_gets_a_lost_identity_back_but_no_empty_ledger(tmp_path):
     directory = tmp_path / "member"
-    start_member(directory, 7420)
+    start_single_host(directory)
     names = list_members(directory / "client.toml")
     run_cluster_command("down", directory)
     shutil.rmtree(directory / "identity")
@@ -190,66 +173,9 @@ def test_member_gets_a_lost_identity_back_but_no_empty_ledger(tmp_path):
     assert "has lost both" in run_cluster_command("up", directory, expected_code=2)
 
 
-def test_restore_that_keeps_the_authority_revokes_no_user(tmp_path):
-    former, restored = tmp_path / "former", tmp_path / "restored"
-    with RunningCluster(former, IDLE_SIZE) as cluster:
-        token = cluster.add_user("admin-2")[1].settings.token
-        ledger, options = former / "host-0/ledger", ("--keep-authority", former / "join.json")
-        assert "is running" in run_cluster_command("restore", restored, ledger, expected_code=2)
-    assert "inside" in run_cluster_command("restore", ledger / "new", ledger, expected_code=2)
-    run_cluster_command("restore", restored, ledger, *options)
-    assert "has replaced the one in" in run_cluster_command("up", former, expected_code=1)
-    with RunningCluster(restored, IDLE_SIZE) as cluster:
-        assert cluster.open_session(token=token).get("/v1/account").json()["name"] == "admin-2"
-        assert cluster.open_session().get("/v1/account").json()["name"] == "admin-3"
-
-
-def test_former_host_at_a_members_address_is_retired_without_a_leader(tmp_path, monkeypatch):
-    former, restored = ([tmp_path / f"{name}-{i}" for i in range(2)] for name in ("old", "new"))
-    for first, second in (former, restored):
-        if first in restored:
-            options = ("--keep-authority", former[0] / "join.json")
-            run_cluster_command("restore", first, next(former[0].glob("*/ledger")), *options)
-        start_member(first, 7420)
-        start_member(second, 7430, first / "join.json")
-        run_cluster_command("down", second)
-        if first in former:
-            run_cluster_command("down", first)
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))  # Only a call retires it.
-    command = ["cluster", "up", "--data-dir", former[1], "--cores=0", "--foreground"]
-    with psutil.Popen([sys.executable, "-m", "qpunet", *command]) as service:
-        try:
-            service.wait(600)
-        finally:
-            launcher.stop_local_cluster(former[1])
-    assert (former[1] / "replaced-by").exists()
-
-
-def test_second_restore_needs_the_current_authority_and_retires_the_first(tmp_path, monkeypatch):
-    def restore(source, target, previous, expected_code=0):
-        options = (next(source.glob("*/ledger")), "--keep-authority", previous / "join.json")
-        return run_cluster_command("restore", target, *options, expected_code=expected_code)
-
-    first, second, third = (tmp_path / name for name in ("first", "second", "third"))
-    launcher.create_member(first, ADDRESS, 7420, None, None)
-    restore(first, second, first)
-    start_member(second, 7420)
-    launcher.stop_local_cluster(second)
-    moved_file = (second / "join.json").rename(tmp_path / "moved.json")
-    assert "has started another restore" in restore(second, third, first, expected_code=2)
-    with monkeypatch.context() as environment:
-        environment.setenv("XDG_STATE_HOME", str(tmp_path / "other-user"))
-        assert "a later authority" in restore(second, third, first, expected_code=2)
-    assert not (second / "replaced-by").exists()
-    moved_file.rename(second / "join.json")
-    restore(first, third, first)
-    assert "has replaced the one in" in run_cluster_command("up", second, expected_code=1)
-    restore(second, tmp_path / "fourth", first)
-
-
 def test_member_without_its_settings_adds_no_hosts(tmp_path):
     directory = tmp_path / "member"
-    launcher.create_member(directory, ADDRESS, 7420, "host-0", None)
+    launcher.create_first_member(directory, resolve_host(ADDRESS, 7420, "host-0"))
     (directory / "machine.json").unlink()
     assert f"https://{ADDRESS}:7420" in run_cluster_command("up", directory, "--cores=0")
     assert list_members(directory / "client.toml") == ["host-0"]
@@ -259,8 +185,8 @@ def test_member_without_its_settings_adds_no_hosts(tmp_path):
 
 
 def test_new_files_list_the_hosts_that_joined_a_running_cluster(tmp_path):
-    with RunningCluster(tmp_path / "data", IDLE_SIZE) as cluster:
-        settings = launcher.start_local_cluster(tmp_path / "data", replace(IDLE_SIZE, hosts=2))
+    with RunningCluster(tmp_path / "data", replace(IDLE_SIZE, hosts=2)) as cluster:
+        settings = launcher.start_local_cluster(tmp_path / "data", replace(IDLE_SIZE, hosts=3))
         cluster.client.create_worker_file(tmp_path / "worker.toml")
         command = ("cluster", "client-file", "--output", tmp_path / "new" / "client.toml")
         assert run_command(*command, client_file=cluster.directory.client_file).returncode == 0
@@ -269,7 +195,7 @@ def test_new_files_list_the_hosts_that_joined_a_running_cluster(tmp_path):
 
 
 def test_growth_does_not_carry_out_a_leave_that_sent_no_request(tmp_path):
-    run_cluster_command("up", directory := tmp_path / "data", "--hosts=1", "--cores=0")
-    (directory / "identity/host-0/removal-requested").touch()
-    run_cluster_command("up", directory, "--hosts=2", "--cores=0")
-    assert sorted(path.name for path in directory.glob("host-*")) == ["host-0", "host-1"]
+    run_cluster_command("up", directory := tmp_path / "data", "--hosts=3", "--cores=0")
+    (directory / "identity/host-2/removal-requested").touch()
+    run_cluster_command("up", directory, "--hosts=4", "--cores=0")
+    assert sorted(path.name for path in directory.glob("host-*")) == [f"host-{i}" for i in range(4)]

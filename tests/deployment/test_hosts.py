@@ -2,7 +2,9 @@ import shutil
 
 import pytest
 
-from qpunet.deployment.hosts import create_first_host, create_joining_host, create_local_hosts
+from qpunet.deployment.hosts import create_local_hosts
+from qpunet.deployment.join_files import read_join_file, resolve_host
+from qpunet.deployment.member_hosts import create_first_host, create_joining_host
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.network.identity import list_identities, lock_identity
 from qpunet.replication.host import LedgerHost
@@ -19,7 +21,7 @@ def test_creation_is_idempotent_and_never_refills_a_wiped_host(tmp_path):
 def test_ledgers_without_their_identities_are_not_overwritten(tmp_path):
     create_local_hosts(tmp_path, 3)
     shutil.rmtree(tmp_path / "identity")
-    (tmp_path / "join.json").unlink()
+    (tmp_path / "authority.json").unlink()
     with pytest.raises(InvalidInputError, match="already holds the ledger"):
         create_local_hosts(tmp_path, 3)
 
@@ -35,15 +37,16 @@ def test_ledgers_without_their_identities_are_not_overwritten(tmp_path):
 )
 def test_invalid_host_is_refused(tmp_path, address, port, name, message):
     with pytest.raises(InvalidInputError, match=message):
-        create_first_host(tmp_path, address, port, name)
+        create_first_host(tmp_path, resolve_host(address, port, name))
     assert not list(tmp_path.iterdir())
 
 
 def test_directory_holds_one_member(tmp_path):
-    host = create_first_host(tmp_path, "127.0.0.1", 7000)
-    assert create_first_host(tmp_path, "127.0.0.1", 7000) == host
+    first, peer = (resolve_host("127.0.0.1", port, f"h{port}") for port in (7000, 7010))
+    arguments = tmp_path / "data", first, [peer], tmp_path / "keys"
+    assert create_first_host(*arguments) == create_first_host(*arguments)
     with pytest.raises(InvalidInputError, match="already holds host"):
-        create_joining_host(tmp_path, tmp_path / "join.json", "127.0.0.1", 7010)
+        create_joining_host(tmp_path / "data", read_join_file(tmp_path / "keys/join-h7010.json"))
 
 
 @run_async
@@ -58,5 +61,5 @@ async def test_host_that_never_started_stops_and_releases_its_identity(tmp_path)
 
 def test_malformed_join_file_is_named(tmp_path):
     (tmp_path / "secret.json").write_text("{}")
-    with pytest.raises(InvalidInputError, match=r"secret\.json.*authority"):
-        create_joining_host(tmp_path / "host", tmp_path / "secret.json", "127.0.0.1", 7000)
+    with pytest.raises(InvalidInputError, match=r"secret\.json.*member"):
+        read_join_file(tmp_path / "secret.json")

@@ -12,11 +12,12 @@ from qpunet import Sweep
 from qpunet.deployment import launcher
 from qpunet.deployment.bootstrap import read_final_state
 from qpunet.deployment.client_file import read_client_file
+from qpunet.deployment.join_files import read_join_file, resolve_host
 from qpunet.deployment.machine import DataDirectory
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.database import Database
 from qpunet.ledger.model import hash_token
-from qpunet.network.identity import list_identities
+from qpunet.network.identity import AuthorityFile, list_identities, read_document
 from tests.support.cluster import SMALL_SIZE, RunningCluster, run_command
 from tests.support.killed_command import run_killed_command
 
@@ -55,11 +56,12 @@ def assert_restored(directory, expected_sweep_ids, host_count):
         state, sweep_ids = read_ledger(host.ledger_directory)
         assert sweep_ids == expected_sweep_ids != set()
         assert list(state.members.values()) == [host.member for host in hosts]
-        assert hash_token(token) in {user.token_hash for user in state.list_users()}
+        assert hash_token(token) in {u.token_hash for u in state.list_users() if not u.is_disabled}
 
 
 @pytest.mark.parametrize(
-    ("arguments", "host_count"), [(("init", "--address", ADDRESS), 1), (("up", "--hosts", 2), 2)]
+    ("arguments", "host_count"),
+    [(("init", "--address", ADDRESS, "--single-host"), 1), (("up", "--hosts", 2), 2)],
 )
 def test_killed_first_start_keeps_the_restored_ledger(tmp_path, backup, arguments, host_count):
     assert run_command("cluster", "restore", backup, "--data-dir", tmp_path / "new").returncode == 0
@@ -76,37 +78,64 @@ def test_killed_first_start_keeps_the_restored_ledger(tmp_path, backup, argument
 
 
 def test_killed_restore_starts_no_empty_cluster_and_can_be_repeated(tmp_path, backup):
-    join_file = shutil.copy(backup.parent / "former" / "join.json", tmp_path)
     _, sweep_ids = read_ledger(backup)
     for change_index in itertools.count(2):  # Before that, no command can tell that it has begun.
         directory = tmp_path / str(change_index)
         command = ("cluster", "restore", backup, "--data-dir", directory)
-        if not run_killed_command(change_index, directory, *command, "--keep-authority", join_file):
+        if not run_killed_command(change_index, directory, *command):
             break
         with pytest.raises(InvalidInputError, match="was interrupted"):
             launcher.start_local_cluster(directory, IDLE_SIZE)
         run_killed_command(NEVER, directory, *command)
         run_killed_command(NEVER, directory, "cluster", "up", "--data-dir", directory, "--hosts=1")
         assert_restored(directory, sweep_ids, 1)
-        assert not list_identities(directory)[0].predecessors
-    assert change_index > 4
+    assert change_index > 3
 
 
 def test_killed_join_never_turns_into_a_cluster_of_one_machine(tmp_path):
-    launcher.create_member(tmp_path / "first", ADDRESS, 7420, None, None)
+    first, peer = resolve_host(ADDRESS, 7420), resolve_host(ADDRESS, 7430, "peer")
+    launcher.create_first_member(tmp_path / "first", first, [peer], tmp_path / "keys")
+    join_file = tmp_path / "keys" / "join-peer.json"
     for change_index in itertools.count():
         directory = tmp_path / str(change_index)
-        options = ("--data-dir", directory, "--address", ADDRESS, "--port", 7430, "--cores", 0)
-        command = ("cluster", "join", tmp_path / "first" / "join.json", *options)
+        command = ("cluster", "join", join_file, "--data-dir", directory, "--cores", 0)
         is_killed = run_killed_command(change_index, directory, *command)
         if (directory / "join.json").exists() and not list_identities(directory):
             with pytest.raises(InvalidInputError, match="repeat `qpunet cluster init` or"):
                 launcher.start_local_cluster(directory, IDLE_SIZE)
-        launcher.create_member(directory, ADDRESS, 7430, None, tmp_path / "first" / "join.json")
+        launcher.create_joining_member(directory, join_file)
         assert [host.port for host in list_identities(directory)] == [7431]
         if not is_killed:
             break
     assert change_index > 5
+
+
+def test_killed_init_hands_over_the_keys_of_the_cluster_that_it_creates(tmp_path):
+    for change_index in itertools.count():
+        root = tmp_path / str(change_index)
+        options = (
+            "--address",
+            ADDRESS,
+            "--peer",
+            f"peer={ADDRESS}:7430",
+            "--keys-dir",
+            root / "keys",
+        )
+        command = ("cluster", "init", "--data-dir", root / "data", "--cores", 0, *options)
+        is_killed = run_killed_command(change_index, root, *command)
+        run_killed_command(NEVER, root, *command)
+        [host] = list_identities(root / "data")
+        authority = read_document(root / "keys/authority.json", AuthorityFile).authority
+        join_file = read_join_file(root / "keys/join-peer.json")
+        assert host.credentials.ca_path.read_text() == authority.certificate
+        assert join_file.ca_certificate == authority.certificate
+        assert list(read_ledger(host.ledger_directory)[0].members.values()) == join_file.seeds
+        key_line = authority.key.splitlines()[2].encode()
+        paths = [path for path in root.glob("data/**/*") if path.is_file()]
+        assert [path for path in paths if key_line in path.read_bytes()] == []
+        if not is_killed:
+            break
+    assert change_index > 10
 
 
 @pytest.mark.parametrize("change_index", [0, 1, 2, 3, 6, 11, 16])
@@ -125,7 +154,9 @@ def test_killed_leave_is_finished_by_the_next_one(tmp_path, change_index):
         assert name in cluster.client.request("GET", "/v1/users").text
 
 
-@pytest.mark.parametrize("arguments", [("init", "--address", ADDRESS), ("up", "--hosts", 1)])
+@pytest.mark.parametrize(
+    "arguments", [("init", "--address", ADDRESS, "--single-host"), ("up", "--hosts", 1)]
+)
 def test_killed_start_of_a_new_cluster_keeps_a_valid_token(tmp_path, arguments):
     for change_index in itertools.count():
         directory = tmp_path / str(change_index)

@@ -6,10 +6,11 @@ import pytest
 
 from qpunet import Client
 from qpunet.worker.worker_file import read_worker_file
-from tests.deployment.test_data_directory import IDLE_SIZE, run_cluster_command
+from tests.deployment.test_data_directory import IDLE_SIZE
 from tests.deployment.test_killed_commands import NEVER
 from tests.support.cluster import RunningCluster, run_command
 from tests.support.killed_command import run_killed_command
+from tests.support.machines import run_cluster_command
 
 
 @pytest.fixture

@@ -121,7 +121,7 @@ def test_a_taken_port_is_named(create_directory):
 def test_only_the_first_host_needs_its_port(tmp_path):
     directory = DataDirectory(tmp_path)
     with contextlib.closing(PortReservations()) as reservations:
-        (first_port,) = provision_standalone(directory, 1, None, False, reservations).ports.values()
+        first_port, _ = provision_standalone(directory, 2, None, False, reservations).ports.values()
     with contextlib.ExitStack() as stack:
         stack.callback(reservations.close)
         with contextlib.suppress(OSError):  # Another program may have taken it already.
@@ -175,11 +175,20 @@ def pause_leased_decoder(client, sweep, other_directory):
 def test_machines_join_over_https_and_share_a_sweep(create_directory, shared_cluster, tmp_path):
     first, second = create_directory(), create_directory()
     address = f"127.77.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
-    options = ("--address", address, "--qpu-nodes", 2, "--qpus-per-node", 1, "--cores", 1)
-    client_file = read_json_output("cluster", "init", "--data-dir", first, *options)["client_file"]
-    read_json_output(
-        "cluster", "join", first / "join.json", "--data-dir", second, "--port", 7430, *options
+    options = ("--qpu-nodes", 2, "--qpus-per-node", 1, "--cores", 1)
+    hosts = (
+        "--address",
+        address,
+        "--name=first",
+        "--peer",
+        f"second={address}:7430",
+        "--keys-dir",
+        tmp_path / "keys",
     )
+    first_settings = read_json_output("cluster", "init", "--data-dir", first, *hosts, *options)
+    client_file, join_file = first_settings["client_file"], tmp_path / "keys" / "join-second.json"
+    read_json_output("cluster", "join", join_file, "--data-dir", second, *options)
+    run_qpunet("cluster", "up", "--data-dir", first)
 
     user_file = tmp_path / "ada.toml"
     read_json_output("user", "add", "ada", "--output", user_file, config=client_file)

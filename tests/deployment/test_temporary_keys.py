@@ -10,8 +10,9 @@ from qpunet.deployment.client_file import read_client_file
 from qpunet.deployment.temporary_keys import enable_temporary_keys
 from qpunet.durable_files import delete_durably
 from qpunet.errors import QpunetError
-from tests.deployment.test_data_directory import IDLE_SIZE, run_cluster_command
+from tests.deployment.test_data_directory import IDLE_SIZE
 from tests.support.cluster import RunningCluster, get_outcomes, run_command
+from tests.support.machines import run_cluster_command
 
 SWEEP_FILE = """
 circuit = { generator = "repetition_code:memory", distance = 3, rounds = 2, noise = 0.01 }
@@ -51,18 +52,18 @@ def test_runs_leave_the_keys_of_a_stopped_shared_cluster(tmp_path):
     run_cluster_command("up", directory, "--hosts=1", "--cores=0")
     run_cluster_command("down", directory)
     token = read_client_file(directory / "client.toml").token
-    join_file = (directory / "join.json").read_text()
+    authority_file = (directory / "authority.json").read_text()
     for seed in range(2):
         (tmp_path / "sweep.toml").write_text(f"seed = {seed}{SWEEP_FILE}")
         process = run_command("run", tmp_path / "sweep.toml", "--output", tmp_path, "--cores=1")
         assert process.returncode == 0, process.stderr
-    assert (directory / "join.json").read_text() == join_file
+    assert (directory / "authority.json").read_text() == authority_file
     with RunningCluster(directory, IDLE_SIZE) as cluster:
         assert cluster.open_session(token=token).get("/v1/users").status_code == 200
 
 
 @pytest.mark.parametrize("names", [["identity"], ["machine.json"], ["identity", "machine.json"]])
-def test_start_repairs_lost_files_without_a_join_file(tmp_path, names):
+def test_start_repairs_lost_files_without_an_authority_file(tmp_path, names):
     enable_temporary_keys(tmp_path)
     with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=2)) as cluster:
         user_name, _ = cluster.add_user()
@@ -77,7 +78,7 @@ def test_start_repairs_lost_files_without_a_join_file(tmp_path, names):
 def test_start_repairs_an_interrupted_deletion(tmp_path):
     with RunningCluster(tmp_path, IDLE_SIZE):
         pass
-    for names in (["client.toml"], ["client.toml", "administrator.token"], ["join.json"]):
+    for names in (["client.toml"], ["client.toml", "administrator.token"], ["authority.json"]):
         for name in names:
             (tmp_path / name).unlink()
         enable_temporary_keys(tmp_path)
@@ -101,7 +102,7 @@ def test_copy_without_empty_files_starts_and_keeps_no_keys(tmp_path):
 def test_missing_secrets_do_not_make_a_cluster_temporary(tmp_path):
     with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=1)):
         pass
-    for name in ("client.toml", "administrator.token", "join.json", "identity/host-0/key.pem"):
+    for name in ("client.toml", "administrator.token", "authority.json", "identity/host-0/key.pem"):
         (tmp_path / name).unlink()
     with pytest.raises(QpunetError), RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=1)):
         pass

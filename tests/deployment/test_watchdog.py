@@ -11,8 +11,9 @@ import pytest
 from qpunet.deployment import launcher, machine
 from qpunet.deployment.machine import DataDirectory, lock_directory
 from qpunet.errors import QpunetError
-from tests.deployment.test_data_directory import IDLE_SIZE, run_cluster_command
+from tests.deployment.test_data_directory import IDLE_SIZE
 from tests.support.cluster import RunningCluster, is_alive, wait_until
+from tests.support.machines import run_cluster_command
 
 
 def test_copy_of_a_running_cluster_starts_no_host(tmp_path):

@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from faults.network import ISOLATION_COMMAND, is_network_available
-from qpunet.deployment.hosts import create_first_host, create_joining_host
+from qpunet.deployment.join_files import read_join_file, resolve_host
+from qpunet.deployment.member_hosts import create_first_host, create_joining_host
 from qpunet.errors import InvalidInputError
 from qpunet.replication.etcd.binary import find_etcd, read_etcd_version
 from qpunet.replication.etcd.client import EtcdClient
@@ -72,12 +73,10 @@ async def run_on_secondary_addresses(directory):
         subprocess.run(["ip", "address", "add", f"{address}/24", "dev", "lo"], check=True)
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     cluster = LedgerCluster(directory, 1)
-    first = create_first_host(directory / "0", SECONDARY_ADDRESSES[0], 7000, "host-0")
-    join_file = first.data_directory / "join.json"
-    cluster.identities = [first] + [
-        create_joining_host(directory / str(index), join_file, address, 7000, f"host-{index}")
-        for index, address in enumerate(SECONDARY_ADDRESSES[1:], 1)
-    ]
+    first, *peers = (resolve_host(a, 7000, f"host-{i}") for i, a in enumerate(SECONDARY_ADDRESSES))
+    cluster.identities = [create_first_host(directory / "0", first, peers, directory / "keys")]
+    for path in sorted(directory.glob("keys/join-*.json")):
+        cluster.identities.append(create_joining_host(directory / path.stem, read_join_file(path)))
     async with cluster:
         cluster.kill(0, 1, 2)  # A cold start founds an etcd of all three.
         cluster.start(0, 1, 2)

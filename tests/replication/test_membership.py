@@ -3,20 +3,23 @@ import asyncio
 import pytest
 
 from qpunet.deployment.administration import change_member
-from qpunet.deployment.hosts import create_joining_host, create_local_hosts
+from qpunet.deployment.hosts import create_local_hosts
+from qpunet.deployment.join_files import issue_join_file
+from qpunet.deployment.member_hosts import create_joining_host
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.network.compression import compute_digest
-from qpunet.network.identity import read_known_membership
+from qpunet.network.identity import AuthorityFile, read_document, read_known_membership
+from qpunet.network.members import Member
 from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch
 
 
 @run_async
-async def test_cluster_grows_from_one_host_to_five_and_outlives_its_initial_members(tmp_path):
-    async with LedgerCluster(tmp_path, 1) as cluster:
+async def test_cluster_grows_from_two_hosts_to_five_and_outlives_its_initial_members(tmp_path):
+    async with LedgerCluster(tmp_path, 2) as cluster:
         key = await cluster.start_configuration()
-        cluster.add_hosts(2)
+        cluster.add_hosts(1)
         await cluster.wait_until_ready()
         await cluster.wait_for_etcd_pids(3)
         cluster.add_hosts(2)
@@ -34,24 +37,27 @@ async def test_cluster_grows_from_one_host_to_five_and_outlives_its_initial_memb
 
 @pytest.mark.parametrize("nonvoter_count", [0, 2])
 @run_async
-async def test_disk_of_a_former_sole_voter_does_not_start_a_cluster(tmp_path, nonvoter_count):
-    async with LedgerCluster(tmp_path, 1) as cluster:
+async def test_disks_of_a_former_majority_do_not_start_a_cluster(tmp_path, nonvoter_count):
+    async with LedgerCluster(tmp_path, 2) as cluster:
         key = await cluster.start_configuration()
-        for identity in create_local_hosts(tmp_path, 1 + nonvoter_count)[1:]:
+        for identity in create_local_hosts(tmp_path, 2 + nonvoter_count)[2:]:
             change = messages.MemberChange("join", identity.member)
             await cluster.call(0, messages.CHANGE_MEMBER, change)
+        await cluster.read(1)
         cluster.save_disk(0)
+        cluster.save_disk(1)
         saved_index = (await cluster.read(0)).position.index
-        cluster.add_hosts(2)
+        cluster.add_hosts(3)
         await cluster.wait_until_ready()
-        await cluster.append(1, create_batch(key, 0))
+        await cluster.append(2, create_batch(key, 0))
         await wait_until(lambda: read_known_membership(cluster.identities[0]).index > saved_index)
-        cluster.kill(0, 1, 2)
+        cluster.kill(*range(5))
         cluster.roll_back(0)
-        cluster.start(0)
+        cluster.roll_back(1)
+        cluster.start(0, 1)
         status = await cluster.wait_for_status(0, lambda s: s.is_ready or "rolled back" in s.reason)
         assert not status.is_ready
-        cluster.start(1, 2)
+        cluster.start(2, 3, 4)
         assert await cluster.count_batches(0) == 1
 
 
@@ -93,10 +99,10 @@ async def test_retries_of_a_pending_change_share_its_outcome(tmp_path):
 async def test_host_with_a_name_that_is_taken_cannot_join(tmp_path):
     async with LedgerCluster(tmp_path / "first", 2) as cluster:
         host = cluster.identities[1]
-        join_file = cluster.directory / "join.json"
-        identity = create_joining_host(
-            tmp_path / "second", join_file, host.address, host.port + 3, host.name
-        )
+        stored = read_document(cluster.directory / "authority.json", AuthorityFile)
+        member = Member(host.name, host.address, host.port + 3)
+        join_file = issue_join_file(stored.authority, member, stored.seeds)
+        identity = create_joining_host(tmp_path / "second", join_file)
         cluster.identities.append(identity)
         cluster.start(2)
         await cluster.wait_for_status(2, lambda status: "already a member" in status.reason)

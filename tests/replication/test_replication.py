@@ -169,7 +169,7 @@ async def test_ports_need_a_certificate_of_the_cluster_and_files_are_private(tmp
         paths = [
             host.state_directory,
             *host.ledger_directory.rglob("*"),
-            cluster.directory / "join.json",
+            cluster.directory / "authority.json",
         ]
         for path in [*paths, *host.identity_directory.iterdir()]:
             assert stat.S_IMODE(path.stat().st_mode) & 0o077 == 0, path

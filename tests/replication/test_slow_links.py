@@ -53,7 +53,7 @@ async def test_a_timeout_closes_only_a_connection_that_receives_nothing(monkeypa
     writer.get_extra_info.return_value = {"serialNumber": "1"}
     connection = rpc._Connection(MessageStream(reader, writer), Counter())
     receiving = asyncio.create_task(connection.receive_responses())
-    call = asyncio.create_task(connection.call("test", None, 0))
+    call = asyncio.create_task(connection.call("test", None))
     await asyncio.sleep(0)
     now[0] += 10
     if is_receiving:

@@ -183,6 +183,7 @@ def test_download_from_a_paused_or_replaced_leader_is_abandoned(machine, replica
 def create_poll(machine, replica, *host_fields):
     """Return a poll whose reports are this host's, each with some fields replaced."""
     report = machine.host.get_report()
+    report = replace(report, has_initial_ledger=False)
     reports = {f"host-{i}": replace(report, **fields) for i, fields in enumerate(host_fields)}
     return Poll(reports, replica.members)
 
@@ -194,6 +195,8 @@ def create_poll(machine, replica, *host_fields):
         ([{}, {"is_intact": False}], "at least 2 are required; start or reconnect the others"),
         ([{}, {"is_intact": False}, {"is_intact": False}], "`qpunet cluster restore`"),
         ([{}, {}], "`qpunet cluster recover`"),
+        ([{"has_initial_ledger": True}, {"is_intact": False}], "waits for host-1, host-2"),
+        ([{"has_initial_ledger": True}] * 2, "never ran, run `qpunet cluster recover`"),
     ],
 )
 def test_advice_fits_what_is_known(machine, replica, host_fields, expected):

@@ -128,7 +128,7 @@ def create_archive(archive_path, directory):
         kill_processes(cluster.list_process_tree())
     _copy_files(live, stored / "cluster")
     _copy_log(live / "host-0" / "ledger", stored / "cluster" / "host-2" / "ledger")
-    expected["seeds"] = json.loads((live / "join.json").read_text())["seeds"]
+    expected["seeds"] = json.loads((live / "authority.json").read_text())["seeds"]
     (stored / "expected.json").write_text(json.dumps(expected))
     with tarfile.open(archive_path, "w:xz") as archive:
         for path in sorted(stored.iterdir()):

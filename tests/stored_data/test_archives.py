@@ -142,4 +142,9 @@ def test_stored_data_directory_resumes(tmp_path, expected):
 def test_stored_ledger_is_restored(tmp_path, expected, source):
     asyncio.run(restore_backup(tmp_path / source, tmp_path / "restored"))
     with RunningCluster(tmp_path / "restored", replace(SMALL_SIZE, hosts=1)) as cluster:
+        assert (
+            cluster.open_session(token=expected["user_token"]).get("/v1/sweeps").status_code == 401
+        )
+        for user in cluster.client.request("GET", "/v1/users").json()["users"]:
+            cluster.client.enable_user(user["name"])
         assert_complete(cluster, expected)

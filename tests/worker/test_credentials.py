@@ -144,7 +144,7 @@ def test_a_worker_verifies_the_certificate_of_its_host(tmp_path):
     address = "127.{}.{}.1".format(*random.SystemRandom().sample(range(1, 255), 2))
     machine = Machine(tmp_path / "host", (), {}, address)
     try:
-        machine.run_command("init", "--address", address, "--cores", "0")
+        machine.run_command("init", "--address", address, "--single-host", "--cores", "0")
         with Client(machine.directory / "client.toml") as client:
             client.create_worker_file(tmp_path / "worker.toml")
             with RunningWorker(tmp_path / "worker.toml") as worker:

@@ -44,11 +44,12 @@ def machines(tmp_path, request):
     first = Machine(tmp_path / "first", OPTIONS, {}, f"{subnet}.1")
     second = Machine(tmp_path / "second", OPTIONS, {"PYTHONPATH": python_path}, f"{subnet}.2")
     try:
-        first.run_command("init", "--address", first.address, "--name", "first", *OPTIONS)
-        join_file = first.directory / "join.json"
-        second.run_command(
-            "join", join_file, "--address", second.address, "--name", "second", *OPTIONS
+        declaration = "--peer", f"second={second.address}", "--keys-dir", tmp_path / "keys"
+        first.run_command(
+            "init", "--address", first.address, "--name=first", *declaration, *OPTIONS
         )
+        second.run_command("join", tmp_path / "keys" / "join-second.json", *OPTIONS)
+        first.run_command("up", *OPTIONS)
         yield first, second
     finally:
         for machine in (first, second):

@@ -10,44 +10,33 @@ import typer
 
 import qpunet
 from qpunet.analysis.formatting import make_printable
-from qpunet.cli import cluster_admin, worker_commands
+from qpunet.cli import cluster_admin, cluster_files, worker_commands
 from qpunet.cli.cluster_options import (
-    ClientFileOption,
+    DEFAULT_MEMBER_PORT,
     DataDirectoryOption,
     EtcdOption,
     HostCoresOption,
     HostsOption,
+    MemberPortOption,
     MemoryLimitOption,
+    NameOption,
     QpuNodesOption,
     QpusPerNodeOption,
 )
 from qpunet.cli.output import Format, FormatOption, print_json, print_message, print_rich
-from qpunet.cli.user import emit_client_file
 from qpunet.deployment.client_file import CLIENT_FILE_NAME, ClientSettings
 from qpunet.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from qpunet.deployment.launcher import ClusterSize
 
-DEFAULT_MEMBER_PORT = 7420
 _ROLES = ("agent", "etcd", "qpu", "link", "decoder")
 _STATUS_RETRY_TIMEOUT_S = 10
 
 app = typer.Typer(no_args_is_help=True, help="Start, stop, inspect and repair a cluster.")
 app.add_typer(cluster_admin.app)
+app.add_typer(cluster_files.app)
 app.add_typer(worker_commands.cluster_app)
-
-_AddressOption = Annotated[
-    str,
-    typer.Option(
-        help="This machine's IP address or name, as the others see it.", show_default=False
-    ),
-]
-_MemberPortOption = Annotated[
-    int,
-    typer.Option(min=1, max=65532, help="The port for clients. Hosts use the next three."),
-]
-_NameOption = Annotated[str | None, typer.Option(help="The host's name in the cluster.")]
 
 
 def _build_size(
@@ -74,8 +63,25 @@ def _start_hosts(
     from qpunet.deployment.launcher import start_local_cluster
 
     settings = start_local_cluster(data_directory, size, port=port, detach=True, etcd_path=etcd)
-    client_file = str(data_directory.absolute() / CLIENT_FILE_NAME) if settings.token else None
     print_message(f"ready at {', '.join(settings.endpoints)}")
+    _print_settings(data_directory, settings, output_format)
+
+
+def _start_new_member(
+    data_directory: Path, size: ClusterSize, etcd: Path | None, output_format: Format
+) -> None:
+    """Start a host, which may have to wait for the other hosts of a new cluster."""
+    from qpunet.deployment.launcher import MissingHostsError
+
+    try:
+        _start_hosts(data_directory, size, etcd, output_format)
+    except MissingHostsError as error:
+        print_message(str(error))
+        _print_settings(data_directory, error.settings, output_format)
+
+
+def _print_settings(data_directory: Path, settings: ClientSettings, output_format: Format) -> None:
+    client_file = str(data_directory.absolute() / CLIENT_FILE_NAME) if settings.token else None
     if output_format == Format.JSON:
         print_json({"endpoints": settings.endpoints, "client_file": client_file})
     elif client_file:
@@ -137,9 +143,34 @@ def stop_cluster(
 @app.command("init")
 def create_cluster(
     data_directory: DataDirectoryOption,
-    address: _AddressOption,
-    port: _MemberPortOption = DEFAULT_MEMBER_PORT,
-    name: _NameOption = None,
+    address: Annotated[
+        str,
+        typer.Option(
+            help="This machine's IP address or name, as the others see it.", show_default=False
+        ),
+    ],
+    port: MemberPortOption = DEFAULT_MEMBER_PORT,
+    name: NameOption = None,
+    peers: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--peer",
+            metavar="[NAME=]ADDRESS[:PORT]",
+            help="Another host of the cluster. Repeat it for each one.",
+            show_default=False,
+        ),
+    ] = None,
+    keys_directory: Annotated[
+        Path | None,
+        typer.Option(
+            "--keys-dir",
+            file_okay=False,
+            help="A new directory, for the secret authority.json and each peer's join file.",
+        ),
+    ] = None,
+    is_single_host: Annotated[
+        bool, typer.Option("--single-host", help="Have no peer. No host can join later.")
+    ] = False,
     qpu_nodes: QpuNodesOption = None,
     qpus_per_node: QpusPerNodeOption = None,
     cores: HostCoresOption = None,
@@ -147,25 +178,39 @@ def create_cluster(
     etcd: EtcdOption = None,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
-    """Start the first host of a cluster of several machines, and write the secret join.json."""
-    from qpunet.deployment.launcher import create_member
+    """Declare the hosts of a new cluster, start this one, and write the others' join files.
 
-    create_member(data_directory, address, port, name, None)
+    The cluster serves once all of them have joined.
+    """
+    from qpunet.deployment import join_files, launcher
+
+    if not bool(peers) == bool(keys_directory) != is_single_host:
+        raise InvalidInputError(
+            "`cluster init` needs either --keys-dir and a --peer for each other host, or "
+            "--single-host for a cluster that no host can join"
+        )
+    host = join_files.resolve_host(address, port, name)
+    other_hosts = [join_files.parse_peer(text, DEFAULT_MEMBER_PORT) for text in peers or ()]
+    launcher.create_first_member(data_directory, host, other_hosts, keys_directory)
     size = _build_size(1, qpu_nodes, qpus_per_node, cores, memory_limit_mib)
-    _start_hosts(data_directory, size, etcd, output_format)
-    print_message(f"to add a machine, copy {data_directory / 'join.json'} to it and run there:")
-    print_message("  qpunet cluster join join.json --data-dir DIR --address ADDRESS")
+    _start_new_member(data_directory, size, etcd, output_format)
+    if keys_directory:
+        for peer in other_hosts:
+            path = join_files.get_join_file_path(keys_directory, peer.member.name)
+            print_message(f"move {path} to {peer.client_address}, and run there:")
+            print_message(f"  qpunet cluster join {path.name} --data-dir DIR")
+        print_message(f"keep {keys_directory / 'authority.json'} secret, and off the hosts")
 
 
 @app.command("join")
 def join_cluster(
     join_file: Annotated[
-        Path, typer.Argument(exists=True, dir_okay=False, help="The join.json of `cluster init`.")
+        Path,
+        typer.Argument(
+            exists=True, dir_okay=False, help="This host's file from `cluster init` or `join-file`."
+        ),
     ],
     data_directory: DataDirectoryOption,
-    address: _AddressOption,
-    port: _MemberPortOption = DEFAULT_MEMBER_PORT,
-    name: _NameOption = None,
     qpu_nodes: QpuNodesOption = None,
     qpus_per_node: QpusPerNodeOption = None,
     cores: HostCoresOption = None,
@@ -173,21 +218,12 @@ def join_cluster(
     etcd: EtcdOption = None,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
-    """Add this machine to a cluster, and return when it has caught up."""
-    from qpunet.deployment.launcher import create_member
+    """Add this machine to a cluster, and return when it has caught up or awaits other hosts."""
+    from qpunet.deployment.launcher import create_joining_member
 
-    create_member(data_directory, address, port, name, join_file)
+    create_joining_member(data_directory, join_file)
     size = _build_size(1, qpu_nodes, qpus_per_node, cores, memory_limit_mib)
-    _start_hosts(data_directory, size, etcd, output_format)
-
-
-@app.command("client-file")
-def refresh_client_file(
-    output: ClientFileOption = None, output_format: FormatOption = Format.TEXT
-) -> None:
-    """Print your client file with the endpoints of all current hosts."""
-    with qpunet.Client() as client:
-        emit_client_file(client, client.settings.token, output, output_format)
+    _start_new_member(data_directory, size, etcd, output_format)
 
 
 def _fetch_status(client_file: Path | None) -> dict[str, Any]:

@@ -92,19 +92,11 @@ def back_up_cluster(
 def restore_cluster(
     backup: Annotated[Path, typer.Argument(help="A backup, or a stopped host's ledger directory.")],
     data_directory: DataDirectoryOption,
-    join_file: Annotated[
-        Path | None,
-        typer.Option(
-            "--keep-authority",
-            help="The former cluster's join.json. Client files stay valid, and its hosts stop.",
-        ),
-    ] = None,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
-    """Verify a backup, and prepare a new data directory from it."""
+    """Verify a backup, and prepare a new cluster from it, with new keys and disabled tokens."""
     from qpunet.deployment.backup import restore_backup
 
     message = f"run `qpunet cluster up` or `qpunet cluster init` with --data-dir {data_directory}"
-    _run_and_print_position(
-        restore_backup(backup, data_directory, join_file), message, output_format
-    )
+    _run_and_print_position(restore_backup(backup, data_directory), message, output_format)
+    print_message("stop every former host; tokens stay disabled until `qpunet user enable`")

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+DEFAULT_MEMBER_PORT = 7420
 MAX_HOST_COUNT = 128
 MAX_QPU_NODE_COUNT = 4096
 
@@ -58,6 +59,11 @@ EtcdOption = Annotated[
     Path | None,
     typer.Option("--etcd", help="The etcd program. Default: from PATH, else installed once."),
 ]
+MemberPortOption = Annotated[
+    int,
+    typer.Option(min=1, max=65532, help="The port for clients. Hosts use the next three."),
+]
+NameOption = Annotated[str | None, typer.Option(help="The host's name in the cluster.")]
 ClientFileOption = Annotated[
     Path | None,
     typer.Option("--output", dir_okay=False, help="Write the client file here, not to stdout."),

@@ -20,9 +20,17 @@ from qpunet.errors import QpunetError
 if TYPE_CHECKING:
     from qpunet.client.cluster_client import Client
 
-app = typer.Typer(no_args_is_help=True, help="Add, list and revoke accounts.")
+app = typer.Typer(no_args_is_help=True, help="Add, list, enable and revoke accounts.")
 
 _NameArgument = Annotated[str, typer.Argument(show_default=False)]
+
+
+def list_endpoints(client: "Client") -> tuple[str, ...]:
+    """Return every host's endpoint. Those that `client` knows stand in for unreachable hosts."""
+    endpoints = [host["endpoint"] for host in client.get_cluster_status()["hosts"]]
+    if None in endpoints:
+        endpoints = [*filter(None, endpoints), *client.settings.endpoints]
+    return tuple(dict.fromkeys(endpoints))
 
 
 def emit_client_file(
@@ -31,12 +39,7 @@ def emit_client_file(
     """Write or print a client file with `token` and every host's endpoint."""
     from qpunet.analysis.output_files import write_secret_file
 
-    endpoints = [host["endpoint"] for host in client.get_cluster_status()["hosts"]]
-    if None in endpoints:
-        endpoints = [*filter(None, endpoints), *client.settings.endpoints]
-    settings = dataclasses.replace(
-        client.settings, token=token, endpoints=tuple(dict.fromkeys(endpoints))
-    )
+    settings = dataclasses.replace(client.settings, token=token, endpoints=list_endpoints(client))
     if output:
         output.parent.mkdir(parents=True, exist_ok=True)
         write_secret_file(output, settings.format_toml())
@@ -107,7 +110,22 @@ def list_users(output_format: FormatOption = Format.TEXT) -> None:
         print_json(document)
         return
     for user in document["users"]:
-        print(user["name"] + (" (administrator)" if user["is_administrator"] else ""))
+        labels = [label for label in ("administrator", "disabled") if user.get(f"is_{label}")]
+        print(user["name"] + (f" ({', '.join(labels)})" if labels else ""))
+
+
+@app.command("enable")
+def enable_users(
+    names: Annotated[list[str], typer.Argument(show_default=False)],
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Enable tokens that a restore has disabled. Omit those that were revoked after the backup."""
+    with qpunet.Client() as client:
+        for name in names:
+            client.enable_user(name)
+            print_message(f"enabled the token of {name}")
+    if output_format == Format.JSON:
+        print_json({"names": names})
 
 
 @app.command("revoke")

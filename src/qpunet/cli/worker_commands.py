@@ -15,6 +15,8 @@ from qpunet.cli.output import Format, FormatOption, print_json, print_message, p
 
 cluster_app = typer.Typer()
 
+_WorkerFileArgument = Annotated[str, typer.Argument(help="Its ID or its path.", show_default=False)]
+
 
 def run_worker(
     file: Annotated[
@@ -96,18 +98,33 @@ def list_worker_files(output_format: FormatOption = Format.TEXT) -> None:
     print_rich(build_table(("ID", "state", "created by", "created", "expires"), rows))
 
 
-@cluster_app.command("revoke-worker-file")
-def revoke_worker_file(
-    worker_file: Annotated[str, typer.Argument(help="Its ID or its path.", show_default=False)],
-    output_format: FormatOption = Format.TEXT,
-) -> None:
-    """Revoke a worker file. Its workers lose their leases and exit."""
+def _read_worker_file_id(id_or_path: str) -> str:
     from qpunet.worker.worker_file import read_worker_file
 
-    path = Path(worker_file)
-    worker_file_id = read_worker_file(path).id if path.is_file() else worker_file
+    return read_worker_file(path).id if (path := Path(id_or_path)).is_file() else id_or_path
+
+
+@cluster_app.command("revoke-worker-file")
+def revoke_worker_file(
+    worker_file: _WorkerFileArgument, output_format: FormatOption = Format.TEXT
+) -> None:
+    """Revoke a worker file. Its workers lose their leases and exit."""
+    worker_file_id = _read_worker_file_id(worker_file)
     with qpunet.Client() as client:
         client.revoke_worker_file(worker_file_id)
     print_message(f"revoked worker file {worker_file_id}")
+    if output_format == Format.JSON:
+        print_json({"id": worker_file_id})
+
+
+@cluster_app.command("enable-worker-file")
+def enable_worker_file(
+    worker_file: _WorkerFileArgument, output_format: FormatOption = Format.TEXT
+) -> None:
+    """Enable a worker file, which a restore has disabled."""
+    worker_file_id = _read_worker_file_id(worker_file)
+    with qpunet.Client() as client:
+        client.enable_worker_file(worker_file_id)
+    print_message(f"enabled worker file {worker_file_id}")
     if output_format == Format.JSON:
         print_json({"id": worker_file_id})

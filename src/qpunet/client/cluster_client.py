@@ -53,6 +53,12 @@ def _get_configuration_path(sweep_id: str, index: int) -> str:
     return f"{_get_sweep_path(sweep_id)}/configurations/{_format_integer('index', index)}"
 
 
+def _get_worker_file_path(worker_file_id: str) -> str:
+    if not worker_file_id.isalnum():
+        raise InvalidInputError(f"{worker_file_id!r} is not the ID of a worker file")
+    return f"/v1/worker-files/{quote(worker_file_id.lower())}"
+
+
 def _format_integer(name: str, value: object) -> str:
     if not isinstance(value, numbers.Integral):
         raise InvalidInputError(f"{name} = {value!r}: expected an integer")
@@ -318,9 +324,15 @@ class Client:
 
     def revoke_worker_file(self, worker_file_id: str) -> None:
         """Revoke a worker file. Its workers lose their leases and exit."""
-        if not worker_file_id.isalnum():
-            raise InvalidInputError(f"{worker_file_id!r} is not the ID of a worker file")
-        self.request("DELETE", f"/v1/worker-files/{quote(worker_file_id.lower())}")
+        self.request("DELETE", _get_worker_file_path(worker_file_id))
+
+    def enable_worker_file(self, worker_file_id: str) -> None:
+        """Enable a worker file, which a restore has disabled. Only administrators may."""
+        self.request("POST", f"{_get_worker_file_path(worker_file_id)}/enable")
+
+    def enable_user(self, name: str) -> None:
+        """Enable a user's token, which a restore has disabled. Only administrators may."""
+        self.request("POST", f"/v1/users/{quote(name, safe='')}/enable")
 
     def _get_document(self, path: str, params: Mapping[str, Any] | None = None) -> Document:
         return decode_document(self.request("GET", path, params=params))

@@ -18,7 +18,6 @@ from typing import Any
 import httpx
 import msgspec
 
-from qpunet.client.generation_store import GenerationStore
 from qpunet.deployment.client_file import (
     CLIENT_FILE_NAME,
     HEARTBEAT_HEADER,
@@ -26,7 +25,6 @@ from qpunet.deployment.client_file import (
     POSITION_HEADER,
     ClientSettings,
 )
-from qpunet.deployment.generations_header import GENERATIONS_HEADER
 from qpunet.errors import InvalidInputError, QpunetError
 
 CLIENT_FILE_VARIABLE = "QPUNET_CONFIG"
@@ -168,8 +166,6 @@ class ClusterConnection:
         self._preferred_index = random.randrange(len(self._endpoints))
         self._has_reached_host = False
         self._position: tuple[int, ...] = ()
-        certificate = settings.ca_certificate
-        self._generations = GenerationStore(certificate) if certificate else None
 
     def close(self) -> None:
         """Close this process's sockets."""
@@ -268,13 +264,9 @@ class ClusterConnection:
             headers["Content-Length"] = str(sum(map(len, options["content"])))
         if self._position:
             headers[POSITION_HEADER] = ".".join(map(str, self._position))
-        if self._generations:
-            headers[GENERATIONS_HEADER] = self._generations.read_header()
         resources = self._get_resources()
         response = resources.session.request(method, url, **options)
         self._has_reached_host = True
-        if self._generations:
-            self._generations.record_header(response.headers.get(GENERATIONS_HEADER, ""))
         # A host may be declining this client's position, which a retry must then send again.
         is_declined = response.status_code in _RETRY_STATUSES
         if (position := response.headers.get(POSITION_HEADER)) and not is_declined:

@@ -15,12 +15,10 @@ from qpunet.ledger.model import Position
 from qpunet.network.identity import (
     HostIdentity,
     list_identities,
-    load_identity,
     read_known_membership,
 )
 from qpunet.network.members import Member
 from qpunet.network.rpc import RpcEndpoint
-from qpunet.replication.join_file import read_join_request
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.messages import MemberAction, MemberChange, ReplicaReport
 
@@ -113,10 +111,9 @@ async def has_never_joined(identity: HostIdentity) -> bool:
     """Return whether `identity` has stored no membership, and a seed confirms that it has none."""
     if identity.name in read_known_membership(identity).names:
         return False
-    seeds, _ = read_join_request(identity)
     rpc = RpcEndpoint(identity)
     try:
-        for seed in seeds:
+        for seed in (seed for seed in identity.seeds if seed.name != identity.name):
             with suppress(UnavailableError):
                 await rpc.call(seed, messages.SYNCHRONIZE, None, _SEED_TIMEOUT_S)
                 members = await rpc.call(seed, messages.LIST_MEMBERS, None, _SEED_TIMEOUT_S)
@@ -124,7 +121,7 @@ async def has_never_joined(identity: HostIdentity) -> bool:
                 return identity.member not in hosts
     finally:
         await rpc.close()
-    return False
+    return rpc.is_refused
 
 
 async def change_member(data_directory: Path, action: MemberAction, host_name: str) -> None:
@@ -161,4 +158,4 @@ async def back_up_cluster(data_directory: Path, target: Path) -> Position:
             raise InvalidInputError(f"--output is {target}, but qpunet deletes files in {path}")
     async with _connect_endpoint(data_directory) as (rpc, host):
         await rpc.call(host, messages.SYNCHRONIZE, None, _REQUEST_TIMEOUT_S)
-        return await write_backup(rpc, load_identity(data_directory, host.name), target)
+        return await write_backup(rpc, host, target)

@@ -27,7 +27,6 @@ from qpunet.network.methods import Method
 from qpunet.nodes.messages import NodeAddress, TlsFiles
 from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.replication.host import LedgerHost
-from qpunet.replication.storage import StorageSettings
 from qpunet.scheduler.dispatcher import Dispatcher
 from qpunet.scheduler.gateway import Gateway
 from qpunet.scheduler.protocol import Empty
@@ -73,8 +72,7 @@ class Agent:
         token = read_token(directory) if has_temporary_keys(directory) else None
         self._new_token_hash = hash_token(token) if token else None
         self.identity = load_identity(directory.path, name)
-        storage = StorageSettings(keeps_membership_record=not settings.is_standalone)
-        self.host = LedgerHost(self.identity, Path(settings.etcd_path), storage)
+        self.host = LedgerHost(self.identity, Path(settings.etcd_path))
         counts = NodeCounts.from_core_count(options.cores, options.qpu_nodes)
         share = counts.get_share(list(settings.ports).index(name), host_count)
         node_options = NodeOptions(

@@ -1,6 +1,6 @@
 """The ledger with which a new cluster starts: an empty one, or a restored backup."""
 
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Iterable, Sequence
 from contextlib import closing
 from pathlib import Path
 
@@ -12,7 +12,7 @@ from qpunet.durable_files import (
 )
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.database import Database
-from qpunet.ledger.entries import AddUser, Entry, RevokeUser, RevokeWorkerCredential, SetMembers
+from qpunet.ledger.entries import AddUser, Entry, RevokeUser, SetMembers, SetTokensDisabled
 from qpunet.ledger.records import Record, RecordId
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.ledger.state import LedgerState
@@ -31,11 +31,6 @@ def get_restore_directory(data_directory: Path) -> Path:
     return get_bootstrap_directory(data_directory).with_suffix(".partial")
 
 
-def get_successor_file(data_directory: Path) -> Path:
-    """Return the `JoinFile` without seeds that a restore leaves if it keeps client files valid."""
-    return data_directory / "successor.json"
-
-
 def require_no_ledger(data_directory: Path) -> None:
     """Raise if a host in `data_directory` has a replica."""
     for path in data_directory.glob(f"*/ledger/{DATABASE_NAME}"):
@@ -44,10 +39,7 @@ def require_no_ledger(data_directory: Path) -> None:
 
 def require_no_partial_restore(data_directory: Path) -> None:
     """Raise if a restore was interrupted, so that no empty cluster starts in its stead."""
-    has_ledger = get_bootstrap_directory(data_directory).exists()
-    if get_restore_directory(data_directory).exists() or (
-        get_successor_file(data_directory).exists() and not has_ledger
-    ):
+    if get_restore_directory(data_directory).exists():
         raise InvalidInputError(
             f"a restore into {data_directory} was interrupted; repeat `qpunet cluster restore`"
         )
@@ -61,37 +53,21 @@ def read_final_state(database: Database) -> LedgerState:
     return state
 
 
-def list_token_revocations(state: LedgerState, token_hashes: Set[str]) -> list[Entry]:
-    """Return the entries that revoke the valid users and worker files among `token_hashes`."""
-    users = [user for user in state.list_users() if user.token_hash in token_hashes]
-    credentials = state.worker_credentials.rows.values()
+def _list_invalidations(state: LedgerState, entries: Sequence[Entry]) -> list[Entry]:
+    """Return the entries that disable all tokens but those of `entries`, and free their names."""
+    added = {e.name: e.token_hash for e in entries if isinstance(e, AddUser)}
+    token_hashes = {*state.users.rows, *state.worker_credentials.rows} - {*added.values()}
     return [
-        *(RevokeUser(user.name, user.token_hash) for user in users),
+        SetTokensDisabled(sorted(token_hashes), is_disabled=True),
         *(
-            RevokeWorkerCredential(credential.token_hash)
-            for credential in credentials
-            if credential.token_hash in token_hashes and not credential.is_revoked
+            RevokeUser(user.name, user.token_hash)
+            for user in state.list_users()
+            if added.get(user.name, user.token_hash) != user.token_hash
         ),
     ]
 
 
-def list_restored_user_names(data_directory: Path) -> set[str]:
-    """Return the names of all users in the bootstrap directory's ledger, revoked ones included."""
-    with closing(Database(get_bootstrap_directory(data_directory) / DATABASE_NAME)) as database:
-        return {user.name for user in read_final_state(database).users.rows.values()}
-
-
-def _list_revocations(state: LedgerState, entries: Sequence[Entry]) -> list[Entry]:
-    """Return the entries that free the names of the users whom `entries` add."""
-    token_hashes = {e.name: e.token_hash for e in entries if isinstance(e, AddUser)}
-    return [
-        RevokeUser(user.name, user.token_hash)
-        for user in state.list_users()
-        if token_hashes.get(user.name, user.token_hash) != user.token_hash
-    ]
-
-
-def append_bootstrap_record(path: Path, entries: Sequence[Entry]) -> None:
+def _append_bootstrap_record(path: Path, entries: Sequence[Entry]) -> None:
     """Append `entries` to the database at `path`, and checkpoint everything in its log."""
     with closing(Database(path)) as database:
         position = database.metadata.position
@@ -100,7 +76,7 @@ def append_bootstrap_record(path: Path, entries: Sequence[Entry]) -> None:
         state = LedgerState(database, position)
         for record in records[1:]:
             apply_record(state, record)
-        entries = [*_list_revocations(state, entries), *entries]
+        entries = [*_list_invalidations(state, entries), *entries]
         first = Record.create_first_of_term(previous, database.metadata.promised_epoch, "", entries)
         database.write_records(first.position.index, [first])
         apply_record(state, first)
@@ -114,13 +90,14 @@ def prepare_ledger(
 ) -> None:
     """Write the first ledger to the bootstrap directory. A repetition may have other `members`.
 
-    A user in `initial_entries` replaces the one of that name in a restored backup.
+    A user in `initial_entries` replaces the one of that name in a restored backup, whose other
+    tokens are disabled.
     """
     source = get_bootstrap_directory(data_directory)
     require_no_ledger(data_directory)
     require_no_partial_restore(data_directory)
     create_private_directory(source)
-    append_bootstrap_record(source / DATABASE_NAME, [SetMembers(members), *initial_entries])
+    _append_bootstrap_record(source / DATABASE_NAME, [SetMembers(members), *initial_entries])
 
 
 def distribute_ledger(data_directory: Path, ledger_directories: Iterable[Path]) -> None:
@@ -130,7 +107,6 @@ def distribute_ledger(data_directory: Path, ledger_directories: Iterable[Path]) 
     """
     source = get_bootstrap_directory(data_directory)
     used_source = source.with_suffix(".copied")
-    delete_durably(get_successor_file(data_directory))
     if source.exists():
         for directory in ledger_directories:
             if not directory.exists():

@@ -6,11 +6,10 @@ from typing import NoReturn
 
 from qpunet.deployment.agent import Agent
 from qpunet.deployment.exit_causes import JoinRefusedError
-from qpunet.replication.join_file import is_join_refusal
+from qpunet.deployment.join_files import is_join_refusal
 from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S
 
-_JOIN_REFUSAL_TIMEOUT_S = 20
-"""A joining host asks the members in turn, and only one of them may know its secret."""
+_JOIN_REFUSAL_TIMEOUT_S = 5
 
 
 async def monitor_join_refusals(agent: Agent) -> NoReturn:

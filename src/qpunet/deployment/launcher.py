@@ -12,7 +12,7 @@ import ssl
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -23,6 +23,7 @@ from msgspec.structs import asdict, replace
 from qpunet.deployment import provisioning, removal
 from qpunet.deployment.administrator_files import ensure_status_token, update_client_file
 from qpunet.deployment.client_file import ClientSettings
+from qpunet.deployment.join_files import HostAddress, is_join_refusal
 from qpunet.deployment.machine import (
     LOADING_KERNELS,
     DataDirectory,
@@ -30,28 +31,38 @@ from qpunet.deployment.machine import (
     MachineSettings,
     lock_directory,
 )
+from qpunet.deployment.member_hosts import repair_member
 from qpunet.deployment.ports import PortReservations
-from qpunet.deployment.replaced_authorities import register_cluster, retire_if_replaced
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.gangs.node_options import NodeCounts
 from qpunet.network.identity import load_identity
 from qpunet.processes.supervisor import build_module_command
 from qpunet.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
-from qpunet.replication.join_file import is_join_refusal
+from qpunet.replication.protocol.poll import MISSING_HOSTS
 from qpunet.resource_limits import append_limits, require_file_limit
 
 _POLL_INTERVAL_S = 0.02
 _READY_TIMEOUT_S = 120
 _KERNEL_TIMEOUT_S = 1800
 _OPERATOR_TIMEOUT_S = 5
+_MISSING_HOSTS_TIMEOUT_S = 3
+"""The last host to join must not take a poll that another one missed for its absence."""
+
 _WARNING_DELAY_S = 10
-_RETIREMENT_TIMEOUT_S = 30
 _NO_ANSWER = "it does not answer"
 _REVOKED = "its certificate is revoked"
 
 _logger = logging.getLogger(__name__)
 _usages: dict[Path, list[contextlib.ExitStack]] = {}
 """This process's registrations as a user, by data directory."""
+
+
+class MissingHostsError(QpunetError):
+    """The host runs, and its new cluster waits for other hosts to join."""
+
+    def __init__(self, message: str, settings: ClientSettings) -> None:
+        super().__init__(message)
+        self.settings = settings
 
 
 @dataclass(frozen=True)
@@ -134,6 +145,8 @@ def start_local_cluster(
             raise
         if detach:  # Hosts that are not ready keep running, for other hosts or for an operator.
             directory.users_file.unlink(missing_ok=True)
+        if unready_reason and MISSING_HOSTS in unready_reason:
+            raise MissingHostsError(unready_reason, client)
         if unready_reason:
             raise QpunetError(unready_reason)
         if not detach:
@@ -163,13 +176,25 @@ def run_in_foreground(
         os.execv(sys.executable, _get_watchdog_command(directory, reservations))
 
 
-def create_member(
-    data_directory: Path, address: str, port: int, name: str | None, join_file: Path | None
+def create_first_member(
+    data_directory: Path,
+    host: HostAddress,
+    peers: Sequence[HostAddress] = (),
+    keys_directory: Path | None = None,
 ) -> None:
-    """Prepare a directory for a cluster of several machines: see `provision_member`."""
+    """Prepare the directory of a new cluster's first host: see `create_first_host`."""
     with lock_directory(data_directory) as directory:
         removal.finish_removals(directory)
-        provisioning.provision_member(directory, address, port, name, join_file)
+        provisioning.upgrade_join_file(directory)
+        provisioning.provision_first_member(directory, host, peers, keys_directory)
+
+
+def create_joining_member(data_directory: Path, join_file: Path) -> None:
+    """Prepare the directory of the host that `join_file` admits."""
+    with lock_directory(data_directory) as directory:
+        removal.finish_removals(directory)
+        provisioning.upgrade_join_file(directory)
+        provisioning.provision_joining_member(directory, join_file)
 
 
 def stop_local_cluster(data_directory: Path) -> None:
@@ -205,8 +230,7 @@ def _register_user(directory: DataDirectory) -> Iterator[None]:
 def _require_startable(directory: DataDirectory) -> None:
     """Finish an interrupted `leave`. Raise if a start would use a wrong or an empty ledger."""
     removal.finish_removals(directory)
-    retire_if_replaced(directory)
-    directory.require_not_retired()
+    provisioning.upgrade_join_file(directory)
     provisioning.require_cluster_or_new_directory(directory)
     try:
         directory.get_log_file("").parent.mkdir(0o700, exist_ok=True)
@@ -256,11 +280,10 @@ def _prepare_directory(
     elif port not in (None, *settings.ports.values()):
         raise InvalidInputError(f"port is {port}, but other hosts know this one's ports")
     else:
-        provisioning.repair_member(directory, settings)
+        repair_member(directory.path, settings)
     if not is_running:
         first_host = load_identity(directory.path, next(iter(settings.ports)))
         reservations.reserve_host_port(first_host.address, first_host.port)
-        register_cluster(first_host.predecessors, directory)
     settings = replace(settings, options=options, etcd_path=etcd)
     directory.write_settings(settings)
     directory.left_marker.unlink(missing_ok=True)
@@ -338,13 +361,6 @@ def _get_unready_reasons(
     return {name: reason for name, reason in reasons.items() if reason}
 
 
-def _wait_for_retired_hosts(directory: DataDirectory) -> None:
-    """Let the hosts stop by themselves: until then, restored hosts fetch their revocations."""
-    deadline = time.monotonic() + _RETIREMENT_TIMEOUT_S
-    while directory.get_watchdog_pid() and time.monotonic() < deadline:
-        time.sleep(_POLL_INTERVAL_S)
-
-
 def _wait_until_ready(
     directory: DataDirectory, settings: MachineSettings, client: ClientSettings
 ) -> str | None:
@@ -354,9 +370,6 @@ def _wait_until_ready(
     started_at = phase_started_at = time.monotonic()
     last_timeout, has_warned = 0.0, False
     while reasons := _get_unready_reasons(settings, context):
-        if directory.retirement_marker.exists():
-            _wait_for_retired_hosts(directory)
-            directory.require_not_retired()
         directory.raise_recent_failure()
         if directory.get_watchdog_pid() is None:
             raise QpunetError(f"the cluster in {directory.path} was stopped while it started")
@@ -391,6 +404,9 @@ def _choose_timeout(reasons: dict[str, str], is_standalone: bool) -> tuple[float
     others = {name: reason for name, reason in reasons.items() if reason != LOADING_KERNELS}
     if not others:
         return _KERNEL_TIMEOUT_S, next(iter(reasons))
+    for name, reason in others.items():
+        if reason.startswith(MISSING_HOSTS) and not is_standalone:
+            return _MISSING_HOSTS_TIMEOUT_S, name
     if is_standalone and not any(reason.startswith(_NO_ANSWER) for reason in others.values()):
         for name, reason in others.items():
             if "cluster recover" in reason or ETCD_FAILURE in reason:

@@ -122,11 +122,6 @@ class DataDirectory:
         return self.path / "left-cluster"
 
     @property
-    def retirement_marker(self) -> Path:
-        """Names the restored cluster that has replaced the directory's hosts."""
-        return self.path / "replaced-by"
-
-    @property
     def socket_directory(self) -> Path:
         """The nodes' Unix sockets."""
         return self.path / "sockets"
@@ -166,15 +161,6 @@ class DataDirectory:
         for name in settings.ports if (settings := self.read_settings()) else ():
             if cause := self.read_failure(name):
                 raise QpunetError(f"{name} failed: {cause}; see {self.get_log_file(name)}")
-
-    def require_not_retired(self) -> None:
-        """Raise if a restored cluster has retired the directory's hosts."""
-        if self.retirement_marker.exists():
-            raise QpunetError(
-                f"the restored cluster at {self.retirement_marker.read_text()} has replaced the "
-                f"one in {self.path}; run `qpunet cluster join` with its join.json and a new "
-                "--data-dir"
-            )
 
     def read_settings(self) -> MachineSettings | None:
         """Return the stored settings, or None if the directory is new."""

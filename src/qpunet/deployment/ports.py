@@ -3,7 +3,6 @@
 import errno
 import random
 import socket
-import time
 
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.network.listener import get_address_family
@@ -11,8 +10,6 @@ from qpunet.network.listener import get_address_family
 PORT_COUNT = 1 << 16
 _DEFAULT_PORTS = range(10_000, 20_000)
 """Below the ephemeral range, so that no outgoing connection takes a stopped host's port."""
-
-_POLL_INTERVAL_S = 0.1
 
 
 class PortReservations:
@@ -30,18 +27,13 @@ class PortReservations:
         """Return the inheritable descriptors that hold the reservations."""
         return [reservation.fileno() for reservation in self._sockets]
 
-    def require_port(self, address: str, port: int, timeout_s: float = 0.0) -> int:
-        """Reserve and return `port`, or raise if this machine cannot listen on it.
-
-        A port that is in use is retried for `timeout_s`.
-        """
+    def require_port(self, address: str, port: int) -> int:
+        """Reserve and return `port`, or raise if this machine cannot listen on it."""
         if not 0 < port < PORT_COUNT:
             raise InvalidInputError(f"port is {port}, expected 1 to 65535")
-        deadline = time.monotonic() + timeout_s
-        while error := self._reserve_port(address, port):
-            if error.errno != errno.EADDRINUSE or time.monotonic() >= deadline:
-                raise QpunetError(f"cannot listen on {address} port {port}: {error.strerror}")
-            time.sleep(_POLL_INTERVAL_S)
+        if error := self._reserve_port(address, port):
+            error_type = InvalidInputError if error.errno == errno.EADDRNOTAVAIL else QpunetError
+            raise error_type(f"cannot listen on {address} port {port}: {error.strerror}")
         return port
 
     def reserve_host_port(self, address: str, port: int) -> None:

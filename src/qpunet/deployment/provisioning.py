@@ -1,8 +1,8 @@
 """Creates and updates the contents of a data directory. Nothing here starts a process."""
 
 import contextlib
-import itertools
 import secrets
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,66 +15,58 @@ from qpunet.deployment.administrator_files import (
 )
 from qpunet.deployment.bootstrap import (
     get_bootstrap_directory,
-    list_restored_user_names,
     require_no_ledger,
     require_no_partial_restore,
 )
 from qpunet.deployment.hosts import (
-    adopt_join_secret,
     count_local_hosts,
-    create_first_host,
-    create_joining_host,
     create_local_hosts,
-    read_successor_file,
-    reissue_identity,
+    has_cluster_files,
     replace_local_authority,
-    require_same_cluster,
     require_unused_directory,
-    validate_host,
 )
+from qpunet.deployment.join_files import HostAddress, has_authority_key, read_join_file
 from qpunet.deployment.machine import (
     LOOPBACK_ADDRESS,
     DataDirectory,
     MachineSettings,
 )
-from qpunet.deployment.ports import PORT_COUNT, PortReservations
-from qpunet.deployment.replaced_authorities import (
-    record_replacement,
-    require_latest_restore,
-    retire_if_replaced,
+from qpunet.deployment.member_hosts import (
+    create_first_host,
+    create_joining_host,
+    require_new_or_same_host,
+    validate_declaration,
 )
+from qpunet.deployment.ports import PORT_COUNT, PortReservations
 from qpunet.deployment.temporary_keys import has_temporary_keys
+from qpunet.durable_files import replace_durably
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import AddUser
 from qpunet.ledger.model import hash_token
 from qpunet.network import identity
+from qpunet.network.members import Member
+from qpunet.replication.protocol.membership import SINGLE_HOST
 
 _DEFAULT_HOST_COUNT = 3
 
-_RETIRED_HOST_TIMEOUT_S = 30.0
-"""A replaced host that no restored host calls keeps its ports for 13 s, and then stops."""
 
-
-def _has_join_file(directory: DataDirectory) -> bool:
-    return (directory.path / identity.JOIN_FILE_NAME).exists()
+def upgrade_join_file(directory: DataDirectory) -> None:
+    """Rename the `join.json` of version 0.4 or earlier, which holds the authority's key."""
+    if has_authority_key(path := directory.path / identity.JOIN_FILE_NAME):
+        replace_durably(path, directory.path / identity.AUTHORITY_FILE_NAME)
 
 
 def _add_administrator(directory: DataDirectory) -> list[AddUser]:
     """Return a new ledger's first entries, or none if the directory's cluster exists."""
-    if _has_join_file(directory):
+    if has_cluster_files(directory.path):
         return []
     require_no_ledger(directory.path)
-    name = ADMINISTRATOR_NAME
-    if read_successor_file(directory.path):  # Every former token stays valid.
-        used_names = list_restored_user_names(directory.path)
-        names = (f"{ADMINISTRATOR_NAME}-{number}" for number in itertools.count(2))
-        name = next(name for name in names if name not in used_names)
-    return [AddUser(name, hash_token(ensure_token(directory)), True)]
+    return [AddUser(ADMINISTRATOR_NAME, hash_token(ensure_token(directory)), True)]
 
 
 def _require_no_foreign_files(directory: DataDirectory) -> None:
     """Raise if a directory without a cluster has files where a cluster deletes its own."""
-    if directory.has_foreign_cache() and not _has_join_file(directory):
+    if directory.has_foreign_cache() and not has_cluster_files(directory.path):
         raise InvalidInputError(
             f"{directory.cache_directory} is not empty, and a cluster deletes it at every start; "
             "move it, or use another data directory"
@@ -83,14 +75,19 @@ def _require_no_foreign_files(directory: DataDirectory) -> None:
 
 def require_cluster_or_new_directory(directory: DataDirectory) -> None:
     """Raise if a start would create an empty cluster where another one is expected."""
-    if _has_join_file(directory) or has_temporary_keys(directory):
+    if (marker := directory.path / "replaced-by").exists():  # Written by version 0.3 or 0.4.
+        raise InvalidInputError(
+            f"the restored cluster at {marker.read_text()} has replaced the one in "
+            f"{directory.path}; use a new data directory, or restore its ledger as another cluster"
+        )
+    if has_cluster_files(directory.path) or has_temporary_keys(directory):
         return
     if directory.read_settings():
         if identity.list_identities(directory.path):
             return
         raise InvalidInputError(
-            f"{directory.path} has lost both identity/ and {identity.JOIN_FILE_NAME}; copy "
-            f"another host's {identity.JOIN_FILE_NAME} there, or restore into a new directory"
+            f"{directory.path} has lost both identity/ and its keys; restore into a new directory "
+            f"or, on one of several machines, copy its join file there as {identity.JOIN_FILE_NAME}"
         )
     require_no_partial_restore(directory.path)
     _require_no_foreign_files(directory)
@@ -118,8 +115,8 @@ def read_or_rebuild_settings(directory: DataDirectory) -> MachineSettings | None
             directory.write_settings(settings)
             return settings
     raise InvalidInputError(
-        f"{directory.path} has the {identity.JOIN_FILE_NAME} of a cluster of several machines, but "
-        "no machine.json; repeat `qpunet cluster init` or `qpunet cluster join`"
+        f"{directory.path} has keys of a cluster of several machines, but no machine.json; "
+        "repeat `qpunet cluster init` or `qpunet cluster join`"
     )
 
 
@@ -147,6 +144,8 @@ def provision_standalone(
     settings = directory.read_settings()
     settings = settings or MachineSettings(secrets.token_hex(8), LOOPBACK_ADDRESS, {}, True)
     host_count = count_hosts(directory, host_count)
+    if host_count > 1 and (len(settings.ports) or count_local_hosts(directory.path)) == 1:
+        raise InvalidInputError(f"hosts is {host_count}, but {SINGLE_HOST}")
     for index in range(len(settings.ports), host_count) if settings.ports else ():
         if not (directory.path / "identity" / f"host-{index}").exists():
             require_unused_directory(directory.path / f"host-{index}")
@@ -161,65 +160,52 @@ def provision_standalone(
     if has_temporary_keys(directory) and not is_running:
         if not directory.client_file.exists():
             ensure_token(directory)
-        if not _has_join_file(directory):
+        if not has_cluster_files(directory.path):
             replace_local_authority(directory.path)
     hosts = create_local_hosts(directory.path, host_count, _add_administrator(directory))
     return replace(settings, ports={h.name: port for h, port in zip(hosts, ports, strict=True)})
 
 
-def provision_member(
-    directory: DataDirectory, address: str, port: int, name: str | None, join_file: Path | None
+def _require_usable_member(directory: DataDirectory, member: Member) -> None:
+    """Raise unless `directory` holds `member`, or this machine can run it there."""
+    require_new_or_same_host(directory.path, member)
+    if not directory.read_settings():
+        _require_no_foreign_files(directory)
+        with contextlib.closing(PortReservations()) as reservations:
+            for port in range(member.port - 1, member.port + identity.PORTS_PER_HOST):
+                reservations.require_port(member.address, port)
+
+
+def _write_member_settings(directory: DataDirectory, host: HostAddress) -> None:
+    if not directory.read_settings():
+        ports = {host.member.name: host.member.port - 1}
+        settings = MachineSettings(secrets.token_hex(8), host.client_address, ports, False)
+        directory.write_settings(settings)
+
+
+def provision_first_member(
+    directory: DataDirectory,
+    host: HostAddress,
+    peers: Sequence[HostAddress],
+    keys_directory: Path | None,
 ) -> None:
-    """Make the directory hold the first host of a new cluster, or one that joins by `join_file`.
-
-    The host listens on `port` for clients and on the next three ports for other hosts.
-    """
-    if join_file:
-        require_same_cluster(directory.path, join_file)
-    if settings := directory.read_settings():
-        if (settings.address, [*settings.ports.values()]) == (address, [port]):
-            if name and name not in settings.ports:
-                raise InvalidInputError(
-                    f"--name is {name}, but {directory.path} already holds host "
-                    f"{next(iter(settings.ports))}; remove that with `qpunet cluster leave`, or "
-                    "use a new --data-dir"
-                )
-            if join_file:
-                adopt_join_secret(directory.path, join_file)
-            return
-        raise InvalidInputError(
-            f"{directory.path} already holds a cluster with another address or port; "
-            "start it with `qpunet cluster up`"
-        )
-    validate_host(directory.path, address, port + 1, name)
-    _require_no_foreign_files(directory)
-    is_restored = join_file and identity.read_document(join_file, identity.JoinFile).predecessors
-    timeout_s = _RETIRED_HOST_TIMEOUT_S if is_restored else 0.0
-    with contextlib.closing(PortReservations()) as reservations:
-        for offset in range(1 + identity.PORTS_PER_HOST):
-            reservations.require_port(address, port + offset, timeout_s)
-    if join_file is None:
-        if not (_has_join_file(directory) or get_bootstrap_directory(directory.path).exists()):
-            require_no_ledger(directory.path)
+    """Make the directory hold the first host of a new cluster: see `create_first_host`."""
+    validate_declaration(directory.path, [h.member for h in (host, *peers)], keys_directory)
+    _require_usable_member(directory, host.member)
+    if not (directory.read_settings() or has_cluster_files(directory.path)):
+        require_no_ledger(directory.path)
+        if not get_bootstrap_directory(directory.path).exists():
             move_credentials_aside(directory)
-        entries = _add_administrator(directory)
-        host = create_first_host(directory.path, address, port + 1, name, entries)
-    else:
-        authority = identity.read_document(join_file, identity.JoinFile).authority.certificate
-        if not (_has_join_file(directory) or read_own_client_file(directory, authority)):
-            move_credentials_aside(directory)
-        host = create_joining_host(directory.path, join_file, address, port + 1, name)
-    retire_if_replaced(directory)
-    directory.require_not_retired()
-    require_latest_restore(host.predecessors, directory)
-    record_replacement(host.predecessors, directory)
-    directory.write_settings(
-        MachineSettings(secrets.token_hex(8), address, {host.name: port}, is_standalone=False)
-    )
+    create_first_host(directory.path, host, peers, keys_directory, _add_administrator(directory))
+    _write_member_settings(directory, host)
 
 
-def repair_member(directory: DataDirectory, settings: MachineSettings) -> None:
-    """Issue a new certificate from the join file, if the host has lost its identity."""
-    if not identity.list_identities(directory.path):
-        [(name, port)] = settings.ports.items()
-        reissue_identity(directory.path, settings.address, port + 1, name)
+def provision_joining_member(directory: DataDirectory, path: Path) -> None:
+    """Make the directory hold the host that the join file at `path` admits."""
+    join_file = read_join_file(path)
+    _require_usable_member(directory, join_file.member)
+    is_new = not (has_cluster_files(directory.path) or identity.list_identities(directory.path))
+    if is_new and not read_own_client_file(directory, join_file.ca_certificate):
+        move_credentials_aside(directory)
+    create_joining_host(directory.path, join_file)
+    _write_member_settings(directory, HostAddress(join_file.member, join_file.client_address))

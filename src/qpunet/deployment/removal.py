@@ -17,7 +17,7 @@ from qpunet.deployment.administrator_files import update_client_file
 from qpunet.deployment.machine import DataDirectory, lock_directory
 from qpunet.durable_files import delete_durably, sync_path, write_durably
 from qpunet.errors import InvalidInputError, QpunetError, UnavailableError
-from qpunet.network.identity import JOIN_FILE_NAME, delete_host, load_identity
+from qpunet.network.identity import AUTHORITY_FILE_NAME, JOIN_FILE_NAME, delete_host, load_identity
 
 _MARKER_SUFFIX = ".leaving"
 _REQUEST_FILE_NAME = "removal-requested"
@@ -125,6 +125,7 @@ def finish_removals(directory: DataDirectory) -> None:
             write_durably(directory.left_marker, name.encode())
             directory.stop_watchdog()
             delete_durably(directory.path / JOIN_FILE_NAME)
+            delete_durably(directory.path / AUTHORITY_FILE_NAME)
             delete_durably(directory.status_token_file)
             delete_durably(directory.settings_file)
         identity_directory = directory.path / "identity" / name

@@ -14,6 +14,7 @@ from qpunet.errors import QpunetError
 
 _MARKER_NAME = "temporary-keys"
 _PERMANENT_MARKER_NAME = "permanent-keys"
+_KEY_FILE_NAMES = ("authority.json", "join.json")
 _MARKER_TEXT = b"qpunet reads only the name of this file.\n"  # Some copy tools omit empty files.
 
 
@@ -37,7 +38,7 @@ def choose_key_lifetime(data_directory: Path, has_earlier_output: bool) -> None:
     with contextlib.suppress(OSError), lock_directory(data_directory) as directory:
         if _has_any_entry(directory, _MARKER_NAME, _PERMANENT_MARKER_NAME):
             return
-        is_new = not _has_any_entry(directory, "machine.json", "join.json", "founding-ledger*")
+        is_new = not _has_any_entry(directory, "machine.json", *_KEY_FILE_NAMES, "founding-*")
         was_attached = directory.users_file.exists() and not directory.get_watchdog_pid()
         if is_new or (has_earlier_output and was_attached):
             enable_temporary_keys(data_directory)
@@ -59,8 +60,9 @@ def has_temporary_keys(directory: DataDirectory) -> bool:
 
 
 def _list_secret_files(directory: DataDirectory) -> list[Path]:
-    paths = [directory.client_file, directory.token_file, directory.path / "join.json"]
-    return [*paths, *directory.path.glob("identity/*/key.pem")]
+    key_files = [directory.path / name for name in _KEY_FILE_NAMES]
+    host_keys = directory.path.glob("identity/*/key.pem")
+    return [directory.client_file, directory.token_file, *key_files, *host_keys]
 
 
 def delete_temporary_keys(directory: DataDirectory) -> None:

@@ -199,9 +199,12 @@ class WorkerEndpoint:
         credential = self._host.state.worker_credentials.get(token_hash)
         state = credential.get_state(time.time()) if credential else "unknown to this cluster"
         if credential is None or state != "valid":
-            raise RefusalError(
-                f"the worker file is {state}; `qpunet cluster worker-file` writes a new one"
+            remedy = (
+                "`qpunet cluster enable-worker-file` enables it"
+                if state == "disabled"
+                else "`qpunet cluster worker-file` writes a new one"
             )
+            raise RefusalError(f"the worker file is {state}; {remedy}")
         return credential
 
     def _send_error_reply(self, writer: asyncio.StreamWriter, error: Exception) -> None:

@@ -144,7 +144,7 @@ class LedgerState:
 
     def includes(self, position: Position) -> bool:
         """Return whether `position` is in this state's history, as opposed to later or a
-        split-brain host's."""
+        rolled-back host's."""
         if position.epoch >= self.position.epoch:
             return position <= self.position
         if (last_index := self.epoch_ends.get(str(position.epoch))) is not None:

@@ -1,17 +1,15 @@
 """A host's identity on disk.
 
 DATA_DIRECTORY/
-  join.json            the CA with its key, and hosts to contact: the secret needed to join
-  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json, revoked.*,
-                       and chain.pem if the cluster has a `Predecessor`
+  authority.json       in a cluster of one machine: its `AuthorityFile`
+  join.json            in a cluster of several machines: the `JoinFile` of this machine's host
+  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json, revoked.*
   <name>/              the host's state, which it can rebuild from the other hosts
   <name>.fork-<position>/   a backup of a ledger with records that the cluster's lacks
 """
 
 import fcntl
-import os
 import shutil
-from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO, TypeVar
@@ -29,59 +27,51 @@ from qpunet.network.tls import (
 Document = TypeVar("Document")
 
 JOIN_FILE_NAME = "join.json"
-_JOIN_FILE_VERSION = 2
+AUTHORITY_FILE_NAME = "authority.json"
 _MEMBERSHIP_FILE_NAME = "membership.json"
 PORTS_PER_HOST = 3
 """The agents' RPC port, then etcd's client and peer ports."""
 
 
-class Predecessor(msgspec.Struct, frozen=True):
-    """A cluster that a restore has replaced, and whose client files stay valid.
+class AuthorityFile(msgspec.Struct, frozen=True):
+    """The certificate authority with its key. Versions 1 and 2 were named `join.json`.
 
     Attributes:
-        cross_certificate: the next cluster's authority, signed by this one's.
-    """
-
-    ca_certificate: str
-    cross_certificate: str
-    members: tuple[Member, ...]
-
-
-class JoinFile(msgspec.Struct, frozen=True):
-    """What a host needs to join a cluster, and a restore to replace one.
-
-    Attributes:
-        join_secret: admits new hosts until the ledger has over `revocation_count` revoked
-            certificates. It is None until the first removal.
-        revoked_tokens: the hashes of revoked users' and worker files' tokens.
+        seeds: the hosts of a cluster of one machine.
     """
 
     authority: KeyPair
     seeds: list[Member]
-    predecessors: tuple[Predecessor, ...] = ()
-    join_secret: str | None = None
-    revocation_count: int = 0
-    revoked_tokens: frozenset[str] = frozenset()
-    version: int = _JOIN_FILE_VERSION
+    version: int = 3
 
-    def add_seeds(self, members: Iterable[Member]) -> "JoinFile":
-        """Return a copy where `members` are seeds. A reused name keeps its former address too."""
-        seeds = {(seed.name, seed.address, seed.port): seed for seed in [*self.seeds, *members]}
-        return msgspec.structs.replace(self, seeds=list(seeds.values()))
+
+class JoinFile(msgspec.Struct, frozen=True):
+    """Admits the one host `member`, whose key and certificate are `key_pair`.
+
+    Attributes:
+        client_address: the address of `member` as the operator gave it, perhaps a DNS name.
+        seeds: the hosts that it asks to join the cluster.
+    """
+
+    member: Member
+    client_address: str
+    ca_certificate: str
+    key_pair: KeyPair
+    seeds: list[Member]
+    version: int = 3
 
 
 class HostFile(msgspec.Struct, frozen=True):
     member: Member
     seeds: list[Member]
-    predecessors: tuple[Predecessor, ...] = ()
-    version: int = 1
+    version: int = 2
 
 
 class KnownMembership(msgspec.Struct, frozen=True):
     """The members at the durable ledger `index` at which a host last saw them change.
 
     It is kept apart from the host's state. A state from before a change has a former membership,
-    in which the host may be a majority by itself, so no other host could tell it that it is old.
+    whose majority need not include any host that could tell it that it is old.
     """
 
     index: int = 0
@@ -95,7 +85,6 @@ class HostIdentity:
 
     Attributes:
         seeds: the hosts that it asks to join the cluster while its replica is empty.
-        predecessors: the latest first.
     """
 
     data_directory: Path
@@ -103,7 +92,6 @@ class HostIdentity:
     address: str
     port: int
     seeds: tuple[Member, ...] = ()
-    predecessors: tuple[Predecessor, ...] = ()
 
     @property
     def member(self) -> Member:
@@ -133,12 +121,12 @@ class HostIdentity:
 
     @property
     def chain_path(self) -> Path:
-        """The certificates for clients. Between hosts, the chain would admit replaced ones."""
-        path = self.credentials.certificate_path
-        return path.with_name("chain.pem") if self.predecessors else path
+        """The certificates for clients. A restore by version 0.3 or 0.4 may have left a chain."""
+        path = self.identity_directory / "chain.pem"
+        return path if path.exists() else self.credentials.certificate_path
 
-    def get_split_brain_directory(self, position_token: str) -> Path:
-        """Return the directory for the backup of a split brain that ended at `position`."""
+    def get_fork_directory(self, position_token: str) -> Path:
+        """Return the directory for the backup of a fork that ended at `position_token`."""
         return self.data_directory / f"{self.name}.fork-{position_token}"
 
 
@@ -157,9 +145,7 @@ def load_identity(data_directory: Path, name: str) -> HostIdentity:
     """Return the identity of host `name`."""
     host = read_document(data_directory / "identity" / name / "host.json", HostFile)
     address, port = host.member.address, host.member.port
-    return HostIdentity(
-        data_directory.absolute(), name, address, port, tuple(host.seeds), host.predecessors
-    )
+    return HostIdentity(data_directory.absolute(), name, address, port, tuple(host.seeds))
 
 
 def list_identities(data_directory: Path) -> list[HostIdentity]:
@@ -197,23 +183,3 @@ def read_known_membership(host: HostIdentity) -> KnownMembership:
 def write_known_membership(host: HostIdentity, membership: KnownMembership) -> None:
     """Store `membership` beside the host's identity."""
     write_document(host.identity_directory / _MEMBERSHIP_FILE_NAME, membership)
-
-
-def update_join_file(data_directory: Path, update: Callable[[JoinFile], JoinFile]) -> JoinFile:
-    """Apply `update` to the join file, which all hosts of `data_directory` share, and return it."""
-    path = data_directory / JOIN_FILE_NAME
-    descriptor = os.open(data_directory / "identity", os.O_RDONLY)
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        stored = read_document(path, JoinFile)
-        if (updated := update(stored)) != stored:
-            write_document(path, msgspec.structs.replace(updated, version=_JOIN_FILE_VERSION))
-        return updated
-    finally:
-        fcntl.flock(descriptor, fcntl.LOCK_UN)
-        os.close(descriptor)
-
-
-def update_seeds(host: HostIdentity, members: list[Member]) -> None:
-    """Store the current `members` in the join file, so that it outlives the initial members."""
-    update_join_file(host.data_directory, lambda join_file: join_file.add_seeds(members))

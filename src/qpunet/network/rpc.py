@@ -3,12 +3,11 @@
 import asyncio
 import itertools
 import logging
-import ssl
 import time
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import suppress
-from typing import Any, Protocol
+from typing import Any
 
 import msgspec
 
@@ -22,7 +21,7 @@ from qpunet.network.streams import MessageStream
 from qpunet.network.tls import get_server_name
 from qpunet.resource_limits import HANDSHAKE_FILE_FRACTION
 
-_PROTOCOL = "qpunet/4"
+_PROTOCOL = "qpunet/5"
 _REVOKED_LABEL = "RevokedCertificate"
 _CONNECT_TIMEOUT_S = 2.0
 _MAX_UNRESPONSIVE_S = 2.0
@@ -30,26 +29,12 @@ _MAX_UNRESPONSIVE_S = 2.0
 _logger = logging.getLogger(__name__)
 
 
-class EpochFence(Protocol):
-    """Lets every request tell its receiver of the caller's epoch."""
-
-    def get_epoch(self) -> int:
-        """Return the epoch to send with a request."""
-
-    async def observe_epoch(self, epoch: int) -> None:
-        """Return once a request that came with `epoch` may be served."""
-
-
 class _Frame(msgspec.Struct, array_like=True):
-    """`label` is the method's name in a request, and the error's class name or "" in a response.
-
-    `epoch` is the caller's, in a request.
-    """
+    """`label` is the method's name in a request, and the error's class name or "" in a response."""
 
     call_id: int
     label: str
     body: msgspec.Raw
-    epoch: int = 0
 
 
 _FRAME_DECODER = msgspec.msgpack.Decoder(_Frame)
@@ -85,11 +70,11 @@ class _Connection:
                 if not future.done():
                     future.set_result(None)
 
-    async def call(self, method_name: str, request: object, epoch: int) -> _Frame | None:
+    async def call(self, method_name: str, request: object) -> _Frame | None:
         if self.stream.writer.is_closing():
             return None
         call_id = next(self._call_ids)
-        self._sent_bytes[method_name] += self.stream.send((call_id, method_name, request, epoch))
+        self._sent_bytes[method_name] += self.stream.send((call_id, method_name, request))
         unanswered_since = self._unanswered_since = self._unanswered_since or time.monotonic()
         self._responses[call_id] = asyncio.get_running_loop().create_future()
         try:
@@ -110,16 +95,13 @@ class RpcEndpoint:
         sent_bytes: of requests and successful responses, by method name, without TLS framing.
         is_revoked: says whether to refuse calls from and to the certificate with a serial number.
         is_refused: a peer has refused this endpoint's certificate as revoked.
-        untrusted_peers: those whose certificate failed verification at the last connection attempt.
         handle_disconnection: called when a peer has closed its connection to this endpoint.
     """
 
-    def __init__(self, identity: HostIdentity, fence: EpochFence | None = None) -> None:
-        self._fence = fence
+    def __init__(self, identity: HostIdentity) -> None:
         self.sent_bytes: Counter[str] = Counter()
         self.is_revoked: Callable[[str], bool] = lambda _: False
         self.is_refused = False
-        self.untrusted_peers: set[Member] = set()
         self.handle_disconnection: Callable[[], object] = lambda: None
         self._identity = identity
         self._client_context = identity.credentials.create_context(is_server=False)
@@ -172,16 +154,14 @@ class RpcEndpoint:
             stream.close()
 
     async def _serve_frame(self, frame: _Frame, stream: MessageStream) -> None:
-        reply = await self.serve_call(frame.label, frame.body, frame.epoch)
+        reply = await self.serve_call(frame.label, frame.body)
         byte_count = stream.send((frame.call_id, reply.error_name, reply.body))
         if not reply.error_name:
             self.sent_bytes[frame.label] += byte_count
 
-    async def serve_call(self, method_name: str, body: msgspec.Raw, epoch: int = 0) -> RpcReply:
-        """Run the handler of `method_name` on the encoded request `body` of a caller in `epoch`."""
+    async def serve_call(self, method_name: str, body: msgspec.Raw) -> RpcReply:
+        """Run the handler of `method_name` on the encoded request `body`."""
         try:
-            if self._fence:
-                await self._fence.observe_epoch(epoch)
             error_name, response = "", await self._invoke_handler(method_name, body)
         except UnavailableError as error:
             error_name, response = type(error).__name__, str(error)
@@ -210,13 +190,8 @@ class RpcEndpoint:
                     server_hostname=get_server_name(peer.name),
                     local_addr=(self._identity.address, 0),
                 )
-        except ssl.SSLCertVerificationError as error:
-            self.untrusted_peers.add(peer)
-            return error
         except OSError as error:
-            self.untrusted_peers.discard(peer)
             return error
-        self.untrusted_peers.discard(peer)
         connection = _Connection(MessageStream(reader, writer), self.sent_bytes)
         connection.stream.send((0, _PROTOCOL, None))
         self._tasks.start(connection.receive_responses())
@@ -244,16 +219,11 @@ class RpcEndpoint:
         method: Method[Request, Response],
         request: Request,
         timeout: float,
-        *,
-        is_remote: bool = False,
     ) -> Response:
-        """Call `method` on `peer` once. Every failure raises `UnavailableError`.
-
-        With `is_remote`, `peer` is another host even if it has this host's name.
-        """
+        """Call `method` on `peer` once. Every failure raises `UnavailableError`."""
         try:
             async with asyncio.timeout(timeout):
-                if self._listener and peer.name == self._identity.name and not is_remote:
+                if self._listener and peer.name == self._identity.name:
                     response: Response = await self._invoke_handler(method.name, request)
                     return response
                 connection = await self._get_connection(peer)
@@ -262,9 +232,7 @@ class RpcEndpoint:
                     raise UnavailableError(
                         f"host {peer.name} has revoked certificate {connection.peer_serial}"
                     )
-                frame = await connection.call(
-                    method.name, request, self._fence.get_epoch() if self._fence else 0
-                )
+                frame = await connection.call(method.name, request)
         except TimeoutError:
             message = f"host {peer.name} did not answer {method.name} within {timeout:.3g} s"
             raise UnavailableError(message) from None

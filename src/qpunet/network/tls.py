@@ -51,9 +51,8 @@ class Credentials:
     crl_path: Path
 
     def read_serial(self) -> str:
-        """Return the serial number of this host's certificate, in whole hexadecimal bytes."""
-        serial = x509.load_pem_x509_certificate(self.certificate_path.read_bytes()).serial_number
-        return serial.to_bytes((serial.bit_length() + 7) // 8).hex().upper()
+        """Return the serial number of this host's certificate."""
+        return read_serial(self.certificate_path.read_text())
 
     def read_revoked_serials(self) -> frozenset[str]:
         """Return what `write_revoked_serials` last stored."""
@@ -144,22 +143,15 @@ def _create_key_pair(
     return KeyPair(certificate, key_text.decode())
 
 
+def read_serial(certificate: str) -> str:
+    """Return the serial number of the PEM text `certificate`, in whole hexadecimal bytes."""
+    serial = x509.load_pem_x509_certificate(certificate.encode()).serial_number
+    return serial.to_bytes((serial.bit_length() + 7) // 8).hex().upper()
+
+
 def create_authority() -> KeyPair:
-    """Return a new certificate authority. Its name is unique, as a chain of authorities needs."""
+    """Return a new certificate authority."""
     return _create_key_pair(_build_name(f"qpunet cluster CA {secrets.token_hex(4)}"), None, [])
-
-
-def cross_sign_authority(ca_certificate: str, signer: KeyPair) -> str:
-    """Return a certificate through which whoever trusts `signer` also trusts `ca_certificate`."""
-    authority = x509.load_pem_x509_certificate(ca_certificate.encode())
-    issuer, issuer_key = _read_subject(signer), _load_key(signer.key.encode())
-    return _sign_certificate(authority.subject, authority.public_key(), issuer, issuer_key, [])
-
-
-def read_key_id(certificate: str) -> str:
-    """Return the hexadecimal identifier of the public key, which cross-signing keeps."""
-    public_key = x509.load_pem_x509_certificate(certificate.encode()).public_key()
-    return x509.SubjectKeyIdentifier.from_public_key(public_key).digest.hex()
 
 
 def issue_host_certificate(

@@ -27,7 +27,6 @@ from qpunet.replication.etcd.member import EtcdMember
 from qpunet.replication.file_transfer import FileTransfer
 from qpunet.replication.high_water_mark import HighWaterMark
 from qpunet.replication.leader_calls import LeaderCalls
-from qpunet.replication.membership_record import read_membership_record
 from qpunet.replication.protocol import events, instructions
 from qpunet.replication.protocol.etcd_layout import get_client_url
 from qpunet.replication.protocol.host_state import HostSettings
@@ -63,13 +62,9 @@ class Driver:
         self.subscribers: list[Subscriber] = []
         self.join_refusal: str | None = None
         self.unreachable_term: Position | None = None
-        self.rpc = RpcEndpoint(identity, fence=self)
+        self.rpc = RpcEndpoint(identity)
         self.replica = Replica(identity.ledger_directory)
-        self.replica.save_fork = partial(
-            self._save_fork,
-            "the cluster continued without this host's last records, which it may have "
-            "acknowledged before a `cluster recover`",
-        )
+        self.replica.save_fork = self._save_fork
         self.replica.handle_reload = partial(self._notify_subscribers, None)
         self.disk = DiskMonitor(identity.ledger_directory, settings.min_free_bytes)
         self.blobs = BlobStore(
@@ -80,7 +75,6 @@ class Driver:
         self.etcd = EtcdMember(identity, etcd_path)
         self.mark = HighWaterMark(identity)
         self.mark.record_membership(read_known_membership(identity).index)
-        self.mark.record_membership(read_membership_record(identity))
         host_settings = HostSettings(
             identity.member,
             self.mark.membership_index,
@@ -132,30 +126,19 @@ class Driver:
         """The leader, or the coordinator of a new epoch, if this host has heard from it lately."""
         return self.machine.host.get_leader(time.monotonic())
 
-    def get_epoch(self) -> int:
-        """Return the epoch to send with a request."""
-        return self.machine.host.promised_epoch
-
-    async def observe_epoch(self, epoch: int) -> None:
-        """If a caller's `epoch` shows that this host is a split brain, return once it is fenced."""
-        if self.machine.split_brain_guard.needs_fence(epoch):
-            await self.send_request(events.OBSERVE_EPOCH, None, epoch)
-
     def send_event(self, event: events.Event) -> None:
         """Queue `event`. The events of one loop iteration are handled together."""
         if not self._events:
             asyncio.get_running_loop().call_soon(self._handle_events)
         self._events.append(event)
 
-    async def send_request(
-        self, method: Method[Request, Response], request: Request, caller_epoch: int = 0
-    ) -> Response:
+    async def send_request(self, method: Method[Request, Response], request: Request) -> Response:
         """Return the state machine's response to `request`, or raise its error."""
         if self._is_closed:
             raise self._create_stopped_error()
         request_id = next(self._request_ids)
         future = self._responses[request_id] = asyncio.get_running_loop().create_future()
-        self.send_event(events.RequestReceived(request_id, method, request, caller_epoch))
+        self.send_event(events.RequestReceived(request_id, method, request))
         response: Response | Exception = await future
         if isinstance(response, Exception):
             raise response
@@ -276,11 +259,6 @@ class Driver:
             case instructions.InstallSnapshot(name, epoch):
                 await self.replica.install_snapshot(self.transfer.get_snapshot_path(name), epoch)
                 self.blobs.forget_deleted_files()
-            case instructions.SaveSplitBrain():
-                await self._save_fork(
-                    "this host's disk was from before other voters joined, so whatever it "
-                    "acknowledged since then is not in the cluster's ledger"
-                )
             case instructions.ProbeDisk():
                 probe = self.tasks.start_once("probe disk", self.disk.probe)
                 await asyncio.wait([probe], timeout=LEADER_TIMEOUT_S)
@@ -320,8 +298,12 @@ class Driver:
             except Exception:
                 _logger.exception("subscriber %r failed", subscriber)
 
-    async def _save_fork(self, cause: str) -> None:
-        target = self._identity.get_split_brain_directory(str(self.replica.head.position))
+    async def _save_fork(self) -> None:
+        cause = (
+            "the cluster continued without this host's last records, which it may have "
+            "acknowledged before a `cluster recover`"
+        )
+        target = self._identity.get_fork_directory(str(self.replica.head.position))
         if not target.exists():
             try:
                 await save_replica(self.replica, self.blobs, target)

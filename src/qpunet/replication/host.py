@@ -17,22 +17,20 @@ from qpunet.ledger.entries import (
     CommitResults,
     Entry,
     Outcome,
+    RegisterCertificate,
     RequestEntry,
     SetMembers,
     SubmitSweep,
 )
 from qpunet.ledger.model import Position
-from qpunet.ledger.records import Record
 from qpunet.ledger.state import LedgerState
 from qpunet.network.concurrency import run_first
 from qpunet.network.identity import HostIdentity, lock_identity
-from qpunet.network.members import Member
 from qpunet.network.methods import Method, PeerStoppedError, Request, Response
 from qpunet.replication.driver import Driver, Subscriber
 from qpunet.replication.enrollment import Enrollment
 from qpunet.replication.etcd.binary import DEGRADED
 from qpunet.replication.file_transfer import TIMEOUT_PER_BLOB_S
-from qpunet.replication.join_file import JoinFileUpdater
 from qpunet.replication.leader_monitor import monitor_leader
 from qpunet.replication.protocol import events, messages, peer_confirmation
 from qpunet.replication.protocol.host_state import STALLED_DISK, UNWRITABLE_DISK
@@ -82,7 +80,6 @@ class LedgerHost:
         driver = self._driver = Driver(identity, etcd_path, self._settings)
         self._enrollment = Enrollment(driver, identity)
         self._revocations = Revocations(driver, identity)
-        self._join_file = JoinFileUpdater(driver.replica, identity)
         self._host_state = driver.machine.host
         self._election = driver.machine.election
         self._changed = driver.changed
@@ -107,13 +104,9 @@ class LedgerHost:
             driver.disk.probe_periodically,
             lambda: monitor_leader(driver),
             self._enrollment.join_cluster,
-            self._enrollment.record_seeds,
             self._enrollment.record_membership,
-            self._join_file.run_periodically,
         ):
             driver.tasks.start(loop())
-        if self._settings.keeps_membership_record:
-            driver.tasks.start(self._enrollment.export_membership())
 
     async def stop(self) -> None:
         """Stop replicating, and end the etcd process."""
@@ -124,11 +117,6 @@ class LedgerHost:
     def state(self) -> LedgerState:
         """The majority-durable state. It may be old: call `synchronize` before a client's read."""
         return self._driver.replica.state
-
-    @property
-    def pending_records(self) -> tuple[Record, ...]:
-        """The log after `state`. After a restart it can include acknowledged records."""
-        return tuple(self._driver.replica.pending)
 
     @property
     def leader_name(self) -> str | None:
@@ -169,11 +157,6 @@ class LedgerHost:
     def sent_bytes(self) -> Mapping[str, int]:
         """The bytes that this host has sent to other hosts, by method name."""
         return self._driver.rpc.sent_bytes
-
-    @property
-    def untrusted_peers(self) -> frozenset[Member]:
-        """The members at whose addresses this host's calls have found another certificate."""
-        return frozenset(self._driver.rpc.untrusted_peers)
 
     def get_status(self) -> HostStatus:
         """Return this host's view, without asking any other host."""
@@ -422,11 +405,10 @@ class LedgerHost:
             raise UnavailableError(f"the blob does not have the digest {digest:.64}")
 
     async def _serve_change_member(self, change: MemberChange) -> Outcome:
-        if change.action == "join":
-            await self._confirm_with_leader()  # An older state may lack the last removal.
-            if reason := await self._join_file.check_join(change):
-                return Outcome("rejected", reason)
-        return await self.change_member(msgspec.structs.replace(change, join_secret=None))
+        outcome = await self.change_member(change)
+        if change.certificate_serial and outcome.status != "rejected":
+            await self.append(RegisterCertificate(change.member.name, change.certificate_serial))
+        return outcome
 
     async def change_member(self, change: MemberChange, timeout: float = 10) -> Outcome:
         """Join, drain, resume or remove a host."""

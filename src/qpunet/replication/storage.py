@@ -34,14 +34,11 @@ class StorageSettings:
         blob_retention_s: how long an unreferenced blob stays, for a pending entry or a slow host.
         log_retention_s: how long the log is kept for a host that makes no progress. After that the
             host needs a snapshot.
-        keeps_membership_record: see `membership_record`. A directory that holds a whole cluster
-            needs none: an older copy of it leaves no other host behind.
     """
 
     min_free_bytes: int = 256 << 20
     blob_retention_s: float = 30.0
     log_retention_s: float = 120.0
-    keeps_membership_record: bool = True
 
 
 class DiskMonitor:

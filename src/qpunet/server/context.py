@@ -10,7 +10,6 @@ from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 
 from qpunet.deployment.agent import Agent
 from qpunet.deployment.client_file import POSITION_HEADER
-from qpunet.deployment.generations_header import GENERATIONS_HEADER
 from qpunet.errors import UnavailableError
 from qpunet.ledger.entries import UNKNOWN_CALLER
 from qpunet.ledger.model import Position, User
@@ -53,13 +52,13 @@ _Token = Annotated[str, Depends(_get_token)]
 def _identify_user(request: Request, agent: Agent, token: str) -> User:
     if (user := agent.host.state.authenticate(token)) is None:
         raise reject_token(UNKNOWN_CALLER)
+    if user.is_disabled:
+        raise reject_token(
+            f"the token of {user.name} is disabled since the cluster was restored; an "
+            f"administrator enables it with `qpunet user enable {user.name}`"
+        )
     request.state.user_name = user.name
     return user
-
-
-def _require_current_cluster(request: Request) -> None:
-    if header := request.headers.get(GENERATIONS_HEADER):
-        request.app.state.generation_check.require_current_cluster(header)
 
 
 async def _authenticate_user(
@@ -70,7 +69,6 @@ async def _authenticate_user(
     A host that repairs its replica starts again from an older state, which no read may return.
     """
     await agent.host.synchronize(minimum := Position.parse(position))
-    _require_current_cluster(request)
     request.state.checked_position = minimum
     request.state.open_request.needs_ledger = request.method != "GET"
     state = agent.host.state
@@ -87,7 +85,6 @@ async def _authenticate_without_position(
     request: Request, agent: AgentDependency, token: _Token
 ) -> User:
     await agent.host.synchronize()
-    _require_current_cluster(request)
     return _identify_user(request, agent, token)
 
 

@@ -13,12 +13,10 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from qpunet.deployment.agent import Agent
 from qpunet.deployment.client_file import POSITION_HEADER
-from qpunet.deployment.generations_header import GENERATIONS_HEADER
 from qpunet.network.listener import Listener
 from qpunet.resource_limits import CLIENT_FILE_FRACTION
 from qpunet.server.admission import Admission
 from qpunet.server.app import create_app
-from qpunet.server.generation_check import GenerationCheck
 from qpunet.server.http_connection import HttpConnection
 from qpunet.server.metrics import Metrics
 
@@ -49,13 +47,10 @@ async def _send_or_abort(scope: Scope, send: Send, message: Message) -> None:
 class _ReplyMiddleware:
     """Adds the ledger position to a reply, records the request, and splits a large body."""
 
-    def __init__(
-        self, app: ASGIApp, agent: Agent, metrics: Metrics, generation_check: GenerationCheck
-    ) -> None:
+    def __init__(self, app: ASGIApp, agent: Agent, metrics: Metrics) -> None:
         self._app = app
         self._agent = agent
         self._metrics = metrics
-        self._generation_check = generation_check
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         started_at = time.monotonic()
@@ -67,8 +62,6 @@ class _ReplyMiddleware:
                 state, checked = self._agent.host.state, scope["state"].get("checked_position")
                 if checked is not None and state.includes_client_position(checked):
                     headers[POSITION_HEADER] = str(state.client_position)
-                if self._agent.settings.uses_tls:
-                    headers[GENERATIONS_HEADER] = self._generation_check.format_header()
                 headers["X-Content-Type-Options"] = "nosniff"
                 self._record_request(scope, message["status"], time.monotonic() - started_at)
             # Encrypting a whole batch of samples at once would block the event loop.
@@ -101,10 +94,9 @@ async def serve_http(agent: Agent) -> None:
     settings, name = agent.settings, agent.host.name
     credentials = agent.identity.credentials if settings.uses_tls else None
     app = create_app(agent)
-    app.state.generation_check = GenerationCheck(agent)
     admission = Admission(app, agent.host, settings.options.request_rate)
     config = uvicorn.Config(
-        _ReplyMiddleware(admission, agent, app.state.metrics, app.state.generation_check),
+        _ReplyMiddleware(admission, agent, app.state.metrics),
         lifespan="off",
         ws="none",
         log_config=None,

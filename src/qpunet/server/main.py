@@ -25,26 +25,19 @@ _logger = logging.getLogger("qpunet.server.main")
 
 async def _run_agent(directory: DataDirectory, name: str) -> None:
     await start_task_server_early("qpunet.server.subprocess_main", directory.cache_directory)
-    from qpunet.deployment import retirement
     from qpunet.deployment.agent import Agent
     from qpunet.deployment.join_refusals import monitor_join_refusals
-    from qpunet.deployment.successor_monitor import SuccessorMonitor
-    from qpunet.deployment.token_revocations import export_revocations
     from qpunet.server.http_server import serve_http
 
     gc.freeze()
 
     async def serve_clients() -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(retirement.retire_predecessors(agent.host, agent.identity))
-            tasks.create_task(export_revocations(agent.host, agent.identity))
             if not agent.settings.is_standalone:
                 tasks.create_task(monitor_join_refusals(agent))
-            await successor_monitor.serve_until_retired(lambda: serve_http(agent))
+            await serve_http(agent)
 
-    retirement.require_not_retired(directory.path)
     agent = Agent(directory, name)
-    successor_monitor = SuccessorMonitor(agent, directory)
     task = asyncio.create_task(agent.serve(serve_clients))
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     with contextlib.suppress(asyncio.CancelledError):

@@ -214,7 +214,13 @@ class NewAccount(Account):
     token: Token | None = None
 
 
+class ListedAccount(Account):
+    """A user. After a restore, `is_disabled` is true until an administrator enables the token."""
+
+    is_disabled: bool
+
+
 class AccountList(BaseModel):
     """The users whose token is not revoked."""
 
-    users: list[Account]
+    users: list[ListedAccount]

@@ -4,8 +4,7 @@ import secrets
 
 from fastapi import APIRouter, HTTPException, Request, status
 
-from qpunet.deployment.token_revocations import flush_revocations
-from qpunet.ledger.entries import UNKNOWN_USER, AddUser, RevokeUser
+from qpunet.ledger.entries import UNKNOWN_USER, AddUser, RevokeUser, SetTokensDisabled
 from qpunet.ledger.model import User, hash_token
 from qpunet.server import models
 from qpunet.server.bodies import describe_body, read_body
@@ -21,9 +20,13 @@ router = APIRouter(prefix="/v1/users", tags=["users"], dependencies=[require_adm
 @router.get("")
 async def list_users(agent: AgentDependency) -> models.AccountList:
     """List the users whose token is not revoked."""
-    users = agent.host.state.list_users()
     return models.AccountList(
-        users=[models.Account(name=u.name, is_administrator=u.is_administrator) for u in users]
+        users=[
+            models.ListedAccount(
+                name=user.name, is_administrator=user.is_administrator, is_disabled=user.is_disabled
+            )
+            for user in agent.host.state.list_users()
+        ]
     )
 
 
@@ -58,4 +61,12 @@ async def revoke_user(agent: AgentDependency, changes: ChangesDependency, name: 
         raise HTTPException(status.HTTP_404_NOT_FOUND, f"no user has name {format_value(name)}")
     if outcome.status == "rejected":
         raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
-    await flush_revocations(agent.host, agent.identity)
+
+
+@router.post("/{name}/enable", status_code=status.HTTP_204_NO_CONTENT)
+async def enable_user(agent: AgentDependency, changes: ChangesDependency, name: str) -> None:
+    """Enable a user's token, which a restore has disabled."""
+    hashes = [user.token_hash for user in agent.host.state.list_users() if user.name == name]
+    if not hashes:
+        raise HTTPException(status.HTTP_404_NOT_FOUND, f"no user has name {format_value(name)}")
+    await changes.append(SetTokensDisabled(hashes, is_disabled=False))

@@ -9,8 +9,7 @@ from pydantic import BaseModel, Field, StrictFloat
 
 from qpunet.deployment.agent import Agent
 from qpunet.deployment.machine import format_endpoint
-from qpunet.deployment.token_revocations import flush_revocations
-from qpunet.ledger.entries import AddWorkerCredential, RevokeWorkerCredential
+from qpunet.ledger.entries import AddWorkerCredential, RevokeWorkerCredential, SetTokensDisabled
 from qpunet.ledger.model import hash_token
 from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.server.bodies import describe_body, read_body
@@ -36,7 +35,10 @@ class WorkerFileRequest(FrozenModel):
 
 
 class WorkerFileSummary(BaseModel):
-    """A worker file, whose `state` is `valid`, `expired` or `revoked`. Times are Unix times."""
+    """A worker file. Times are Unix times.
+
+    Its `state` is `valid`, `expired`, `revoked` or, after a restore, `disabled`.
+    """
 
     id: str
     state: str
@@ -114,15 +116,28 @@ async def create_worker_file(
     return NewWorkerFile(**summary.model_dump(), content=worker_file.format_toml())
 
 
+def _get_credential(agent: Agent, worker_file_id: str) -> WorkerCredential:
+    for credential in agent.host.state.worker_credentials.rows.values():
+        if credential.id == worker_file_id:
+            return credential
+    detail = f"no worker file has ID {format_value(worker_file_id)}"
+    raise HTTPException(status.HTTP_404_NOT_FOUND, detail)
+
+
 @router.delete("/{worker_file_id}", status_code=status.HTTP_204_NO_CONTENT)
 async def revoke_worker_file(
     agent: AgentDependency, changes: ChangesDependency, worker_file_id: str
 ) -> None:
     """Revoke a worker file. Its workers lose their leases and exit."""
-    for credential in agent.host.state.worker_credentials.rows.values():
-        if credential.id == worker_file_id:
-            await changes.append(RevokeWorkerCredential(credential.token_hash))
-            await flush_revocations(agent.host, agent.identity)
-            return
-    detail = f"no worker file has ID {format_value(worker_file_id)}"
-    raise HTTPException(status.HTTP_404_NOT_FOUND, detail)
+    await changes.append(RevokeWorkerCredential(_get_credential(agent, worker_file_id).token_hash))
+
+
+@router.post("/{worker_file_id}/enable", status_code=status.HTTP_204_NO_CONTENT)
+async def enable_worker_file(
+    agent: AgentDependency, changes: ChangesDependency, worker_file_id: str
+) -> None:
+    """Enable a worker file, which a restore has disabled."""
+    credential = _get_credential(agent, worker_file_id)
+    if (state := credential.get_state(time.time())) in ("expired", "revoked"):
+        raise HTTPException(status.HTTP_409_CONFLICT, f"worker file {credential.id} is {state}")
+    await changes.append(SetTokensDisabled([credential.token_hash], is_disabled=False))

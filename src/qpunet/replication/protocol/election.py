@@ -12,11 +12,10 @@ from qpunet.replication.protocol import instructions, messages
 from qpunet.replication.protocol.epochs import EpochCoordinator
 from qpunet.replication.protocol.errors import EtcdUnavailableError
 from qpunet.replication.protocol.etcd_layout import get_etcd_size, list_etcd_hosts
-from qpunet.replication.protocol.generations import is_obsolete_sole_voter, matches_generation
 from qpunet.replication.protocol.host_state import UNWRITABLE_DISK, HostState
 from qpunet.replication.protocol.leader import Leader
 from qpunet.replication.protocol.log_writer import LogWriter
-from qpunet.replication.protocol.membership import Membership
+from qpunet.replication.protocol.membership import REMOVED, Membership
 from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     POLL_TIMEOUT_S,
@@ -109,7 +108,7 @@ class Election:
     async def run_elections(self) -> None:
         """Take part in elections until cancelled."""
         if len(self._replica.members) == 1:
-            # The disk may date from before other hosts joined. Their leader would call meanwhile.
+            # See `require_known_caller`. The other hosts' leader would call meanwhile.
             await self._runner.sleep(LEADER_TIMEOUT_S / 2)
         while True:
             voters = sorted(list_voters(self._replica.members), key=lambda voter: voter.name)
@@ -152,9 +151,8 @@ class Election:
     def _require_leaderless_majority(self, poll: Poll) -> None:
         """Raise unless a majority lacks a leader, so that a cut-off host deposes nobody."""
         if self._host.health.is_revoked:
-            raise UnavailableError(
-                "this host is not a voting member of the cluster: its certificate is revoked"
-            )
+            reason = "this host is not a voting member of the cluster: its certificate is revoked"
+            raise UnavailableError(reason if self._replica.is_intact else f"{reason}; {REMOVED}")
         if not (self._replica.is_intact and poll.reports[self._name].is_intact):
             reason = "the replica is empty, and no leader has called this host yet"
             raise UnavailableError(self._host.health.join_refusal or reason)
@@ -163,12 +161,8 @@ class Election:
                 f"the disk is rolled back: the reachable ledgers end at index {index}, but the "
                 f"members changed at index {self._host.settings.membership_index}"
             )
-        promised_epoch = max(report.promised_epoch for report in poll.reports.values())
-        if is_obsolete_sole_voter(poll.members, poll.best.head.position.epoch, promised_epoch):
-            raise UnavailableError(
-                "the disk is rolled back: the reachable ledgers have one voter, but epoch "
-                f"{promised_epoch} has several"
-            )
+        if self._host.rollback_reason:
+            raise UnavailableError(self._host.rollback_reason)
         if self._name not in (voter.name for voter in list_voters(poll.members)):
             raise UnavailableError("this host is not a voting member of the cluster")
         if not self._host.health.is_writable:
@@ -224,7 +218,6 @@ class Election:
             len(etcd_hosts) > get_etcd_size(poll.members) // 2
             and poll.has_admitted_majority
             and epoch != self._failed_etcd_epoch
-            and matches_generation(poll.members, epoch)
             and all(report.promised_epoch <= epoch for report in poll.reports.values())
         ):
             await self._take_over_epoch(poll, epoch, etcd_hosts)

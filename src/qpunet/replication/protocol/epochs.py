@@ -10,7 +10,6 @@ from qpunet.replication.protocol.etcd_layout import (
     get_peer_url,
     list_etcd_candidates,
 )
-from qpunet.replication.protocol.generations import choose_next_epoch
 from qpunet.replication.protocol.host_state import HostState
 from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
@@ -33,8 +32,7 @@ class EpochCoordinator:
     """One attempt to start an epoch above the highest one in `poll`."""
 
     def __init__(self, host: HostState, poll: Poll, last_failure: str | None) -> None:
-        highest_epoch = max(report.promised_epoch for report in poll.reports.values())
-        self.epoch = choose_next_epoch(poll.members, highest_epoch, host.generator)
+        self.epoch = max(report.promised_epoch for report in poll.reports.values()) + 1
         self._host = host
         self._runner = host.runner
         self._members = poll.members

@@ -10,7 +10,12 @@ from qpunet.ledger.model import Position
 from qpunet.network.members import Member
 from qpunet.network.methods import Method
 from qpunet.replication.protocol.instructions import Operation
-from qpunet.replication.protocol.messages import AppendResponse, DiskState, EtcdReport
+from qpunet.replication.protocol.messages import (
+    AppendResponse,
+    DiskState,
+    EtcdReport,
+    ReplicaReport,
+)
 
 
 class HostHealth(msgspec.Struct, frozen=True):
@@ -46,12 +51,11 @@ class TimerExpired(msgspec.Struct):
 
 
 class RequestReceived(msgspec.Struct):
-    """A call of `method`, from a host whose promised epoch is `caller_epoch`."""
+    """A call of `method`."""
 
     request_id: int
     method: Method[Any, Any]
     request: object
-    caller_epoch: int = 0
 
 
 class OperationFinished(msgspec.Struct):
@@ -99,7 +103,7 @@ class ProposeRequest(msgspec.Struct, frozen=True):
 
 # The host's own requests, which no socket serves.
 OPEN = Method("local.open", NoneType, NoneType)
-OBSERVE_EPOCH = Method("local.observe_epoch", NoneType, NoneType)
+COPY_INITIAL_LEDGER = Method("local.copy_initial_ledger", ReplicaReport, NoneType)
 PROPOSE = Method("local.propose", ProposeRequest, AppendResponse)
 CONFIRM_WITH_PEERS = Method("local.confirm_with_peers", NoneType, Position)
 FORCE_RECOVERY = Method("local.force_recovery", NoneType, NoneType)

@@ -36,6 +36,7 @@ class Follower:
     async def serve_sync(self, request: SyncRequest) -> ReplicaReport:
         """Follow the leader of `request` and sync its records, unless its term is obsolete."""
         host = self._host
+        host.require_known_caller(request.leader)
         if host.accepts_term(request.term) and not self._replica.is_damaged:
             host.highest_term = request.term
             host.follow_leader(request.leader)
@@ -77,6 +78,7 @@ class Follower:
     async def serve_promise(self, request: messages.PromiseRequest) -> messages.PromiseResponse:
         """Durably refuse all epochs below that of `request`. Only one attempt gets each epoch."""
         host, runner = self._host, self._runner
+        host.require_known_caller(request.coordinator)
         if request != host.promise:
             store = host.procedures.start_once(
                 request.attempt, lambda: self._store_promise(request)

@@ -18,6 +18,7 @@ from qpunet.replication.protocol.messages import (
     Admission,
     PromiseRequest,
     ReplicaReport,
+    get_voter_names,
     is_majority,
 )
 from qpunet.replication.protocol.procedures import ProcedureGroup, ProcedureRunner
@@ -102,6 +103,7 @@ class HostState:
         promise: the last request that this incarnation granted.
         has_current_disk: this incarnation began with all that the previous run had synced.
         demotion_deadline: the end of `ReplicaReport.is_demoted`.
+        rollback_reason: see `require_known_caller`.
     """
 
     def __init__(
@@ -122,6 +124,7 @@ class HostState:
         self.health = HostHealth()
         self.open_snapshot_count = 0
         self.demotion_deadline = 0.0
+        self.rollback_reason: str | None = None
         self._relay: Member | None = None
         self._previous_progress = settings.previous_progress
         self.start_incarnation()
@@ -178,6 +181,23 @@ class HostState:
             ),
         ):
             raise UnavailableError(STALLED_DISK)
+
+    def require_known_caller(self, caller: Member) -> None:
+        """Raise, and stop leading, if another host leads although this one is the only voter.
+
+        Up to version 0.4 a cluster grew from one voter, and this disk may be from that time.
+        """
+        name = self.member.name
+        if (
+            caller.name != name
+            and get_voter_names(self.replica.members) == {name}
+            and self.replica.is_intact
+        ):
+            self.rollback_reason = (
+                f"the disk is rolled back: its only voter is {name}, but {caller.name} is a member "
+                f"too; stop this host, move {name}/ out of its data directory and start it"
+            )
+            raise UnavailableError(self.rollback_reason)
 
     @property
     def term(self) -> Position:
@@ -247,6 +267,14 @@ class HostState:
         """Whether this host holds every blob that its records refer to."""
         return not self.missing_blobs and not self.open_snapshot_count
 
+    @property
+    def has_initial_ledger(self) -> bool:
+        """Whether the last record is the one that created the cluster, which has no author."""
+        if self.is_admitted or not self.replica.is_intact:
+            return False
+        record = self.replica.get_record(self.replica.head.position.index)
+        return record is not None and not record.author
+
     def get_report(self) -> ReplicaReport:
         """Return this host's replication state."""
         if self.replica.is_damaged:
@@ -269,4 +297,5 @@ class HostState:
             disk_state=self.health.disk_state,
             can_call_leader=self.health.unreachable_term != self.term,
             is_demoted=self.runner.now < self.demotion_deadline,
+            has_initial_ledger=self.has_initial_ledger,
         )

@@ -131,10 +131,6 @@ class InstallSnapshot(Operation[None]):
     epoch: int
 
 
-class SaveSplitBrain(Operation[None]):
-    """Copy the replica to a backup directory."""
-
-
 class FetchBlobs(Operation[None]):
     """Sync the absent blobs of `digests`, from `first_source` or else from any member."""
 

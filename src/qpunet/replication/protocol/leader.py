@@ -116,6 +116,8 @@ class Leader:
     async def _monitor_health(self) -> None:
         """Resign after a fault that stops commits, but not the heartbeats."""
         while self._host.health.is_writable:
+            if self._host.rollback_reason:
+                raise UnavailableError(self._host.rollback_reason)
             self._host.require_usable_disk(self.replicator.list_reports(LEADER_TIMEOUT_S))
             if self.replicator.has_majority(lambda report: not report.can_call_leader):
                 self.is_unreachable = True

@@ -111,6 +111,26 @@ class LogWriter:
                 await self._install_snapshot(source, epoch)
                 previous = replica.head
 
+    async def copy_initial_ledger(self, report: messages.ReplicaReport) -> None:
+        """Fill the empty replica of an initial member from the host of `report`, with no leader.
+
+        The result is an old disk like any other, so the first epoch needs a cold start's quorum.
+        """
+        host, runner, source = self._host, self._runner, report.member
+        members = await runner.call(source, messages.LIST_MEMBERS, None, _PROBE_TIMEOUT_S)
+        if members.get(host.member.name) != host.member:
+            return
+        epoch = report.head.position.epoch
+        if self._replica.promised_epoch < epoch:
+            await runner.execute(instructions.StorePromise(epoch))
+        copy = host.procedures.start_once("catch up", lambda: self.catch_up(source, epoch))
+        await runner.wait_for_result(copy)
+        await runner.execute(instructions.FetchBlobs(self._replica.referenced_blobs, source))
+        self.find_missing_blobs()
+        if self._replica.head == report.head:
+            await runner.execute(instructions.MarkIntact())
+            runner.emit(instructions.PublishStatus())
+
     async def _install_snapshot(self, source: Member, epoch: int) -> None:
         """As in `store_records`, the blobs of records that are not yet durable come first.
 

@@ -16,7 +16,6 @@ from qpunet.replication.protocol.leader import Leader
 from qpunet.replication.protocol.log_writer import LogWriter
 from qpunet.replication.protocol.peer_confirmation import confirm_with_peers
 from qpunet.replication.protocol.procedures import ProcedureRunner
-from qpunet.replication.protocol.split_brain import SplitBrainGuard
 
 PEER_METHODS: tuple[Method[Any, Any], ...] = (
     messages.REPORT,
@@ -38,7 +37,7 @@ class StateMachine:
     """Its output depends only on the events, their times, `generator`, `replica` and `blobs`.
 
     The driver first sends a request for `events.OPEN`, and after its response `events.Started`.
-    It may read `host`, `election` and `split_brain_guard`, but changes them only through events.
+    It may read `host` and `election`, but changes them only through events.
     """
 
     def __init__(
@@ -53,7 +52,6 @@ class StateMachine:
         host = self.host = HostState(settings, replica, blobs, generator, self._runner)
         writer = self._writer = LogWriter(host)
         self.election = Election(host, writer)
-        self.split_brain_guard = SplitBrainGuard(host, writer)
         follower = Follower(host, writer)
         self._handlers: dict[str, Callable[[Any], Awaitable[object]]] = {
             messages.REPORT.name: follower.serve_report,
@@ -68,7 +66,7 @@ class StateMachine:
             messages.LEADER_CHANGE_MEMBER.name: self._serve_change_member,
             messages.LIST_CONTACTS.name: self._serve_list_contacts,
             events.OPEN.name: lambda _: writer.open_replica(),
-            events.OBSERVE_EPOCH.name: self._serve_observe_epoch,
+            events.COPY_INITIAL_LEDGER.name: writer.copy_initial_ledger,
             events.PROPOSE.name: lambda request: self.get_own_leader().serve_proposal(request),
             events.CONFIRM_WITH_PEERS.name: lambda _: confirm_with_peers(host),
             events.FORCE_RECOVERY.name: lambda _: self.election.force_recovery(),
@@ -111,15 +109,10 @@ class StateMachine:
 
     async def _serve_request(self, event: events.RequestReceived) -> None:
         try:
-            if event.caller_epoch and self.split_brain_guard.needs_fence(event.caller_epoch):
-                await self.split_brain_guard.wait_for_fence(event.caller_epoch)
             response = await self._handlers[event.method.name](event.request)
         except Exception as error:
             response = error
         self._runner.emit(Respond(event.request_id, response))
-
-    async def _serve_observe_epoch(self, _: None) -> None:
-        """Do nothing after the fence, which the driver needs before the host's other methods."""
 
     async def _serve_require_space(self, _: None) -> None:
         self.get_own_leader().require_space()

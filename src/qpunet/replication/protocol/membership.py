@@ -7,18 +7,20 @@ from functools import partial
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.errors import UnavailableError
 from qpunet.ledger.entries import Outcome, SetMembers
 from qpunet.network.members import Member
-from qpunet.replication.protocol.generations import matches_generation
 from qpunet.replication.protocol.leader import Leader
 from qpunet.replication.protocol.messages import (
+    MIN_VOTER_COUNT,
     RETRY_DELAY_S,
     MemberChange,
+    list_voters,
 )
 from qpunet.replication.protocol.procedures import Signal
 
 DUPLICATE_NAME = "is already a member"
+REMOVED = "the host of this join file was removed, so `qpunet cluster join-file` must write another"
+SINGLE_HOST = "a cluster of one host grows only by `qpunet cluster backup` and `restore`"
 
 
 class Membership:
@@ -48,24 +50,21 @@ class Membership:
             if waiting:
                 waiting[0].notify()
 
-    def _require_generation(self) -> None:
-        """Raise after a change to or from a sole voter, which only a new epoch can follow."""
-        if self._term.is_established and not matches_generation(
-            self._replica.state.members, self._term.position.epoch
-        ):
-            raise UnavailableError("the number of voters needs an epoch of the next generation")
-
     async def _set_member(
         self, name: str, member: Member | None, request_id: str | None = None
     ) -> Outcome:
         members = dict(self._replica.members)
         if members.get(name) == member:
             return Outcome("duplicate")
-        self._require_generation()
         if member:
             members[name] = member
         else:
-            del members[name]
+            if members.pop(name).is_voter and len(list_voters(members)) < MIN_VOTER_COUNT:
+                reason = (
+                    f"fewer than {MIN_VOTER_COUNT} voting hosts would remain; add another host "
+                    "first, or restore a backup as a cluster of one host"
+                )
+                return Outcome("rejected", reason)
         if not await self._leader.has_running_majority(members):
             reason = f"after this change to host {name}, no majority of the hosts would be running"
             return Outcome("rejected", reason)
@@ -79,6 +78,8 @@ class Membership:
         existing = self._replica.members.get(name)
         if change.action == "join":
             if existing is None:
+                if len(list_voters(self._replica.members)) < MIN_VOTER_COUNT:
+                    return Outcome("rejected", SINGLE_HOST)
                 return await self._set_member(
                     name, replace(change.member, is_voter=False), request_id
                 )
@@ -113,7 +114,6 @@ class Membership:
         own_name = self._host.member.name
         while own_name in self._replica.members or own_name in self._replica.state.members:
             await self._host.runner.sleep(2 * RETRY_DELAY_S)
-            self._require_generation()
             for name, link in list(self._leader.replicator.links.items()):
                 if not link.member.is_voter and link.acknowledged_index:
                     await self._run_exclusively(partial(self._promote_host, name))

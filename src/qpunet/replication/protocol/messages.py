@@ -22,6 +22,9 @@ POLL_TIMEOUT_S = 0.5
 RETRY_DELAY_S = 0.05
 _MIN_BYTES_PER_S = 2e6
 
+MIN_VOTER_COUNT = 2
+"""No change of members starts or ends with fewer, so no disk image is a majority by itself."""
+
 MemberAction = Literal["join", "drain", "resume", "remove"]
 Admission = Literal["none", "pending", "admitted"]
 """A host that starts may have an old or empty disk, so it counts towards no majority. It becomes
@@ -82,6 +85,7 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
         has_current_disk: it restarted, but its high-water mark proves that its disk lost nothing.
         can_call_leader: false once its calls to the leader of `term` have failed for seconds.
         is_demoted: its last epochs or terms failed, so other candidates stand first.
+        has_initial_ledger: it holds the ledger with which the cluster was created, and no more.
     """
 
     member: Member
@@ -101,6 +105,7 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
     disk_state: DiskState = "responsive"
     can_call_leader: bool = True
     is_demoted: bool = False
+    has_initial_ledger: bool = False
 
 
 def find_highest_report(reports: Iterable[ReplicaReport]) -> ReplicaReport:
@@ -240,13 +245,13 @@ class MemberChange(msgspec.Struct, frozen=True):
 
     Attributes:
         request_id: only one change with this ID takes effect.
-        join_secret: of the joining host's `JoinFile`.
+        certificate_serial: of a joining host, so that even an early removal revokes it.
     """
 
     action: MemberAction
     member: Member
     request_id: str | None = None
-    join_secret: str | None = None
+    certificate_serial: str | None = None
 
 
 REPORT = Method("ledger.report", NoneType, ReplicaReport)

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 
 from qpunet.network.members import Member
 from qpunet.replication.protocol import messages
-from qpunet.replication.protocol.generations import get_generation
 from qpunet.replication.protocol.host_state import HostState
 from qpunet.replication.protocol.messages import (
     POLL_TIMEOUT_S,
@@ -15,6 +14,8 @@ from qpunet.replication.protocol.messages import (
     is_majority,
     list_voters,
 )
+
+MISSING_HOSTS = "the new cluster starts once all of its hosts have joined"
 
 
 @dataclass(frozen=True)
@@ -30,13 +31,7 @@ class Poll:
         return find_highest_report(self.reports.values())
 
     def _list_names(self, predicate: Callable[[ReplicaReport], bool]) -> list[str]:
-        """A host of an earlier generation may be a split brain, which has admitted itself."""
-        generation = get_generation(self.best.head.position.epoch)
-        return [
-            name
-            for name, report in self.reports.items()
-            if predicate(report) and get_generation(report.head.position.epoch) == generation
-        ]
+        return [name for name, report in self.reports.items() if predicate(report)]
 
     @property
     def has_admitted_majority(self) -> bool:
@@ -67,6 +62,18 @@ class Poll:
             )
         if intact_count >= required_count:
             return None
+        if is_forced or not self.best.has_initial_ledger:
+            return self._describe_missing_ledgers(intact_count, required_count)
+        intact_names = self._list_names(lambda report: report.is_intact)
+        names = sorted(voter.name for voter in voters if voter.name not in intact_names)
+        reason = f"{MISSING_HOSTS}, and waits for {', '.join(names)}"
+        if intact_count < majority_size:
+            return reason
+        return f"{reason}; if those are lost and it never ran, run `qpunet cluster recover`"
+
+    def _describe_missing_ledgers(self, intact_count: int, required_count: int) -> str:
+        voters, majority_size = list_voters(self.members), get_majority_size(self.members)
+        reports = [self.reports[voter.name] for voter in voters if voter.name in self.reports]
         reason = f"{intact_count} of {len(voters)} hosts are reachable with an intact ledger, and "
         if intact_count >= majority_size:
             return reason + (

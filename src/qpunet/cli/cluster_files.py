@@ -1,0 +1,141 @@
+"""The `cluster` commands that write the files with which users and hosts reach a cluster."""
+
+import dataclasses
+from pathlib import Path
+from typing import Annotated
+from urllib.parse import urlsplit
+
+import msgspec
+import typer
+
+import qpunet
+from qpunet.cli.cluster_options import (
+    DEFAULT_MEMBER_PORT,
+    ClientFileOption,
+    MemberPortOption,
+    NameOption,
+)
+from qpunet.cli.output import Format, FormatOption, print_message
+from qpunet.cli.user import emit_client_file, list_endpoints
+from qpunet.errors import InvalidInputError
+
+app = typer.Typer()
+
+_MAX_FILE_BYTES = 1 << 20
+_OutputOption = Annotated[
+    Path, typer.Option("--output", "-o", dir_okay=False, help="The file to write.")
+]
+
+
+class _EndpointsFile(msgspec.Struct, frozen=True):
+    """The part of a client file or a worker file that is no secret."""
+
+    endpoints: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    ca_certificate: str | None = None
+    version: Annotated[int, msgspec.Meta(le=1)] = 1
+
+
+def _write_file(path: Path, text: str) -> None:
+    from qpunet.analysis.output_files import write_secret_file
+
+    path.parent.mkdir(parents=True, exist_ok=True)
+    write_secret_file(path, text)
+    print_message(f"wrote {path}")
+
+
+@app.command("client-file")
+def refresh_client_file(
+    output: ClientFileOption = None, output_format: FormatOption = Format.TEXT
+) -> None:
+    """Print your client file with the endpoints of all current hosts."""
+    with qpunet.Client() as client:
+        emit_client_file(client, client.settings.token, output, output_format)
+
+
+@app.command("endpoints-file")
+def write_endpoints_file(output: _OutputOption) -> None:
+    """Write the cluster's endpoints and certificate, with no token, for `cluster update-file`."""
+    from qpunet.analysis.output_files import write_output_files
+
+    with qpunet.Client() as client:
+        settings = dataclasses.replace(client.settings, token="", endpoints=list_endpoints(client))
+    write_output_files(output.parent, {output.name: settings.format_toml()})
+    print_message(f"wrote {output}; each user runs: qpunet cluster update-file {output.name}")
+
+
+@app.command("update-file")
+def update_file(
+    endpoints_file: Annotated[
+        Path, typer.Argument(help="The file of `cluster endpoints-file`.", show_default=False)
+    ],
+    file: Annotated[
+        Path | None, typer.Argument(help="A client or worker file. Default: your client file.")
+    ] = None,
+) -> None:
+    """Point a client file or a worker file at a restored cluster. Its token stays."""
+    from qpunet.client.connection import CLIENT_FILE_VARIABLE, find_client_file
+    from qpunet.deployment.client_file import read_client_file
+    from qpunet.spec.text_files import read_text_file
+    from qpunet.worker.worker_file import read_worker_file
+
+    if (path := file or find_client_file()) is None:
+        raise InvalidInputError(f"there is no client file; name one, or set {CLIENT_FILE_VARIABLE}")
+    text = read_text_file(endpoints_file, _MAX_FILE_BYTES)
+    try:
+        cluster = msgspec.toml.decode(text, type=_EndpointsFile)
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"{endpoints_file} is no endpoints file: {error}") from error
+    endpoints, certificate = cluster.endpoints, cluster.ca_certificate
+    if "worker_token" in read_text_file(path, _MAX_FILE_BYTES):
+        worker_file = read_worker_file(path)
+        text = msgspec.structs.replace(
+            worker_file, endpoints=endpoints, ca_certificate=certificate
+        ).format_toml()
+    else:
+        text = dataclasses.replace(
+            read_client_file(path), endpoints=endpoints, ca_certificate=certificate
+        ).format_toml()
+    _write_file(path.resolve(), text)
+
+
+@app.command("join-file")
+def write_join_file(
+    authority_file: Annotated[
+        Path, typer.Option("--authority", dir_okay=False, help="The cluster's authority.json.")
+    ],
+    address: Annotated[
+        str, typer.Option(help="The new host's IP address or name, as the others see it.")
+    ],
+    output: _OutputOption,
+    port: MemberPortOption = DEFAULT_MEMBER_PORT,
+    name: NameOption = None,
+) -> None:
+    """Write a secret file that admits one host to the cluster of your client file."""
+    from qpunet.deployment import join_files
+    from qpunet.network.identity import AuthorityFile, read_document
+    from qpunet.network.members import Member
+    from qpunet.replication.protocol.membership import SINGLE_HOST
+
+    authority = read_document(authority_file, AuthorityFile).authority
+    host = join_files.resolve_host(address, port, name)
+    if output.exists():
+        raise InvalidInputError(f"--output is {output}, which already exists")
+    with qpunet.Client() as client:
+        if client.settings.ca_certificate != authority.certificate:
+            raise InvalidInputError(
+                f"--authority is {authority_file}, which is not that of the client file's cluster"
+            )
+        hosts = client.get_cluster_status()["hosts"]
+    if len(hosts) == 1:
+        raise InvalidInputError(SINGLE_HOST)
+    urls = {row["host"]: urlsplit(row["endpoint"]) for row in hosts if row["endpoint"]}
+    seeds = [
+        Member(seed_name, str(url.hostname), (url.port or 0) + 1) for seed_name, url in urls.items()
+    ]
+    seeds = [seed for seed in seeds if seed != host.member]  # A member may need a new file.
+    for seed in seeds:
+        join_files.require_distinct_hosts([seed, host.member])
+    join_file = join_files.issue_join_file(authority, host.member, seeds, host.client_address)
+    _write_file(output, msgspec.json.format(msgspec.json.encode(join_file).decode()))
+    print_message(f"move it to {address}, and run there:")
+    print_message(f"  qpunet cluster join {output.name} --data-dir DIR")

@@ -1,0 +1,74 @@
+"""A host whose whole machine is rolled back to an earlier membership serves nothing by itself."""
+
+import shutil
+
+import pytest
+
+from qpunet.deployment.administration import change_member
+from qpunet.deployment.hosts import create_local_hosts
+from qpunet.errors import QpunetError, UnavailableError
+from qpunet.network.identity import KnownMembership, write_known_membership
+from qpunet.replication.protocol import messages
+from tests.support.ledger_cluster import LedgerCluster, run_async
+from tests.support.ledger_entries import create_batch
+
+
+@pytest.mark.parametrize("has_rebooted", [False, True])
+@run_async
+async def test_image_of_the_smallest_cluster_does_not_serve_alone(tmp_path, has_rebooted):
+    async with LedgerCluster(tmp_path, 2) as cluster:
+        key = await cluster.start_configuration()
+        cluster.save_machine(0)
+        cluster.add_hosts(1)
+        await cluster.wait_until_ready()
+        await cluster.append(2, create_batch(key, 0))
+        cluster.kill(0, 1, 2)
+        cluster.roll_back_machine(0)
+        if has_rebooted:
+            cluster.reboot(0)
+        cluster.start(0)
+        await cluster.wait_for_status(0, lambda status: "elected yet" not in status.reason)
+        with pytest.raises(UnavailableError, match="the ledger is unavailable"):
+            await cluster.append(0, create_batch(key, 1), timeout=3)
+        cluster.start(1, 2)
+        await cluster.wait_until_ready()
+        assert [await cluster.count_batches(index) for index in range(3)] == [1, 1, 1]
+
+
+@run_async
+async def test_no_change_of_members_starts_or_ends_with_one_voter(tmp_path):
+    async with LedgerCluster(tmp_path / "two", 2) as cluster:
+        with pytest.raises(QpunetError, match="fewer than 2 voting hosts"):
+            await change_member(cluster.directory, "remove", "host-1")
+    async with LedgerCluster(tmp_path / "one", 1) as cluster:
+        change = messages.MemberChange("join", create_local_hosts(cluster.directory, 2)[1].member)
+        assert "grows only by" in (await cluster.call(0, messages.CHANGE_MEMBER, change)).reason
+        assert list((await cluster.read(0)).members) == ["host-0"]
+
+
+@run_async
+async def test_sole_voter_of_an_earlier_release_stops_once_a_member_calls(tmp_path):
+    """Version 0.4 grew clusters from one voter. Another cluster's ledger stands in for that one."""
+    [sole_voter] = create_local_hosts(tmp_path / "image", 1)
+    async with LedgerCluster(tmp_path / "cluster", 3) as cluster:
+        key = await cluster.start_configuration()
+        await cluster.append(1, create_batch(key, 0))
+        for _ in range(3):  # Its epochs were far above those of a sole voter.
+            cluster.kill(0, 1, 2)
+            cluster.start(0, 1, 2)
+            await cluster.wait_until_ready()
+        cluster.kill(0, 1, 2)
+        cluster.wipe(0)
+        cluster.reboot(0)
+        write_known_membership(cluster.identities[0], KnownMembership())
+        shutil.copytree(sole_voter.ledger_directory, cluster.identities[0].ledger_directory)
+        cluster.start(0)
+        await cluster.wait_until_ready(0)
+        cluster.start(1, 2)
+        await cluster.wait_for_status(0, lambda status: "rolled back" in (status.reason or ""))
+        assert await cluster.count_batches(1) == 1
+        cluster.kill(0)
+        cluster.wipe(0)
+        cluster.start(0)
+        await cluster.wait_until_ready(0)
+        assert await cluster.count_batches(0) == 1
