@@ -85,8 +85,14 @@ class EpochCoordinator:
             self._host.require_usable_disk(await self._request_promises(POLL_TIMEOUT_S))
 
     async def bootstrap_etcd(self, promises: Poll) -> list[Member]:
-        """Start the epoch's etcd, and return its hosts."""
-        hosts = list_etcd_candidates(promises.members, promises.reports.values())
+        """Start the epoch's etcd, and return its hosts.
+
+        No report shows that a running member cannot be reached. So after an epoch without a
+        record, each one tries other hosts. If a majority works, over half of the choices do.
+        """
+        is_retry = self.epoch > promises.best.head.position.epoch + 1
+        seed = self.epoch if is_retry else None
+        hosts = list_etcd_candidates(promises.members, promises.reports.values(), seed)
         hosts = hosts[: get_etcd_size(promises.members)]
         peer_urls = {host.member.name: get_peer_url(host.member) for host in hosts}
         # The first member to start usually leads etcd, and another host may have the fault.

@@ -1,5 +1,6 @@
 """Which hosts run etcd, and at which URLs."""
 
+import random
 from collections.abc import Iterable, Mapping
 
 from yarl import URL
@@ -24,13 +25,18 @@ def get_etcd_size(members: Mapping[str, Member]) -> int:
 
 
 def list_etcd_candidates(
-    members: Mapping[str, Member], reports: Iterable[ReplicaReport]
+    members: Mapping[str, Member], reports: Iterable[ReplicaReport], seed: int | None = None
 ) -> list[ReplicaReport]:
-    """Return the voters that can run etcd, best first: in good order, on separate machines."""
+    """Return the voters that can run etcd, best first: in good order, on separate machines.
+
+    Equally good ones are in the order of their names, or in the one that `seed` selects.
+    """
     voter_names = {voter.name for voter in list_voters(members)}
     voters = sorted(
         (r for r in reports if r.member.name in voter_names), key=lambda r: r.member.name
     )
+    if seed is not None:
+        random.Random(seed).shuffle(voters)
     addresses = [report.member.address for report in voters]
     ranks = [
         (
