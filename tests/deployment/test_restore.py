@@ -138,6 +138,15 @@ def test_invalid_endpoints_file_leaves_the_client_file(tmp_path, text, cause):
     assert client_file.read_text() == content
 
 
+def test_worker_file_does_not_take_an_endpoint_without_tls(tmp_path):
+    content = 'id = "a"\nendpoints = ["http://127.0.0.1:1"]\nworker_token = "t"\n'
+    (tmp_path / "worker.toml").write_text(content)
+    (tmp_path / "cluster.toml").write_text('endpoints = ["http://host.invalid:1"]')
+    arguments = "cluster", "update-file", tmp_path / "cluster.toml", tmp_path / "worker.toml"
+    assert "is not https://" in run_qpunet(*arguments, expected_code=2).stderr
+    assert (tmp_path / "worker.toml").read_text() == content
+
+
 def test_restore_refuses_a_source_that_could_change(tmp_path):
     ledger = tmp_path / "former" / "host-0" / "ledger"
     with RunningCluster(tmp_path / "former", IDLE_SIZE):

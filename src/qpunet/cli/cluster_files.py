@@ -88,9 +88,12 @@ def update_file(
     endpoints, certificate = cluster.endpoints, cluster.ca_certificate
     if "worker_token" in read_text_file(path, _MAX_FILE_BYTES):
         worker_file = read_worker_file(path)
-        text = msgspec.structs.replace(
-            worker_file, endpoints=endpoints, ca_certificate=certificate
-        ).format_toml()
+        changes = {"endpoints": endpoints, "ca_certificate": certificate}
+        try:
+            values = msgspec.structs.asdict(worker_file) | changes
+            text = msgspec.convert(values, type(worker_file)).format_toml()
+        except msgspec.ValidationError as error:
+            raise InvalidInputError(f"{endpoints_file}: {error}") from error
     else:
         text = dataclasses.replace(
             read_client_file(path), endpoints=endpoints, ca_certificate=certificate
