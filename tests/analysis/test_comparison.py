@@ -1,3 +1,4 @@
+import itertools
 import re
 
 import numpy as np
@@ -7,9 +8,9 @@ from rich.console import Console
 from scipy import stats
 
 from qpunet import Sweep
-from qpunet.analysis.ranking import are_distinguishable
-from qpunet.analysis.rows import Point
+from qpunet.analysis.rows import Point, are_distinguishable
 from qpunet.analysis.text_report import build_text_report
+from qpunet.spec.estimates import build_empty_estimate
 from qpunet.spec.rates import compute_confidence_interval
 from tests.support.results import SURFACE_CODE, build_results
 
@@ -35,17 +36,78 @@ def compare_partitions(*outcomes):
     return group, str(results)
 
 
-def test_zero_errors_are_ranked_by_prediction_and_never_below_a_count():
-    group, text = compare_partitions(
-        {"faults": 2.0, "predicted": 0.1},
-        {"faults": 3.0, "predicted": 1e-9},
-        "over budget",
-        {"errors": 1, "faults": 1.0, "predicted": 1e-12},
-    )
-    assert (group["ranking"], group["unranked"], group["winner"]) == ([1, 0, 3], [2], None)
-    assert "ordered by their predicted error rate" in group["verdict"]
+@pytest.mark.parametrize("predictions", [*itertools.permutations([0.1, 1e-9, 1e-12])])
+def test_predictions_order_no_measured_cuts(predictions):
+    first, second, third = ({"predicted": predicted} for predicted in predictions)
+    group, text = compare_partitions(first, second, "over budget", {"errors": 1} | third)
+    assert (group["ranking"], group["ranks"], group["winner"]) == ([0, 1, 3], [1, 1, 3], None)
+    assert group["unranked"] == [2] and "predicted" not in group["verdict"]
     assert re.search(r"`qpunet estimate 0123abcd` \(about [\d.]+ core-", text)
-    assert "1.00e-9" in text
+
+
+def test_cuts_without_errors_have_no_pareto_front():
+    outcomes = ({"ebits": 10 * index, "predicted": 10**-index} for index in range(1, 5))
+    group, text = compare_partitions(*outcomes)
+    fronts = group["pareto_fronts_by_metric"] | {"faults": group["pareto_fronts"]}
+    assert not any(front for by_cost in fronts.values() for front in by_cost.values())
+    assert group["ranks"] == [1] * 4 and "~*" not in text
+
+
+@pytest.mark.parametrize(
+    ("outcomes", "changes", "is_advised"),
+    [
+        ([(0,), (0,)], {}, True),
+        ([(3,), (3,)], {}, True),
+        ([(40,), (42,)], {}, False),
+        ([(40,), (100,), (41,)], {}, False),
+        ([(0,), (0,)], {"engine_version": 1}, False),
+        *(
+            ([(0,), (0,)], {"estimate": build_empty_estimate(state, "reason", 1.3)}, False)
+            for state in ("refused", "cancelled", "conflict", "failed", "running")
+        ),
+    ],
+)
+def test_estimate_is_advised_only_if_it_can_settle_the_tie(outcomes, changes, is_advised):
+    axes = {"plan.partition": PARTITIONS["plan.partition"][: len(outcomes)]}
+    results = build_results(build_sweep(axes), outcomes)
+    for result in results.configurations:
+        result |= changes
+    (group,) = results.compare()["groups"]
+    assert group["tied_with_best"]
+    assert ("qpunet estimate" in str(results)) == is_advised
+
+
+def test_cost_of_an_estimate_is_given_only_for_the_decoders_of_its_model():
+    results = build_results(build_sweep(PARTITIONS, decoder="bp-ensemble"), [(0,)] * 4)
+    assert "(with bp-ensemble, that can take core-hours or be refused)" in str(results)
+
+
+@pytest.mark.parametrize(
+    ("key", "values", "expected"),
+    [
+        (
+            "link.override",
+            [[{"qpus": [0, b], "fidelity": 0.9} for b in range(1, n)] for n in (3, 20)],
+            ["fidelity=0.9 on 0-1 0-2", r"fidelity=0.9 on 19 links \(\w{6}\)"],
+        ),
+        (
+            "network.topology",
+            [[[a, (a + step) % 20] for a in range(20)] for step in (1, 3)],
+            [r"20 links \(\w{6}\)"] * 2,
+        ),
+        ("network.data_qubits", [[50] * 8 + [20] * 12, [30] * 20], ["8x50 12x20", "20x30"]),
+        (
+            "qpu.override",
+            [[{"qpus": [0, 1], "t2": t2}] for t2 in (125, "inf")],
+            ["t2=125 s on 0 1", "t2=inf on 0 1"],
+        ),
+    ],
+)
+def test_lists_have_readable_and_distinct_labels(key, values, expected):
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 20}, sweep={key: values})
+    entries = build_results(sweep, [(1,), (2,)]).compare()["configurations"]
+    labels = [entry["values"][key] for entry in entries]
+    assert all(map(re.fullmatch, expected, labels)) and labels[0] != labels[1], labels
 
 
 def test_zero_errors_without_predictions_share_a_rank():
@@ -68,6 +130,7 @@ def test_plans_are_ranked_only_by_predictions(predictions, winner, verdict):
     group, _ = compare_partitions(*plans)
     assert group["winner"] == winner
     assert verdict in group["verdict"]
+    assert bool(group["pareto_fronts"]["ebits_per_shot"]) == any(predictions)
     assert len(group["unranked"]) == predictions.count(None)
 
 
@@ -91,9 +154,9 @@ def test_each_quantity_has_its_own_pareto_front():
         {"errors": 500, "ebits": 40, "faults": 0.5, "predicted": 1e-2},
     )
     fronts = {k: v["ebits_per_shot"] for k, v in group["pareto_fronts_by_metric"].items()}
-    assert (fronts["predicted"], fronts["faults"]) == ([0, 1, 2], [0, 3])
+    assert (fronts["predicted"], fronts["faults"]) == ([], [0, 3])
     for metric in ("rate", "round_rate", "sampled_rate"):
-        assert fronts[metric] == group["pareto_fronts"]["ebits_per_shot"] == [0, 1, 2]
+        assert fronts[metric] == group["pareto_fronts"]["ebits_per_shot"] == [0]
 
 
 def test_the_tighter_of_sample_and_estimate_is_ranked():

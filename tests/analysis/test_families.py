@@ -5,14 +5,14 @@ import itertools
 import pytest
 import stim
 
-from qpunet import InvalidInputError, Sweep
-from tests.support.results import SURFACE_CODE, build_results, list_cases
+from qpunet import InvalidInputError, Results, Sweep
+from tests.support.results import SURFACE_CODE, build_results, convert_to_format_1, list_cases
 
 FIDELITIES = {"link.fidelity": [0.9, 0.95]}
 
 
-def run_cases(cases, axes=FIDELITIES, circuit=SURFACE_CODE):
-    sweep = Sweep(circuit=circuit, network={"qpu_count": 2}, sweep={"case": cases, **axes})
+def run_cases(cases, axes=FIDELITIES, circuit=SURFACE_CODE, **keys):
+    sweep = Sweep(circuit=circuit, network={"qpu_count": 2}, sweep={"case": cases, **axes}, **keys)
     sizes = (2 * configuration.circuit.distance**2 - 1 for configuration in sweep.configurations)
     return build_results(sweep, [{"errors": 100, "qubit_count": size} for size in sizes])
 
@@ -20,6 +20,7 @@ def run_cases(cases, axes=FIDELITIES, circuit=SURFACE_CODE):
 def list_labels(results):
     document = results.fit()
     assert document["left_out"] == []
+    assert convert_to_format_1(results).fit() == document
     return [fit["label"] for fit in document["fits"]]
 
 
@@ -103,6 +104,67 @@ def test_quantities_in_a_fixed_ratio_are_one_noise_scale():
     assert set(fits[0]["varies_with_x"]) == set(keys.split()) - {fits[0]["x_key"]}
 
 
+def list_points(results):
+    return [{(p["distance"], p["x"]) for p in fit["points"]} for fit in results.fit()["fits"]]
+
+
+@pytest.mark.parametrize("convert", [lambda results: results, convert_to_format_1])
+@pytest.mark.parametrize(
+    "case", [{"circuit.noise": 0.003, "qpu.t2": 10}, {"circuit.noise": 0.003, "qpu.t1": 50}]
+)
+def test_further_case_does_not_regroup_a_noise_scale(case, convert):
+    cases = list_cases("circuit.noise qpu.t2", (0.001, 10), (0.002, 5), (0.004, 2.5))
+    axes = {"circuit.distance": [3, 5, 7]}
+    (expected,) = list_points(convert(run_cases(cases, axes)))
+    assert len(expected) == 9
+    assert expected in list_points(convert(run_cases([*cases, case], axes)))
+
+
+@pytest.mark.parametrize("other_size", [(3, 4), (5, 9), (7, 2), (7, 3)])
+def test_result_of_another_sweep_does_not_regroup_a_declared_series(other_size):
+    keys = "circuit.distance network.qpu_count"
+    results = run_cases(list_cases(keys, (3, 2), (5, 3), (7, 4)))
+    distance, qpu_count = other_size
+    other = run_cases([{"network.qpu_count": qpu_count}], {}, SURFACE_CODE | {"distance": distance})
+    document = results.merge(other).fit()
+    assert results.fit()["fits"][0]["points"] in [fit["points"] for fit in document["fits"]]
+    if qpu_count == 9:
+        assert "several values of network.qpu_count" in document["left_out"][0]["note"]
+    else:  # It forms a further series with the point that has as many QPUs.
+        assert qpu_count in [fit["parameters"]["network.qpu_count"] for fit in document["fits"]]
+
+
+def test_sweeps_with_their_own_sizes_are_joined_only_by_a_declaration():
+    def merge_sweeps(**keys):
+        small, large = (
+            run_cases([{"network.qpu_count": count}], {"circuit.distance": distances}, **keys)
+            for count, distances in ((2, [3, 5]), (6, [7, 9]))
+        )
+        return [fit["distances"] for fit in small.merge(large).fit()["fits"]]
+
+    assert merge_sweeps() == [[3, 5], [7, 9]]
+    assert merge_sweeps(series=["Network.QPU-count"]) == [[3, 5, 7, 9]]
+    for value in ("network.qpu_count", ["decoder"], [1]):
+        with pytest.raises(InvalidInputError, match=r"series = .*expected a list of keys"):
+            merge_sweeps(series=value)
+
+
+def test_series_is_stored_with_each_configuration():
+    sizes = list_cases("circuit.distance network.data_qubits", (3, 10), (5, 20))
+    axes = {"network.qpu_count": ["auto", 6], "network.comm_qubits": [2]}
+    series = [result["parameters"]["series"] for result in run_cases(sizes, axes).configurations]
+    expected = ["circuit.rounds", "network.data_qubits"]
+    assert series == [[*expected, "network.qpu_count"], expected] * 2
+
+
+def test_pooled_point_stays_in_the_series_of_each_sweep(tmp_path):
+    first = run_cases(list_cases("circuit.distance network.qpu_count", (3, 2), (5, 3), (7, 4)))
+    second = run_cases(list_cases("circuit.distance", [3], [5], [7]))
+    first.merge(second).write_files(tmp_path)
+    fits = Results.from_file(tmp_path).fit()["fits"]
+    assert [fit["distances"] for fit in fits] == [[3, 5, 7]] * 2
+
+
 def test_quantities_that_merely_change_together_are_no_curve():
     cases = list_cases("circuit.noise qpu.t1", (0.001, 7), (0.002, 100))
     fits = run_cases(cases, {"circuit.distance": [3, 5]}).fit()["fits"]
@@ -140,6 +202,7 @@ def test_files_with_their_own_noise_have_a_threshold(tmp_path, monkeypatch):
             after_clifford_depolarization=noise,
         ).to_file(path)
         circuits.append({"path": path, "distance": distance, "included_noise": noise})
+        circuits[-1]["basis"] = basis
         outcomes.append((round(500 * (noise / 0.01) ** ((distance + 1) / 2)),))
     sweep = Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits})
     fits = build_results(sweep, outcomes).fit()["fits"]

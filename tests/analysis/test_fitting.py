@@ -156,6 +156,7 @@ def test_estimates_give_the_suppression_of_circuits_from_files(tmp_path):
             path = tmp_path / f"{basis}{size}.stim"
             path.write_text(f"M{basis} {size}")
             circuits.append({"path": path, "name": f"bb{size}_{basis}", "distance": distance})
+            circuits[-1]["basis"] = basis
     sweep = Sweep(network={"qpu_count": 2}, sweep={"circuit": circuits})
     outcomes = [{"estimated": rate} for rate in (1e-9, 1e-12, 7e-9, 124e-12)]
     x, _, combined = build_results(sweep, outcomes).fit()["fits"]
@@ -209,6 +210,29 @@ def test_threshold_on_a_coarse_grid_covers_the_crossing(grids):
     threshold = fit_grids(grids)["threshold"]
     assert covers_value(threshold, 0.009, "sampling_interval")
     assert threshold["value"] < 0.02
+
+
+@pytest.mark.parametrize("saturated_errors", [4950, 5000, 5050])
+def test_saturated_points_enter_no_fit(saturated_errors):
+    """Their rate per round is 0.24, 0.5 or 0.76 by chance."""
+    sweep = build_sweep(**{"link.fidelity": [0.9, 0.95]})
+    counts = [(1000,), (400,), (2500,), (200,)]
+    (fit,) = build_results(sweep, [*counts, (saturated_errors,), (0,)]).fit()["fits"]
+    (expected,) = build_results(sweep, [*counts, "refused", (0,)]).fit()["fits"]
+    assert fit["suppression_factors"] == expected["suppression_factors"]
+    for key in ("threshold", "threshold_per_round"):
+        assert fit[key]["value"] == expected[key]["value"]
+    assert fit["left_out"][1]["reason"].startswith("saturated")
+    assert fit["left_out"][1]["configurations"] == ["distance=7, fidelity=0.9"]
+
+
+@pytest.mark.parametrize("saturated_errors", [4950, 5000, 5050])
+def test_saturated_points_only_bracket_a_crossing(saturated_errors):
+    counts = [3000, 800, saturated_errors, 200, saturated_errors, 50]
+    sweep = build_sweep(**{"link.fidelity": [0.6, 0.99]})
+    (fit,) = build_results(sweep, [(count,) for count in counts]).fit()["fits"]
+    assert fit["threshold"]["confidence_interval"] == [0.6, 0.99]
+    assert [factor["x"] for factor in fit["suppression_factors"]] == [0.99]
 
 
 def test_interpolated_points_make_no_crossing():
@@ -312,7 +336,6 @@ def test_only_rounding_errors_are_merged(key, values, expected_count):
     assert len(build_results(sweep, [(5,)] * 3).merge().configurations) == expected_count
 
 
-@pytest.mark.xfail(reason="the noisy texts have different digests", raises=AssertionError)
 def test_file_at_two_nearly_equal_noise_values_is_one_result(tmp_path):
     (path := tmp_path / "circuit.stim").write_text("R 0\nM 0\nOBSERVABLE_INCLUDE(0) rec[-1]")
     axes = {"circuit.noise": [0.009, 0.009000000000000001]}

@@ -81,16 +81,16 @@ def test_boundary_of_both_bases_resumes_and_is_drawn(shared_cluster, tmp_path):
 
 @pytest.mark.xdist_group("shared_cluster")
 @pytest.mark.parametrize(
-    ("name", "z_code", "expected"),
+    ("name", "z_code", "bases", "expected"),
     [
-        ("low_noise_{}", "rotated_memory_z", [[0, 1]]),
-        ("a_{}_b_z", "rotated_memory_z", [[0, 1]]),
-        ("low_noise_{}", "unrotated_memory_x", [[0], [1]]),
-        ("a_{}_b_z", "unrotated_memory_x", [[0], [1]]),
+        ("low_noise_{}", "rotated_memory_z", "xz", [[0, 1]]),
+        ("a_{}_b_z", "rotated_memory_z", "xz", [[0, 1]]),
+        ("low_noise_{}", "unrotated_memory_x", [None] * 2, [[0], [1]]),
+        ("a_{}_b_z", "unrotated_memory_x", [None] * 2, [[0], [1]]),
     ],
 )
 def test_circuit_files_are_paired_or_the_reason_is_given(
-    shared_cluster, tmp_path, name, z_code, expected
+    shared_cluster, tmp_path, name, z_code, bases, expected
 ):
     paths = {basis: tmp_path / f"{name.format(basis)}.stim" for basis in "xz"}
     for code, path in zip(("rotated_memory_x", z_code), paths.values(), strict=True):
@@ -102,7 +102,12 @@ def test_circuit_files_are_paired_or_the_reason_is_given(
         rounds=3,
         shots=20_000,
         network={"qpu_count": 1},
-        sweep={"circuit": [{"path": path, "name": path.name} for path in paths.values()]},
+        sweep={
+            "circuit": [
+                {"path": path, "name": path.name, "basis": basis}
+                for path, basis in zip(paths.values(), bases, strict=True)
+            ]
+        },
     )
     with Client(shared_cluster.directory.client_file) as client:
         solutions = client.solve(sweep, vary=("qpu.t2", 1.0, 10.0), target=0.4, precision=3)[
@@ -132,7 +137,7 @@ def test_invalid_range_is_named_before_a_cluster_starts(tmp_path, vary, message)
 
 def test_bases_are_paired_when_the_varied_key_changes_their_text():
     template = "R{0} 0\nI[delay=1s] 0\nM{0} 0\nOBSERVABLE_INCLUDE(0) rec[-1]"
-    circuits = [{"path": stim.Circuit(template.format(b)), "name": f"no_noise_{b}"} for b in "XZ"]
+    circuits = [{"path": stim.Circuit(template.format(b)), "name": f"basis_{b}"} for b in "XZ"]
     sweep = Sweep(rounds=1, network={"qpu_count": 1}, sweep={"circuit": circuits})
     solver = Solver(sweep, "circuit.noise", (0.001, 0.1), 0.02, 1.3)
     assert [problem.row.index for problem in solver._problems] == ["0+1"]

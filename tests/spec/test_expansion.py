@@ -244,3 +244,20 @@ def test_any_tables_give_a_sweep_or_an_input_error(values):
 def test_entries_vary_in_the_order_of_the_text(read_sweep, axes):
     values = list_values(read_sweep(MINIMAL + axes), "link.fidelity", "qpu.t2", "link.cutoff")
     assert values == list(itertools.product([0.9, 1], [1, 2], [3, 4]))
+
+
+@pytest.mark.parametrize(
+    ("key", "expected"),
+    [
+        ("link.classical_latency", "Classical messages take no time in the model"),
+        ("network.Latency", "Classical messages take no time in the model"),
+        ("link.length_km", "photon loss are not modelled"),
+        ("qpu.leakage", "are not modelled"),
+        ("link.fidelty", "did you mean 'link.fidelity'"),
+        ("distance", "did you mean 'circuit.distance'"),
+        ("qpu.coherence_time", "did you mean"),
+    ],
+)
+def test_key_of_an_effect_outside_the_model_says_so(key, expected):
+    with pytest.raises(InvalidInputError, match=f"unknown key '{key.lower()}'.*{expected}"):
+        Sweep({key: 1})

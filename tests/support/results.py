@@ -8,6 +8,7 @@ from qpunet.spec.results import CommittedTotals, build_configuration_result, bui
 
 SURFACE_CODE = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.001}
 BASES = ["surface_code:rotated_memory_x", "surface_code:rotated_memory_z"]
+FORMAT_2_KEYS = ("circuit.basis", "series")
 
 
 def build_plan(**changes):
@@ -43,6 +44,15 @@ def build_results(sweep, outcomes, sweep_id="0123abcd"):
         configurations.append(result)
     swept_keys = sweep.submission.swept_keys
     return Results(build_sweep_results(sweep_id, sweep.name, swept_keys, configurations))
+
+
+def convert_to_format_1(results):
+    """Return `results` as releases up to 0.4 wrote them, without a declared basis or series."""
+    configurations = [
+        {**r, "parameters": {k: v for k, v in r["parameters"].items() if k not in FORMAT_2_KEYS}}
+        for r in results.configurations
+    ]
+    return Results({**results, "version": 1, "configurations": configurations})
 
 
 def build_estimate(rate):
@@ -84,6 +94,7 @@ def build_result(
         configuration,
         state,
         plan=plan | plan_changes,
+        decoder="matching" if configuration.decoder == "auto" else None,
         engine_version=engine_version,
         totals=totals,
         estimate=estimated and build_estimate(estimated),

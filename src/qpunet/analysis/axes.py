@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from qpunet.analysis.formatting import MISSING, shorten_key
 from qpunet.analysis.keys import (
-    CONTINUOUS_KEYS,
+    BASIS_KEY,
     DISTANCE_KEY,
     ENGINE_KEY,
     SIZE_KEYS,
@@ -17,6 +17,7 @@ from qpunet.analysis.plan_changes import list_plan_changes
 from qpunet.analysis.rows import Row, group_by, is_function
 from qpunet.analysis.series import group_along_key, split_by_size
 from qpunet.spec.aliases import Document
+from qpunet.spec.series import CONTINUOUS_KEYS
 
 _CAPACITY_KEYS = ("network.qpu_count", "network.data_qubits")
 _UNPLOTTED_KEYS = (ENGINE_KEY, USED_DECODER_KEY, VARIANT_KEY)
@@ -34,7 +35,7 @@ def _list_size_keys(key: str) -> list[str]:
             "plan.file_digest",
             "network.topology_digest",
         )
-    elif key.startswith("circuit."):
+    elif key.startswith("circuit.") and key != BASIS_KEY:
         keys = ["circuit.digest"]
     return [other for other in keys if other != key]
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from typing import Any
 
 from qpunet.analysis.axes import build_axes
-from qpunet.analysis.bases import AMBIGUOUS_BASIS_REASON, Combination
+from qpunet.analysis.bases import Combination
 from qpunet.analysis.formatting import describe_parameters, format_list, format_parameter
 from qpunet.analysis.keys import (
     DEFAULT_PARAMETERS,
@@ -18,6 +18,7 @@ from qpunet.analysis.keys import (
     ENGINE_KEY,
     PLANNING_PREFIXES,
     SAMPLING_KEYS,
+    SERIES_KEY,
     USED_DECODER_KEY,
 )
 from qpunet.analysis.naming import list_varying_keys
@@ -199,8 +200,8 @@ def _describe_fixed_values(parameters: Mapping[str, Any], varying_keys: Sequence
         key
         for key, value in parameters.items()
         if (key in main_keys or value != DEFAULT_PARAMETERS.get(key))
-        and key not in (*varying_keys, *SAMPLING_KEYS, ENGINE_KEY, USED_DECODER_KEY)
-        and not key.endswith(("digest", "generator"))
+        and key not in (*varying_keys, *SAMPLING_KEYS, ENGINE_KEY, USED_DECODER_KEY, SERIES_KEY)
+        and not key.endswith(("digest", "generator", "basis"))
     ]
     return describe_parameters(parameters, keys)
 
@@ -284,10 +285,9 @@ def _list_notes(rows: Sequence[Row], combination: Combination) -> list[str]:
         pooled, *sources = (result.get("estimate") or {} for result in (*row.results, *row.sources))
         if pooled.get("state") == CONFLICT and pooled not in sources:
             notes.append(f"The pooled runs of #{row.index} have no estimate: {pooled['reason']}.")
-    if pairs := [f"#{x.index} and #{z.index}" for x, z in combination.mismatches]:
-        notes.append(f"No X plus Z, because the bases have different plans: {format_list(pairs)}.")
-    if indices := [f"#{row.index}" for row in combination.ambiguous_rows]:
-        notes.append(f"No X plus Z for {format_list(indices)}: {AMBIGUOUS_BASIS_REASON}.")
+    for reason, omitted in combination.omissions.items():
+        indices = [f"#{row.index}" for row in omitted]
+        notes.append(f"No X plus Z for {format_list(indices)}: {reason}.")
     return notes
 
 

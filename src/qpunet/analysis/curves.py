@@ -9,10 +9,10 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from qpunet.analysis.bases import AMBIGUOUS_BASIS_REASON, Combination, get_basis
+from qpunet.analysis.bases import Combination
 from qpunet.analysis.comparison import is_appended_reference
 from qpunet.analysis.keys import (
-    CONTINUOUS_KEYS,
+    BASIS_KEY,
     DISTANCE_KEY,
     ENGINE_KEY,
     SIZE_KEYS,
@@ -29,6 +29,7 @@ from qpunet.analysis.naming import (
 from qpunet.analysis.rows import Row, group_by, group_rows
 from qpunet.analysis.series import group_along_key, list_ambiguous_keys, split_by_size
 from qpunet.errors import InvalidInputError
+from qpunet.spec.series import CONTINUOUS_KEYS
 
 _RESERVED_KEYS = (DISTANCE_KEY, ENGINE_KEY, USED_DECODER_KEY, VARIANT_KEY, "seed")
 
@@ -107,7 +108,7 @@ def _explain_single_distances(
     """For each group with one distance, name what separates it from the most similar other one."""
     distances = [{row.settings[DISTANCE_KEY] for row in group} for group in groups]
     only_distances = np.array([min(values) if len(values) == 1 else 0 for values in distances])
-    settings = [{**group[0].settings, "circuit": get_basis(group[0])} for group in groups]
+    settings = [{**row.settings, "circuit": row.parameters[BASIS_KEY]} for row, *_ in groups]
     keys = sorted({key for values in settings for key in values}.difference(free_keys))
     keys = [key for key in keys if len({values.get(key) for values in settings}) > 1]
     texts = [[str(values.get(key)) for key in keys] for values in settings]
@@ -219,9 +220,6 @@ def list_curve_families(
             families += _build_families(members, x_key)
     # An omitted row of X plus Z would repeat the omissions of its bases.
     omissions = [omission for omission in omissions if len(omission.rows[0].results) == 1]
-    reason = "no X plus Z, because the bases have different plans"
-    omissions += [Omission(pair, reason) for pair in combination.mismatches]
-    if combination.ambiguous_rows:
-        reason = f"no X plus Z, because {AMBIGUOUS_BASIS_REASON}"
-        omissions.append(Omission(combination.ambiguous_rows, reason))
+    for reason, omitted in combination.omissions.items():
+        omissions.append(Omission(omitted, f"no X plus Z, because {reason}"))
     return sorted(families, key=_get_family_order), omissions

@@ -10,14 +10,15 @@ from typing import Any
 
 from qpunet.analysis.bases import Combination
 from qpunet.analysis.curves import CurveFamily, Omission, list_curve_families
-from qpunet.analysis.fitting import fit_suppression_factor, fit_threshold
+from qpunet.analysis.fitting import fit_suppression_factor, fit_threshold, is_saturated
 from qpunet.analysis.formatting import format_list, format_parameter, make_printable
-from qpunet.analysis.keys import CONTINUOUS_KEYS, DISTANCE_KEY, ENGINE_KEY, VARIANT_KEY
+from qpunet.analysis.keys import DISTANCE_KEY, ENGINE_KEY, VARIANT_KEY
 from qpunet.analysis.naming import describe_rows, get_natural_order, list_varying_keys
 from qpunet.analysis.plan_changes import list_plan_changes
 from qpunet.analysis.rows import Row, group_by, group_rows, is_function
 from qpunet.analysis.slopes import ASSUMED_SCATTER
 from qpunet.spec.aliases import Document
+from qpunet.spec.series import CONTINUOUS_KEYS
 
 _NO_ROUNDS_REASON = "the circuit's file has no `rounds`"
 
@@ -62,13 +63,15 @@ def _list_omissions(omissions: Sequence[Omission], keys: Sequence[str]) -> list[
     return entries
 
 
-def _find_unusable_rows(rows: Sequence[Row]) -> Iterator[Omission]:
+def _find_unusable_rows(rows: Sequence[Row], metric: str) -> Iterator[Omission]:
     for row in rows:
         if (point := row.points.get("rate")) is None:
             states = {result["state"] for result in row.results} - {"completed"}
             yield Omission([row], ", ".join(["no error rate", *sorted(states)]))
         elif not point.low:
             yield Omission([row], "no errors")
+        elif is_saturated(row, metric):
+            yield Omission([row], "saturated: the observables are as wrong as random ones")
 
 
 def _find_varying_values(family: CurveFamily) -> tuple[Document, Document]:
@@ -156,7 +159,7 @@ def _fit_family(family: CurveFamily) -> Document:
         ],
         "varies_with_distance": with_distance,
         "varies_with_x": with_x,
-        "left_out": _list_omissions([*_find_unusable_rows(rows)], point_keys),
+        "left_out": _list_omissions([*_find_unusable_rows(rows, metric)], point_keys),
     }
     return fit | {"notes": [*_list_notes(family, fit, point_keys)]}
 

@@ -78,12 +78,39 @@ class _SectionFit(NamedTuple):
     trend: int
 
 
+def _bound_saturated_rate(row: Row, metric: str) -> float | None:
+    """Return a lower bound on `metric` if the observables of a basis may be random, or else None.
+
+    Beyond the rate of random observables, a rate per shot is valid again, but none per round.
+    """
+    if row.points["rate"].high <= _SATURATING_RATE:
+        return None
+    bounds, is_saturated = [], False
+    for result in row.results:
+        rate = build_row(result).points["rate"]
+        count = count_used_observables(result["plan"], len(result["observable_errors"]))
+        limit, margin = 1 - 0.5**count, _SATURATED_MARGIN_FACTOR * (rate.high - rate.value)
+        is_beyond = metric == "rate" and rate.value - margin > limit
+        is_saturated |= rate.value > 0 and rate.value + margin >= limit and not is_beyond
+        low = max(min(rate.value, limit) - margin, rate.low / 2)
+        bounds.append(
+            low if metric == "rate" else convert_to_round_rate(low, result["rounds"], count)
+        )
+    return 1 - math.prod(1 - bound for bound in bounds) if is_saturated else None
+
+
+def is_saturated(row: Row, metric: str) -> bool:
+    """Return whether the shots of `row` are so near random that `metric` is only a lower bound."""
+    return metric in row.points and _bound_saturated_rate(row, metric) is not None
+
+
 def _read_log_rates(rows: Mapping[int, Row], metric: str) -> list[tuple[int, float, float]]:
-    """Return the distance, the log rate and its standard error of each row that has errors."""
+    """Return the distance, log rate and standard error of each unsaturated row with errors."""
     return [
         (distance, math.log(point.value), math.log(point.high / point.low) / 2 / NORMAL_QUANTILE)
         for distance, row in rows.items()
         if (point := row.points.get(metric)) and 0 < point.low < point.high
+        if not is_saturated(row, metric)
     ]
 
 
@@ -108,32 +135,19 @@ def fit_suppression_factor(rows: Mapping[int, Row], metric: str = "round_rate") 
     }
 
 
-def _bound_saturated_round_rate(row: Row) -> float | None:
-    """Return a lower bound on the rate per round if the observables of a basis may be random."""
-    bounds, is_saturated = [], False
-    for result in row.results:
-        rate = build_row(result).points["rate"]
-        count = count_used_observables(result["plan"], len(result["observable_errors"]))
-        limit, margin = 1 - 0.5**count, _SATURATED_MARGIN_FACTOR * (rate.high - rate.value)
-        is_saturated |= rate.value + margin >= limit
-        low = max(min(rate.value, limit) - margin, rate.low / 2)
-        bounds.append(convert_to_round_rate(low, result["rounds"], count))
-    return 1 - math.prod(1 - bound for bound in bounds) if is_saturated else None
-
-
 def _read_samples(rows: Mapping[int, Row], metric: str) -> dict[int, _Sample]:
-    """A rate without errors has no lower bound, and a saturated rate per round no upper bound."""
-    samples = {
-        distance: _Sample(-math.inf, 0, -math.inf, math.log(point.high))
-        for distance, row in rows.items()
-        if (point := row.points.get(metric)) and point.low == 0 < point.high
-    }
+    """A rate without errors has no lower bound, and a saturated one no upper bound.
+
+    Their log rates are infinite, so they can show the order of two curves but enter no slope.
+    """
+    samples = {}
+    for distance, row in rows.items():
+        if (point := row.points.get(metric)) and point.low == 0 < point.high:
+            samples[distance] = _Sample(-math.inf, 0, -math.inf, math.log(point.high))
+        elif point and (bound := _bound_saturated_rate(row, metric)):
+            samples[distance] = _Sample(math.inf, 0, math.log(bound), 0)
     for distance, log_rate, error in _read_log_rates(rows, metric):
-        row = rows[distance]
-        is_high = metric == "round_rate" and row.points["rate"].value > _SATURATING_RATE
-        bound = _bound_saturated_round_rate(row) if is_high else None
-        bounds = (math.log(bound), 0) if bound else (log_rate, log_rate)
-        samples[distance] = _Sample(log_rate, error, *bounds)
+        samples[distance] = _Sample(log_rate, error, log_rate, log_rate)
     return samples
 
 
@@ -198,7 +212,7 @@ def _fit_sections(sections: Iterable[_Section]) -> Iterator[_SectionFit]:
         points = [
             (distance, sample.log_rate, sample.standard_error)
             for distance, sample in sorted(section.samples.items())
-            if sample.log_rate > -math.inf
+            if math.isfinite(sample.log_rate)
         ]
         if len(points) > 1:
             slope = fit_slope(*np.transpose(points))
@@ -324,6 +338,29 @@ def _fit_crossing(
     return {"value": value, "confidence_interval": total, "sampling_interval": sampling}
 
 
+def _bracket_crossing(
+    sections: Sequence[_Section], fits: Sequence[_SectionFit], x_key: str
+) -> Document | None:
+    """Return the range from a clear trend to a section whose saturated bounds contradict it."""
+    clear = [fit for fit in fits if fit.trend and abs(fit.slope.value) > fit.slope.margin]
+    brackets = [
+        (abs(fit.section.position - section.position), fit.section, section)
+        for section in sections
+        if any(sample.log_rate == math.inf for sample in section.samples.values())
+        for fit in clear
+        if (orders := _list_orders([section], NORMAL_QUANTILE))
+        and all((b - a) * fit.trend < 0 for a, b in orders)
+        and any((b, a) in orders for a, b in _list_orders([fit.section], NORMAL_QUANTILE))
+        and math.isfinite(fit.section.position - section.position)
+    ]
+    if not brackets:
+        return None
+    _, first, last = min(brackets, key=lambda bracket: bracket[0])
+    value = convert_to_strength(x_key, math.exp((first.position + last.position) / 2))
+    interval = sorted([first.x, last.x])
+    return {"value": value, "confidence_interval": interval, "sampling_interval": interval}
+
+
 def _describe_trends(family: CurveFamily, x_key: str, fits: Iterable[_SectionFit]) -> str:
     trends: dict[float | None, int] = {fit.section.x: fit.trend for fit in fits}
     return "; ".join(
@@ -354,6 +391,8 @@ def fit_threshold(family: CurveFamily, metric: str) -> tuple[Document | None, st
     pairs = [*itertools.pairwise(significant)]
     indices = [index for index, pair in enumerate(pairs) if _has_crossing(sections, *pair)]
     if not indices:
+        if bracket := _bracket_crossing(sections, fits, x_key):
+            return bracket, None
         reason = _describe_crossing_pairs(family, sections)
         return None, f"{reason} ({_describe_trends(family, x_key, fits)})"
     # Saturated curves can cross again by chance. The threshold has most evidence on its two sides.

@@ -1,6 +1,7 @@
 """Short text for values in tables and plots."""
 
 import functools
+import itertools
 import json
 import math
 import zlib
@@ -13,6 +14,7 @@ MISSING = "-"
 
 _TIME_SUFFIXES = ("_time", "t1", "t2", "cutoff", "max_duration", "_s")
 _MAX_LIST_TEXT_LENGTH = 24
+_MAX_DESCRIPTION_LENGTH = 60
 _MAX_LISTED_COUNT = 8
 _DIGEST_LENGTH = 12
 _CPU_TIME_UNITS = ((3600, "hours"), (60, "minutes"), (1, "seconds"))
@@ -61,12 +63,46 @@ def format_figure(key: str, value: Any) -> str:
     return format_time(value) if is_time_key(key) else format_number(value)
 
 
+def _describe_items(key: str, items: Sequence[Any], is_complete: bool) -> str:
+    """Return the links, or the indices, of the list `key`, or else their number."""
+    is_link = key in ("network.topology", "link.override")
+    if is_complete:
+        return " ".join("-".join(map(str, item)) if is_link else str(item) for item in items)
+    noun = "link" if is_link else "QPU" if key == "qpu.override" else "detector"
+    return f"{len(items):,} {noun}{'s' * (len(items) != 1)}"
+
+
+def _describe_list(key: str, value: Any, is_complete: bool) -> str:
+    """Return a text such as `fidelity=0.9 on 0-1 2-3` or, if not complete, `... on 2 links`."""
+    if key in ("link.override", "qpu.override"):
+        targets: dict[str, list[Any]] = {}
+        for entry in value:
+            values = {k: float(v) if type(v) is int else v for k, v in entry.items() if k != "qpus"}
+            text = describe_parameters(values, [*values])
+            qpus = [entry["qpus"]] if key == "link.override" else entry["qpus"]
+            targets.setdefault(text, []).extend(qpus)
+        return "; ".join(f"{t} on {_describe_items(key, targets[t], is_complete)}" for t in targets)
+    if key in ("network.topology", "postselected_detectors"):
+        return _describe_items(key, value, is_complete)
+    if key == "plan.partition" and not is_complete:
+        qpus = [qpu for qpu in value if qpu is not None]
+        return f"{len(qpus):,} qubits on {len(set(qpus)):,} QPUs"
+    runs = ((len([*run]), json.dumps(item)) for item, run in itertools.groupby(value))
+    return " ".join(f"{count}x{text}" if count > 1 else text for count, text in runs)
+
+
 def format_parameter(key: str, value: Any) -> str:
-    """Format an input value, so that different values read differently."""
-    if isinstance(value, list | dict):
+    """Format an input value. A summarized list has a checksum, so that no two read the same."""
+    if isinstance(value, list):
         text = json.dumps(value, separators=(",", ":"))
-        is_short = len(text) <= _MAX_LIST_TEXT_LENGTH
-        return text if is_short else f"list-{zlib.crc32(text.encode()):08x}"
+        if len(text) <= _MAX_LIST_TEXT_LENGTH:
+            return text
+        if len(description := _describe_list(key, value, True)) <= _MAX_DESCRIPTION_LENGTH:
+            return description
+        summary = _describe_list(key, value, False)
+        if len(summary) > _MAX_DESCRIPTION_LENGTH:
+            summary = f"{summary[:_MAX_DESCRIPTION_LENGTH]}..."
+        return f"{summary} ({zlib.crc32(text.encode()) >> 8:06x})"
     return _format_scalar(key, value)
 
 

@@ -8,14 +8,17 @@ from collections.abc import Hashable, Mapping
 from typing import Any, NamedTuple, get_args
 
 from qpunet.analysis.keys import (
+    BASIS_KEY,
     ENGINE_KEY,
     INDEX_LIST_KEYS,
     PLANNING_PREFIXES,
     SAMPLING_KEYS,
+    SERIES_KEY,
     USED_DECODER_KEY,
     VARIANT_KEY,
     normalize_parameters,
 )
+from qpunet.spec.bases import read_format_1_basis
 from qpunet.spec.configuration import PartitionName
 from qpunet.spec.parameters import hash_partition
 
@@ -26,7 +29,7 @@ _ENGINE_2_PLAN_KEYS = ("routing_digest", "cpu_s_per_shot")
 _STRATEGIES = get_args(PartitionName)
 _NON_SETTING_KEYS = frozenset(
     ("label", "circuit", "plan.file", VARIANT_KEY, USED_DECODER_KEY, *SAMPLING_KEYS)
-)
+) | {BASIS_KEY, SERIES_KEY}
 _PLAN_SOURCE_KEYS = ("plan.partition_digest", "plan.file_digest")
 
 
@@ -63,6 +66,8 @@ def read_parameters(result: Result) -> dict[str, Any]:
         # Before release 0.3, only the plan held the content of a partition file.
         content = plan.get("partition") if isinstance(partition, str) else partition
         parameters["plan.partition_digest"] = hash_partition(content) if content else partition
+    if BASIS_KEY not in result["parameters"]:
+        parameters[BASIS_KEY] = read_format_1_basis(parameters["circuit"])
     parameters[ENGINE_KEY] = get_engine_version(result)
     parameters[USED_DECODER_KEY] = result["decoder"] if plan else None
     return parameters

@@ -9,9 +9,12 @@ from typing import Any
 
 from qpunet.spec.configuration import GENERATOR_NAMES, Configuration
 from qpunet.spec.parameters import get_parameters
+from qpunet.spec.series import CONTINUOUS_KEYS, SIZE_SETTINGS
 
 DISTANCE_KEY = "circuit.distance"
 NOISE_KEY = "circuit.noise"
+BASIS_KEY = "circuit.basis"
+SERIES_KEY = "series"
 ENGINE_KEY = "engine_version"
 USED_DECODER_KEY = "used_decoder"
 VARIANT_KEY = "plan.variant"
@@ -33,38 +36,16 @@ PLANNING_PREFIXES = ("plan.", "budget.", "link.purification_rounds", "seed")
 INDEX_LIST_KEYS = ("network.topology", "postselected_detectors")
 """Where their value lists indices, the list is the setting with the suffix `_digest`."""
 
-SIZE_KEYS = (
-    "circuit.rounds",
-    "network.data_qubits",
-    "network.qpu_count",
-    "network.comm_qubits",
-    "budget.max_ebits",
-    "budget.max_duration",
-    "plan.effort",
-    *DIGEST_KEYS.values(),
-    *(f"{key}_digest" for key in INDEX_LIST_KEYS),
-)
+SIZE_KEYS = tuple(SIZE_SETTINGS.values())
 """A larger code needs other values of these keys, so they may vary with the distance in a fit."""
 
 _EXAMPLE_CIRCUIT = {"generator": GENERATOR_NAMES[0], "distance": 3, "rounds": 3, "noise": 0}
 _EXAMPLE = Configuration.model_validate({"circuit": _EXAMPLE_CIRCUIT, "network": {"qpu_count": 1}})
 
 DEFAULT_PARAMETERS: dict[str, Any] = get_parameters(_EXAMPLE) | dict.fromkeys(
-    ["circuit", *(f"circuit.{key}" for key in _EXAMPLE_CIRCUIT), *DIGEST_KEYS.values()]
+    ["circuit", *(f"circuit.{key}" for key in _EXAMPLE_CIRCUIT), BASIS_KEY, *DIGEST_KEYS.values()]
 )
 """In the canonical order of keys. A result from before a key existed has the key's default."""
-
-CONTINUOUS_KEYS = tuple(
-    dict.fromkeys(
-        [NOISE_KEY, "link.fidelity"]
-        + [
-            key
-            for key, value in DEFAULT_PARAMETERS.items()
-            if key.startswith(("link.", "qpu.")) and (isinstance(value, float) or value == "inf")
-        ]
-    )
-)
-"""The physical quantities, in the order of preference for a threshold's key."""
 
 FLOAT_KEYS = {*CONTINUOUS_KEYS, "plan.effort", "plan.max_imbalance"} | {
     key for key in DEFAULT_PARAMETERS if key.startswith("budget.")
@@ -97,6 +78,7 @@ def normalize_parameters(parameters: Mapping[str, Any]) -> dict[str, Any]:
 
 def list_setting_keys(key: str) -> list[str]:
     """Return the keys of a result's settings that hold the value of the parameter `key`."""
+    key = "circuit" if key == BASIS_KEY else key
     return [key, DIGEST_KEYS.get(key, f"{key}_digest"), *["circuit.generator"] * (key == "circuit")]
 
 

@@ -10,7 +10,7 @@ from dataclasses import replace
 from typing import Any
 
 from qpunet.analysis.identity import Result, get_engine_version, identify_plan
-from qpunet.analysis.keys import DIGEST_KEYS, ENGINE_KEY, VARIANT_KEY
+from qpunet.analysis.keys import BASIS_KEY, DIGEST_KEYS, ENGINE_KEY, SERIES_KEY, VARIANT_KEY
 from qpunet.analysis.rounding import create_value_unifier
 from qpunet.analysis.rows import (
     LABEL_SEPARATOR,
@@ -21,6 +21,7 @@ from qpunet.analysis.rows import (
     get_own_estimate,
     group_by,
     read_rate,
+    unite_series,
 )
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document
@@ -185,8 +186,8 @@ def _choose_estimate(runs: Sequence[Result], merged: Result) -> Document | None:
     return by_rate[tightest] | (conflict if reason else {})
 
 
-def _merge_runs(runs: Sequence[Result], labels: Iterable[str]) -> Document:
-    """Pool the longest unrefuted run of each stream, and keep one estimate and every label."""
+def _merge_runs(runs: Sequence[Result], declarations: Document) -> Document:
+    """Pool the longest unrefuted run of each stream, with one estimate and `declarations`."""
     runs = [run for run in runs if not has_refuted_counts(run["reason"])] or runs
     by_progress = sorted(runs, key=_measure_progress)
     longest = {_identify_stream(run): run for run in by_progress}
@@ -196,13 +197,20 @@ def _merge_runs(runs: Sequence[Result], labels: Iterable[str]) -> Document:
     if counted:
         is_active = any(run["state"] not in FINAL_STATES for run in longest.values())
         merged |= _pool_states(counted, is_active)
-    label = LABEL_SEPARATOR.join(sorted(set(labels))) or None
     for result in (merged, *merged.get("pooled_from", ())):
         result |= {
             "estimate": merged["estimate"],
-            "parameters": result["parameters"] | {"label": label},
+            "parameters": result["parameters"] | declarations,
         }
     return merged
+
+
+def _unite_declarations(rows: Sequence[Row]) -> Document:
+    """Return the parameters that keep the labels, the series and the declared basis of `rows`."""
+    labels = sorted({label for row in rows for label in row.labels})
+    declarations = {"label": LABEL_SEPARATOR.join(labels) or None, SERIES_KEY: unite_series(rows)}
+    bases = {row.results[0]["parameters"].get(BASIS_KEY) for row in rows} - {None}
+    return declarations | ({BASIS_KEY: bases.pop() if len(bases) == 1 else None} if bases else {})
 
 
 def _pool_rows(rows: Sequence[Row]) -> Row:
@@ -211,7 +219,7 @@ def _pool_rows(rows: Sequence[Row]) -> Row:
         return rows[0]
     sources = tuple(row.results[0] for row in rows)
     runs = [run for source in sources for run in _list_runs(source)]
-    merged = _merge_runs(runs, (label for row in rows for label in row.labels))
+    merged = _merge_runs(runs, _unite_declarations(rows))
     return replace(build_row(merged | {"index": rows[0].index}), sources=sources)
 
 

@@ -5,7 +5,14 @@ import re
 from collections.abc import Iterable, Sequence
 
 from qpunet.analysis.formatting import format_list, format_parameter, shorten_key
-from qpunet.analysis.keys import DIGEST_KEYS, SAMPLING_KEYS, USED_DECODER_KEY, VARIANT_KEY
+from qpunet.analysis.keys import (
+    BASIS_KEY,
+    DIGEST_KEYS,
+    SAMPLING_KEYS,
+    SERIES_KEY,
+    USED_DECODER_KEY,
+    VARIANT_KEY,
+)
 from qpunet.analysis.rows import Row, is_function
 
 _NUMBER = re.compile(r"(\d+(?:\.\d+)?(?:e-\d+)?)")
@@ -32,7 +39,9 @@ def list_varying_keys(rows: Sequence[Row]) -> list[str]:
     keys = [
         k for k, column in zip(keys, columns, strict=True) if column.count(column[0]) < len(rows)
     ]
-    hidden = {"circuit.generator", *SAMPLING_KEYS}
+    hidden = {"circuit.generator", SERIES_KEY, *SAMPLING_KEYS}
+    if is_function((row.parameters["circuit"], row.parameters[BASIS_KEY]) for row in rows):
+        hidden.add(BASIS_KEY)
     if len({row.settings["seed"] for row in rows} - {None}) > 1:
         hidden.remove("seed")
     decoders = {

@@ -5,10 +5,10 @@ from typing import Any
 
 from qpunet.analysis.bases import combine_bases
 from qpunet.analysis.comparison import compare_rows
+from qpunet.analysis.estimate_advice import describe_estimate_command
 from qpunet.analysis.fit_documents import fit_rows
 from qpunet.analysis.keys import DISTANCE_KEY
 from qpunet.analysis.merging import build_pooled_rows
-from qpunet.analysis.ranking import describe_estimate_command
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import remove_details

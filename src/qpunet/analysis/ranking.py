@@ -4,88 +4,51 @@ import bisect
 import math
 from collections.abc import Iterable, Mapping, Sequence
 
-from qpunet.analysis.formatting import format_cpu_time, format_list
-from qpunet.analysis.identity import Result
-from qpunet.analysis.rows import COST_METRICS, Point, Row
+from qpunet.analysis.estimate_advice import can_estimates_separate
+from qpunet.analysis.formatting import format_list
+from qpunet.analysis.rows import COST_METRICS, Point, Row, are_distinguishable
 from qpunet.spec.aliases import Document
-from qpunet.spec.configuration import DEFAULT_PRECISION
-from qpunet.spec.estimates import needs_estimate, predict_estimate_cpu_seconds
 from qpunet.spec.states import ACTIVE_STATES
 
 _PREDICTION_RESOLUTION = 1.3
 """Two predictions within this ratio tie. Others can still be in the wrong order."""
 
 
-def are_distinguishable(first: Point, second: Point) -> bool:
-    """Return whether the 95% interval of the difference of two rates excludes zero.
+def _score_point(point: Point) -> float:
+    """Without errors, a rate counts at a tenth of its bound: below one error in as many shots."""
+    return point.value or point.high / 10
 
-    The interval combines both rates' own intervals in quadrature (Newcombe's method). Shared waits
-    correlate two rates positively, which only makes their difference more precise.
+
+def _score_row(row: Row) -> float:
+    """Return the measured rate, or the prediction of a row that has none."""
+    point = row.measured_point or row.points.get("predicted")
+    return _score_point(point) if point else math.inf
+
+
+def _find_pareto_fronts(rows: Iterable[Row], metric: str) -> Document:
+    """Return, for each cost and by rising cost, the rows that no other beats in `metric` and cost.
+
+    A row without errors has only a bound, so it can beat others but is on no front itself.
     """
-    lower, higher = sorted((first, second))
-    margin = math.hypot(lower.high - lower.value, higher.value - higher.low)
-    return higher.value - lower.value > margin
-
-
-def _score_row(row: Row) -> tuple[float, float]:
-    """Without errors, a row counts at its prediction, but at no more than a tenth of its bound.
-
-    That is below the rate of one error in as many shots, so a prediction never outranks a count.
-    """
-    predicted = row.points["predicted"].value if "predicted" in row.points else math.inf
-    if (point := row.measured_point) is None:
-        return predicted, predicted
-    return point.value or min(predicted, point.high / 10), predicted
-
-
-def _score_metric(row: Row, metric: str) -> tuple[float, ...]:
-    """The measured rates have the ranking's own score, so a chart's front is the table's."""
-    if metric in ("rate", "round_rate", "impossible"):
-        return _score_row(row)
-    value = row.points[metric].value
-    return (value, *_score_row(row)) if metric.startswith("sampled_") else (value,)
-
-
-def _find_pareto_fronts(scored: Iterable[tuple[tuple[float, ...], Row]]) -> Document:
-    """Return, for each cost and by rising cost, the rows that no other beats in score and cost."""
-    entries = list(scored)
+    # Rates per round have the order of rates per shot, so a chart's front is the table's.
+    points = {row: row.points[metric.replace("round_", "")] for row in rows if metric in row.points}
     fronts = {}
-    for metric in COST_METRICS:
-        points = ((r.points[metric].value, s, r.index) for s, r in entries if metric in r.points)
-        front: list[tuple[float, tuple[float, ...], int | str]] = []
-        for point in sorted(points):
-            if not front or point[1] < front[-1][1] or point[:2] == front[-1][:2]:
-                front.append(point)
-        fronts[metric] = [index for _, _, index in front]
+    for cost in COST_METRICS:
+        entries = sorted(
+            (row.points[cost].value, _score_point(point), row.index, point.value == 0 < point.high)
+            for row, point in points.items()
+            if cost in row.points
+        )
+        front: list[tuple[float, float, int | str, bool]] = []
+        for entry in entries:
+            if not front or entry[1] < front[-1][1] or entry[:2] == front[-1][:2]:
+                front.append(entry)
+        fronts[cost] = [index for _, _, index, is_bound in front if not is_bound]
     return fronts
 
 
 def _list_indices(rows: Sequence[Row]) -> str:
     return format_list([f"#{row.index}" for row in rows])
-
-
-def _lacks_estimate(result: Result) -> bool:
-    if result["logical_error_rate"] is None or result["state"] != "completed":
-        return False
-    kept_shots = result["committed_shots"] - result["discards"]
-    is_unattempted = (result.get("estimate") or {}).get("state") in (None, "cancelled")
-    return is_unattempted and needs_estimate(result["errors"], kept_shots, DEFAULT_PRECISION)
-
-
-def describe_estimate_command(results: Iterable[Result], sweep_argument: str | None) -> str:
-    """Return how to get estimates for all of `results`, and their expected cost."""
-    seconds = sum(
-        predict_estimate_cpu_seconds(
-            result["plan"],
-            result["logical_error_rate"] or result.get("predicted_error_rate"),
-            DEFAULT_PRECISION,
-        )
-        for result in filter(_lacks_estimate, results)
-    )
-    action = "add `[estimate]` to the sweep file"
-    if sweep_argument:
-        action = f"run `qpunet estimate {sweep_argument}`"
-    return f"{action} (about {format_cpu_time(seconds)} for the sweep)"
 
 
 def _is_active(result: Mapping[str, object] | None) -> bool:
@@ -105,9 +68,7 @@ def _describe_measurements(ranked: Sequence[Row], tied: Sequence[Row], estimate_
         return f"{subject} has the lowest {quantity}, by more than sampling error."
     limit = "the estimates' precision" if point and point.is_estimated else "the shots taken"
     sentences = [f"{subject} cannot be told apart from {_list_indices(tied)} at {limit}."]
-    if point and not point.value and "predicted" in best.points:
-        sentences.append("Cuts with zero errors are ordered by their predicted error rate.")
-    if any(_lacks_estimate(result) for row in (best, *tied) for result in row.results):
+    if all(can_estimates_separate(best, row) for row in tied):
         sentences.append(f"To settle it, {estimate_hint}.")
     return " ".join(sentences)
 
@@ -186,6 +147,11 @@ def rank_group(
     if len(identical) > 1:
         sentences.append(f"{_list_indices(identical)} have the same plan.")
     metrics = dict.fromkeys(m for row in cuts for m in row.points if m not in COST_METRICS)
+    fronts = {
+        metric: _find_pareto_fronts(() if measured and metric == "predicted" else cuts, metric)
+        for metric in metrics
+    }
+    ranked_metric = next((m for m in ("rate", "impossible") if m in metrics), "predicted")
     return {
         "ranking": list(ranking),
         "ranks": [bisect.bisect_left(scores, score) + 1 for score in scores],
@@ -193,11 +159,6 @@ def rank_group(
         "tied_with_best": [row.index for row in tied],
         "winner": winner,
         "verdict": " ".join(filter(None, sentences)),
-        "pareto_fronts": _find_pareto_fronts(zip(scores, ranked, strict=True)),
-        "pareto_fronts_by_metric": {
-            metric: _find_pareto_fronts(
-                (_score_metric(row, metric), row) for row in cuts if metric in row.points
-            )
-            for metric in metrics
-        },
+        "pareto_fronts": _find_pareto_fronts(ranked, ranked_metric),
+        "pareto_fronts_by_metric": fronts,
     }

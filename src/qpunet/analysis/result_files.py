@@ -7,9 +7,10 @@ from typing import Annotated, Any, Literal, NotRequired, TypedDict
 import msgspec
 
 from qpunet.analysis.identity import Result, get_engine_version
-from qpunet.analysis.keys import CONTINUOUS_KEYS, DEFAULT_PARAMETERS
+from qpunet.analysis.keys import DEFAULT_PARAMETERS
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document
+from qpunet.spec.series import CONTINUOUS_KEYS
 from qpunet.spec.text_files import read_text_file
 
 _MAX_FILE_BYTES = 1 << 30
@@ -35,6 +36,8 @@ _PARAMETER_TYPES: dict[str, Any] = {
     **dict.fromkeys(["label", "plan.file", "circuit.noise_model"], str | None),
     **dict.fromkeys(["seed", "network.data_qubits", "network.comm_qubits"], _Count | list[_Count]),
     "circuit.rounds": _PositiveCount,
+    "circuit.basis": Literal["x", "z"] | None,
+    "series": list[str | list[str]] | None,
     "circuit.noise": _Rate | None,
     "postselected_detectors": Literal["all"] | list[_Count],
     "network.topology": str | list[tuple[_Count, _Count]],
@@ -154,7 +157,7 @@ class _Source(TypedDict):
 
 
 class _Document(_Source):
-    version: Literal[1]
+    version: Literal[1, 2]
     state: _State
     swept_keys: list[str]
     configurations: Annotated[list[_Result], msgspec.Meta(min_length=1)]
@@ -202,6 +205,8 @@ def _find_problems(run: Result) -> Iterator[tuple[str, str]]:
             key, bounds = f"logical_error_rate{suffix}", part.get(f"confidence_interval{suffix}")
             if bounds and (part[key] is None or not bounds[0] <= part[key] <= bounds[1]):
                 yield path + key, f"= {part[key]} is outside confidence_interval{suffix} = {bounds}"
+    if len({*map(type, series := run["parameters"].get("series") or ())}) > 1:
+        yield "parameters.series", f"= {series} mixes keys and lists of keys"
     if isinstance(run["parameters"].get("seed"), list) and "pooled_from" not in run:
         yield "pooled_from", "is missing, but parameters.seed is a list"
 

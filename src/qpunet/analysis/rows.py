@@ -15,9 +15,11 @@ from qpunet.analysis.identity import (
     identify_routing,
     read_parameters,
 )
+from qpunet.analysis.keys import SERIES_KEY
 from qpunet.spec.aliases import Document
 from qpunet.spec.estimates import find_count_conflict
 from qpunet.spec.rates import compute_confidence_interval
+from qpunet.spec.series import CONTINUOUS_KEYS, SIZE_SETTINGS
 from qpunet.spec.states import has_refuted_counts
 
 COST_METRICS = ("ebits_per_shot", "mean_duration_s")
@@ -44,6 +46,17 @@ class Point(NamedTuple):
     def width(self) -> tuple[float, float]:
         """Orders intervals from the tightest, by their ratio and then by their upper bound."""
         return self.high / self.low if self.low else math.inf, self.high
+
+
+def are_distinguishable(first: Point, second: Point) -> bool:
+    """Return whether the 95% interval of the difference of two rates excludes zero.
+
+    The interval combines both rates' own intervals in quadrature (Newcombe's method). Shared waits
+    correlate two rates positively, which only makes their difference more precise.
+    """
+    lower, higher = sorted((first, second))
+    margin = math.hypot(lower.high - lower.value, higher.value - higher.low)
+    return higher.value - lower.value > margin
 
 
 @dataclass(frozen=True, eq=False)
@@ -83,6 +96,14 @@ class Row:
         label: str | None = self.parameters["label"]
         return label.split(LABEL_SEPARATOR) if label else []
 
+    @cached_property
+    def declared_series(self) -> list[frozenset[str]]:
+        """The settings that may vary in each series of the row. Pooled runs can have several."""
+        return [
+            frozenset(SIZE_SETTINGS.get(key, key) for key in keys)
+            for keys in list_series(self.parameters[SERIES_KEY])
+        ]
+
     @property
     def measured_point(self) -> Point | None:
         """The logical error rate or, without observables, the fraction of impossible shots."""
@@ -94,6 +115,20 @@ class Row:
         for key in ignored_keys:
             settings.pop(key, None)
         return (*settings, *settings.values())
+
+
+def list_series(value: list[Any] | None) -> list[list[str]]:
+    """Return each list of keys in a `series` parameter. None stands for all keys that can vary."""
+    series = value if value and not isinstance(value[0], str) else [value]
+    return [[*SIZE_SETTINGS, *CONTINUOUS_KEYS] if keys is None else keys for keys in series]
+
+
+def unite_series(rows: Iterable[Row]) -> list[Any] | None:
+    """Return the `series` parameter of a row that stands for all of `rows`."""
+    values = [row.parameters[SERIES_KEY] for row in rows]
+    if values.count(values[0]) == len(values):
+        return list(values[0]) if values[0] is not None else None
+    return [*map(list, sorted({tuple(keys) for value in values for keys in list_series(value)}))]
 
 
 def sum_expected_faults(result: Result) -> float | None:

@@ -9,7 +9,7 @@ from typing import Any
 import sinter
 
 from qpunet.analysis.identity import Result, get_engine_version
-from qpunet.analysis.keys import ENGINE_KEY
+from qpunet.analysis.keys import ENGINE_KEY, SERIES_KEY
 from qpunet.analysis.rows import count_impossible_shots
 from qpunet.spec.states import has_refuted_counts
 
@@ -56,6 +56,7 @@ def _shorten_metadata(metadata: dict[str, Any]) -> None:
 
 def _build_row(result: Result, snapshot_digest: str) -> sinter.TaskStats:
     metadata = result["parameters"] | {ENGINE_KEY: get_engine_version(result)}
+    metadata.pop(SERIES_KEY, None)
     if "decoder_version" in result:
         metadata["decoder_version"] = result["decoder_version"]
     if result["state"] in ("refused", "failed"):

@@ -105,7 +105,7 @@ def _format_counts(entry: Document) -> dict[str, str]:
 
 
 def _format_figures(entry: Document) -> dict[str, str]:
-    """A prediction is shown where it decides the order."""
+    """A prediction is shown only where no rate is measured."""
     points = entry["points"]
     values = {metric: point.value for metric, point in points.items()}
     return {

@@ -8,6 +8,7 @@ from rich.console import Group, RenderableType
 from rich.text import Text
 
 from qpunet.analysis.curve_tables import build_curve_tables
+from qpunet.analysis.estimate_advice import lacks_estimate
 from qpunet.analysis.formatting import format_circuit_distance, format_cpu_time, make_printable
 from qpunet.analysis.identity import Result
 from qpunet.analysis.overview import SweepAnalysis
@@ -65,7 +66,8 @@ def build_text_report(
     if with_rankings or not shown or sampled - shown:
         return Group(*parts, build_rankings(comparison, configurations))
     parts += [note for result in configurations for note in list_notes(result)]
-    if not all(row.points["rate"].value for row in analysis.rows if "rate" in row.points):
+    bounded = (row for row in analysis.rows if "rate" in row.points and not row.points["rate"].low)
+    if any(lacks_estimate(row.results[0]) for row in bounded):
         hint = f"For rates in place of the upper bounds, {analysis.estimate_hint}."
         parts.append(Text(make_printable(hint)))
     parts.append(Text("`qpunet results --rankings` lists every configuration.", style="dim"))

@@ -8,11 +8,11 @@ from __future__ import annotations
 
 import itertools
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, NamedTuple
 
-from qpunet.analysis.bases import AMBIGUOUS_BASIS_REASON, combine_bases, combine_pair
+from qpunet.analysis.bases import combine_bases, combine_pair, find_obstacle
 from qpunet.analysis.formatting import format_parameter, format_rate
 from qpunet.analysis.naming import list_varying_keys
 from qpunet.analysis.plan_changes import list_plan_changes
@@ -27,8 +27,6 @@ from qpunet.analysis.requirement_search import (
 from qpunet.analysis.rows import Row, build_row, group_by
 from qpunet.analysis.solutions import Solutions
 from qpunet.circuit.generators import list_distances
-from qpunet.circuit.parser import parse_circuit
-from qpunet.error_model.logical_operators import describe_basis
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
@@ -86,13 +84,14 @@ class _Problem:
         value = probe.value
         rows = [*map(build_row, results)]
         unmeasured = [row for row in rows if "round_rate" not in row.points]
-        row = combine_pair(*rows) if len(rows) > 1 and not unmeasured else (unmeasured or rows)[0]
-        if row is None:
-            self.failure = (
-                f"X and Z have different plans at {value}, so they have no joint rate; "
-                "give both one plan.file"
-            )
-            return
+        row = (unmeasured or rows)[0]
+        if len(rows) > 1 and not unmeasured:
+            if obstacle := find_obstacle(*rows):
+                self.failure = f"no X plus Z at {value}, because {obstacle}"
+                if rows[0].routing != rows[1].routing:
+                    self.failure += "; give both one plan.file"
+                return
+            row = combine_pair(*rows)
         self.rows[value] = row
         if row.results[0]["state"] == "completed" and not row.results[0]["observable_errors"]:
             self.failure = "the circuit has no observable"
@@ -207,7 +206,7 @@ class Solver:
             )
         self._sweep = sweep
         self._requirement = Requirement(key, numbers[0], numbers[1], target, precision)
-        self._problems = _list_problems(variants[0].configurations, variants[0].submission.circuits)
+        self._problems = _list_problems(variants[0].configurations)
 
     def _list_probes(self) -> list[_Probe]:
         """Return each value that a problem needs next, with its precision."""
@@ -273,9 +272,7 @@ class Solver:
         )
 
 
-def _list_problems(
-    configurations: Sequence[Configuration], circuits: Mapping[str, bytes]
-) -> list[_Problem]:
+def _list_problems(configurations: Sequence[Configuration]) -> list[_Problem]:
     """Configurations that differed only in the varied key are one problem, as are two bases."""
     indices: dict[Configuration, int] = {}
     for index, configuration in enumerate(configurations):
@@ -283,18 +280,15 @@ def _list_problems(
             raise InvalidInputError(
                 "the target is a rate per round, so a circuit file needs rounds"
             )
-        indices.setdefault(configuration, index)
+        indices.setdefault(configuration.model_copy(update={"series": None}), index)
     rows = [build_row(build_configuration_result(i, c, "queued")) for c, i in indices.items()]
-    descriptions = {
-        key: describe_basis(parse_circuit(circuits[key])) for key in circuits if len(circuits) > 1
-    }
-    combination = combine_bases(rows, descriptions)
+    combination = combine_bases(rows)
     pairs = {result["index"]: row for row in combination.rows for result in row.results}
-    mismatched = itertools.chain(*combination.mismatches)
-    notes = dict.fromkeys(
-        mismatched, "no X plus Z, because the bases have different plan or partition files"
-    )
-    notes |= dict.fromkeys(combination.ambiguous_rows, f"no X plus Z: {AMBIGUOUS_BASIS_REASON}")
+    notes = {
+        row: f"no X plus Z, because {reason}"
+        for reason, omitted in combination.omissions.items()
+        for row in omitted
+    }
     problem_rows = dict.fromkeys(pairs.get(row.index, row) for row in rows)
     return [_Problem(row, basis_note=notes.get(row)) for row in problem_rows]
 

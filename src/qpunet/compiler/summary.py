@@ -11,7 +11,6 @@ from qpunet.compiler import routing_actions
 from qpunet.compiler.evaluation import Evaluation
 from qpunet.compiler.timeline_summary import summarize_timeline
 from qpunet.error_model.detector_model import build_error_model
-from qpunet.error_model.logical_operators import describe_basis
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction import predict_error_rate
 from qpunet.spec.aliases import Document
@@ -166,6 +165,6 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation) -> Document:
         ],
         "partition": _list_partition(circuit.qubit_labels, placement),
         "routing_digest": _hash_routing(circuit, evaluation),
-        **describe_basis(circuit),
+        "noiseless_digest": circuit.compute_noiseless_digest(),
     }
     return summary | ({"timeline": summarize_timeline(evaluation)} if len(routes.links) else {})

@@ -17,7 +17,7 @@ from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import ESTIMATOR_VERSION
 
 _INSTALLATION_DIGEST = hash_installation()
-_KEYS_WITHOUT_EFFECT_ON_PLAN = ("shots", "max_errors", "label", "estimate")
+_KEYS_WITHOUT_EFFECT_ON_PLAN = ("shots", "max_errors", "label", "series", "estimate")
 
 
 class _ResultValues(msgspec.Struct, frozen=True):

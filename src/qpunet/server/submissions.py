@@ -65,8 +65,9 @@ def _check_circuit_labels(submission: Submission) -> None:
         return find_noisy_instruction(scan_text(submission.circuits[digest])) is not None
 
     for index, configuration in enumerate(submission.configurations):
-        circuit, keys = configuration.circuit, StoredCircuit.model_fields
-        if not isinstance(circuit, StoredCircuit) or circuit.model_fields_set == set(keys):
+        circuit = configuration.circuit
+        keys = [key for key in StoredCircuit.model_fields if key != "basis"]
+        if not isinstance(circuit, StoredCircuit) or circuit.model_fields_set >= set(keys):
             continue
         if circuit.alternate_rounds or (circuit.noise and not has_noise(circuit.digest)):
             key = "alternate_rounds" if circuit.alternate_rounds else "noise"

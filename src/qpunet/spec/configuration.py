@@ -7,9 +7,11 @@ from typing import Annotated, Any, Literal, Self, get_args
 
 from pydantic import AfterValidator, BeforeValidator, Discriminator, Field, Tag, model_validator
 
+from qpunet.spec.bases import BASES, read_declared_basis
 from qpunet.spec.decoder_options import DECODER_NAMES, PLUGIN_PREFIX, DecoderOptions
 from qpunet.spec.units import format_time
 from qpunet.spec.validation import (
+    MAX_LABEL_LENGTH,
     NOT_BOOLEAN,
     Duration,
     FrozenModel,
@@ -18,6 +20,7 @@ from qpunet.spec.validation import (
     TimeLimit,
     UnboundedRatio,
     build_choice_validator,
+    format_value,
     match_choice,
 )
 
@@ -103,6 +106,7 @@ _PairBias = Annotated[tuple[_Weight, _Weight, _Weight], AfterValidator(_check_pa
 _ProtocolError = Annotated[float, Field(ge=0, le=0.5), NOT_BOOLEAN]
 _Digest = Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
 NoiseModel = Annotated[NoiseModelName, build_choice_validator(get_args(NoiseModelName))]
+Basis = Annotated[Literal["x", "z"], build_choice_validator(BASES)]
 
 
 def count_generated_rounds(generator: str, rounds: int) -> int:
@@ -145,6 +149,7 @@ class StoredCircuit(FrozenModel):
         noise_model: likewise, the model of that noise.
         alternate_rounds: likewise, whether the client reversed every second round of the text.
         distance: a label for results and fits: the distance of the code.
+        basis: pairs results for X plus Z. A `name` like `memory_x` gives its default.
     """
 
     digest: _Digest
@@ -153,6 +158,15 @@ class StoredCircuit(FrozenModel):
     noise_model: NoiseModel = "standard"
     alternate_rounds: bool = False
     distance: Distance | None = None
+    basis: Basis | None = None
+
+    @model_validator(mode="before")
+    @classmethod
+    def _set_default_basis(cls, values: Any) -> Any:
+        if isinstance(values, dict) and values.get("basis") is None:
+            name = str(values.get("name"))[:MAX_LABEL_LENGTH]
+            return {**values, "basis": read_declared_basis(name)}
+        return values
 
 
 class GeneratedCircuit(FrozenModel):
@@ -171,6 +185,22 @@ class GeneratedCircuit(FrozenModel):
         if isinstance(values, dict) and "distance" in values:
             return {"rounds": values["distance"], **values}
         return values
+
+    @model_validator(mode="before")
+    @classmethod
+    def _apply_basis(cls, values: Any) -> Any:
+        """`basis` completes a generator's name, which then is the only record of it."""
+        if not isinstance(values, dict) or "basis" not in values:
+            return values
+        values = dict(values)
+        if (spelling := values.pop("basis")) is None:
+            return values
+        if (basis := str(spelling).strip().lower()) not in BASES:
+            raise ValueError(f"basis = {format_value(spelling)}: expected x or z")
+        name = str(values.get("generator")).strip().lower().replace("-", "_")
+        if name in GENERATOR_NAMES and not name.endswith(f"_{basis}"):
+            raise ValueError(f"basis = {basis!r} is not that of generator = {name!r}")
+        return values | {"generator": f"{name.removesuffix(f'_{basis}')}_{basis}"}
 
 
 class Network(FrozenModel):
@@ -334,13 +364,18 @@ def _check_overridden_qpus(overrides: tuple[QpuOverride, ...], qpu_count: int) -
 
 
 class Configuration(FrozenModel):
-    """One circuit on one network with one set of plan options."""
+    """One circuit on one network with one set of plan options.
+
+    Attributes:
+        series: the keys that may vary between the points of its fit. None allows all that can.
+    """
 
     circuit: Annotated[
         Annotated[StoredCircuit, Tag("@stored")] | Annotated[GeneratedCircuit, Tag("@generated")],
         Discriminator(_classify_circuit),
     ]
     label: Label | None = None
+    series: Annotated[tuple[Label, ...], Field(max_length=100)] | None = None
     shots: _Count = 1_000_000
     seed: Annotated[int, Field(ge=0, le=(1 << 63) - 1), NOT_BOOLEAN] = 0
     decoder: Annotated[str, BeforeValidator(_match_decoder)] = "auto"

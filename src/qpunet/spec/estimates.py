@@ -37,6 +37,7 @@ _MAX_LATE_SHARE = 0.15
 _NORMAL_QUANTILE = 1.959964
 _CONFLICT_PROBABILITY = 1e-4
 """Sampled counts that are less likely than this at every rate of the interval are a conflict."""
+_MIN_CONFIRMING_ERROR_COUNT = 10
 
 
 class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -280,6 +281,14 @@ def _choose_target(interval: _Interval, run_count: int, precision: float) -> int
     return min(int(run_count * min(ratio, 2.0)) + 1, MAX_RUN_COUNT)
 
 
+def _is_confirmed(upper_bound: float, inputs: EstimateInputs) -> bool:
+    """Return whether enough sampled errors show that the rate can be as low as `upper_bound`."""
+    if inputs.errors < _MIN_CONFIRMING_ERROR_COUNT:
+        return False
+    sampled_low, _ = compute_confidence_interval(inputs.errors, inputs.kept_shots)
+    return round(upper_bound / sampled_low, 6) >= 1
+
+
 def _find_conflict(
     interval: _Interval, runs: Sequence[RunResult], inputs: EstimateInputs
 ) -> str | None:
@@ -306,7 +315,7 @@ def _find_conflict(
         )
     prediction = inputs.predicted_error_rate or 0.0
     # The prediction's logarithm is reliable only to a factor of 1.5.
-    if prediction**1.5 > 100 * max(high, RATE_FLOOR):
+    if prediction**1.5 > 100 * max(high, RATE_FLOOR) and not _is_confirmed(high, inputs):
         return (
             f"the runs give {interval.rate:.2e}, far below predicted_error_rate = "
             f"{prediction:.2e}, so they may have missed a failure mode"

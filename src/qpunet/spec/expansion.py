@@ -5,6 +5,7 @@ import functools
 import itertools
 import math
 import os
+import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -16,6 +17,7 @@ from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import (
     DEFAULT_DATA_QUBITS,
     MAX_QPU_SIZE,
+    Basis,
     Budget,
     Configuration,
     Distance,
@@ -34,6 +36,7 @@ from qpunet.spec.partition_files import (
     convert_partition_table,
     read_partition_file,
 )
+from qpunet.spec.series import declare_series, list_distance_keys
 from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, MAX_SUBMISSION_BYTES, Submission
 from qpunet.spec.sweep_keys import (
     CONFIGURATION_KEYS,
@@ -123,7 +126,17 @@ def _override_settings(base: Settings, points: Iterable[Settings]) -> Settings:
     swept = merge_uniquely(item for point in points for item in point.items())
     if any(old in base and new in swept for old, new in itertools.permutations(_CIRCUIT_KINDS)):
         base = {key: value for key, value in base.items() if not key.startswith("circuit.")}
+    if "circuit.basis" in swept and isinstance(generator := base.get("circuit.generator"), str):
+        base = base | {"circuit.generator": re.sub(r"(?i)[-_][xz]\s*$", "", generator)}
     return base | swept
+
+
+def _expand_axes(base: Settings, axes: list[list[Settings]]) -> Iterator[Settings]:
+    """Yield the settings of each configuration, with its `series`."""
+    distance_keys = list_distance_keys(axes)
+    for points in itertools.product(*axes):
+        settings = _override_settings(base, points)
+        yield settings | {"series": declare_series(settings, points, distance_keys)}
 
 
 def _list_swept_keys(axes: list[list[Settings]]) -> tuple[str, ...]:
@@ -137,7 +150,8 @@ def _build_uncut_reference(configuration: Configuration) -> Configuration:
     network = Network(qpu_count=1, data_qubits=MAX_QPU_SIZE)
     defaults = {"link": Link(), "plan": PlanOptions(), "budget": Budget(), "label": None}
     qpu = configuration.qpu.model_copy(update={"override": ()})
-    return configuration.model_copy(update={"network": network, "qpu": qpu, **defaults})
+    changes = {"network": network, "qpu": qpu, "series": None}
+    return configuration.model_copy(update=changes | defaults)
 
 
 class _ConfigurationBuilder:
@@ -245,6 +259,7 @@ class _ConfigurationBuilder:
         path: object = None,
         name: Any = None,
         distance: Any = None,
+        basis: Any = None,
         included_noise: Any = None,
         **values: object,
     ) -> StoredCircuit:
@@ -256,6 +271,7 @@ class _ConfigurationBuilder:
             {
                 "circuit.name": name,
                 "circuit.distance": distance,
+                "circuit.basis": basis,
                 "circuit.included_noise": included_noise,
                 "circuit": values,
             }
@@ -268,7 +284,10 @@ class _ConfigurationBuilder:
         source = self._resolve_path(path) if isinstance(path, str) else path
         identity = source if isinstance(path, str) else id(source)
         if (identity, table.options) not in self._digests:
-            text = self._load_circuit(source, table.options, self._read_file)
+            # Strengths that differ by a rounding error give one text, and so one result.
+            noise = table.options.noise and float(f"{table.options.noise:.12g}")
+            options = table.options.model_copy(update={"noise": noise})
+            text = self._load_circuit(source, options, self._read_file)
             self._digests[identity, table.options] = digest = hash_circuit_text(text)
             self.circuit_texts[digest] = text
             self._check_total_size()
@@ -281,6 +300,7 @@ class _ConfigurationBuilder:
             digest=digest,
             name=table.name or default_name,
             distance=table.distance,
+            basis=table.basis,
             noise=table.options.noise if table.included_noise is None else table.included_noise,
             **table.options.model_dump(exclude={"dt", "noise"}),
         )
@@ -294,6 +314,7 @@ class _FileTable(FrozenModel):
     name: Label | None = Field(alias="circuit.name")
     options: CircuitOptions = Field(alias="circuit")
     distance: Distance | None = Field(alias="circuit.distance")
+    basis: Basis | None = Field(alias="circuit.basis")
     included_noise: Probability | None = Field(alias="circuit.included_noise")
 
 
@@ -358,7 +379,7 @@ class SweepExpansion:
                     f"uncut_reference = {format_value(has_reference)}: expected true or false"
                 )
             axes = _flatten_axes(swept_values)
-            settings = [_override_settings(base, points) for points in itertools.product(*axes)]
+            settings = [*_expand_axes(base, axes)]
             return self._build_submission(name, settings, _list_swept_keys(axes), has_reference)
 
     def vary_key(

@@ -31,6 +31,8 @@ def get_parameters(configuration: Configuration | Mapping[str, Any]) -> dict[str
         else:
             parameters[key] = value
     parameters["circuit"] = parameters.pop("circuit.name", parameters.get("circuit.generator"))
+    if generator := parameters.get("circuit.generator"):
+        parameters["circuit.basis"] = generator[-1] if generator[-2] == "_" else None
     if isinstance(parameters["plan.partition"], list):
         parameters["plan.partition_digest"] = hash_partition(parameters["plan.partition"])
     if partition_name := parameters.pop("plan.partition_name"):

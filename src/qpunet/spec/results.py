@@ -14,7 +14,7 @@ from qpunet.spec.parameters import get_parameters
 from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
 from qpunet.spec.states import ACTIVE_STATES, get_sweep_state
 
-RESULTS_VERSION = 1
+RESULTS_VERSION = 2
 
 
 _PLAN_KEYS = (

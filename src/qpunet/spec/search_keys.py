@@ -34,7 +34,7 @@ def describe_search_inputs(configuration: Document) -> Document:
 
 
 def _hash_inputs(circuit: Document, inputs: Document) -> str:
-    text = msgspec.json.encode([circuit | {"name": None}, inputs], order="sorted")
+    text = msgspec.json.encode([circuit | {"name": None, "basis": None}, inputs], order="sorted")
     return hashlib.sha256(text).hexdigest()
 
 

@@ -1,6 +1,7 @@
 """The keys of a sweep file, and conversion between nested tables and dotted keys."""
 
 import difflib
+import re
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
@@ -45,12 +46,31 @@ CONFIGURATION_KEYS = tuple(
         *(f"{table}.{key}" for table, model in _TABLES.items() for key in model.model_fields),
         "circuit.path",
         "circuit.name",
+        "circuit.basis",
         "circuit.dt",
         "circuit.included_noise",
     )
     if key != "plan.partition_name"
 )
 SWEEP_WIDE_KEYS = ("name", "sweep", "uncut_reference")
+_UNMODELLED_EFFECTS = {
+    "latency|classical|delay|signal|propagat": (
+        "Classical messages take no time in the model: add a herald's round trip to "
+        "link.attempt_time, and a correction's delay to qpu.measurement_time"
+    ),
+    r"length|^link\.distance|_km|fib(er|re)|attenuat|transmi|efficien|^link\..*loss": (
+        "Fibres and photon loss are not modelled: derive link.success_probability and "
+        "link.attempt_time from them"
+    ),
+    "dark_count|visibility": "Optics are not modelled: include their errors in link.fidelity",
+    "leak|crosstalk|cross_talk|coherent_|over_?rotation": (
+        "Leakage, crosstalk and coherent errors are not modelled: add Pauli noise to the circuit"
+    ),
+    "connectivity|coupling_map|shuttl": (
+        "Routing within a QPU is not modelled: any two of its qubits can interact"
+    ),
+}
+"""By a pattern of keys that users may expect, why there is none and what to set instead."""
 
 
 def normalize_key(key: object) -> str:
@@ -62,6 +82,9 @@ def check_key(key: str, known_keys: Collection[str]) -> None:
     """Raise an error that suggests the nearest of `known_keys`, unless `key` is one of them."""
     if key in known_keys:
         return
+    for pattern, explanation in _UNMODELLED_EFFECTS.items():
+        if re.search(pattern, key[:100]):
+            raise InvalidInputError(f"unknown key {format_value(key)}. {explanation}")
     # A key under the wrong table header has the right last part, but may differ much as a whole.
     last_parts = {known: known.rpartition(".")[2] for known in known_keys}
     similar = difflib.get_close_matches(key.rpartition(".")[2][:100], last_parts.values(), 1, 0.85)
