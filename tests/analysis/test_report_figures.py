@@ -224,3 +224,10 @@ def test_random_partitions_leave_no_two_curves_with_one_name(
     sweep = build_sweep({"plan.partition": ["graph", "auto", "random"], "seed": seeds})
     open_report(build_results(sweep, [(9,)] * len(sweep)))
     assert [len(x) for x, _ in read_traces(page, "curves").values()] == point_counts
+
+
+def test_cuts_without_errors_are_on_no_front(page, open_report):
+    outcomes = [{"errors": 0, "ebits": 8 + i, "predicted": 1e-7 / (1 + i)} for i in range(3)]
+    open_report(build_results(build_sweep({"case": list_cuts("abc")}), outcomes))
+    assert list(read_traces(page, "ebits")) == ["a", "b", "c"]
+    assert "Pareto" not in export_svg_text(page, "ebits") + page.locator("#ranking").text_content()

@@ -17,6 +17,7 @@ from qpunet.errors import QpunetError
 from qpunet.network.identity import JOIN_FILE_NAME, list_identities
 from qpunet.network.tls import create_authority, issue_host_certificate
 from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.spec.results import RESULTS_VERSION
 from qpunet.spec.submission import Submission
 from tests.stored_data.create_archive import ADMINISTRATOR_TOKEN, hash_samples
 from tests.support.cluster import (
@@ -65,7 +66,9 @@ def write_keys(data_directory, seeds):
 
 def assert_includes(actual, stored, path="results"):
     """Later versions may add keys to a document, but keep every stored value."""
-    if isinstance(stored, dict):
+    if path == "results.version":  # A file keeps its format, and a host serves the current one.
+        assert actual in (stored, RESULTS_VERSION)
+    elif isinstance(stored, dict):
         for key, value in stored.items():
             assert_includes(actual[key], value, f"{path}.{key}")
     elif isinstance(stored, list):
