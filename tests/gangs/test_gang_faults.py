@@ -354,7 +354,8 @@ def test_several_slow_configurations_leave_a_node_to_others(
             for index in range(3):
                 slow_program = dataclasses.replace(looping_program, key=f"slow-{index}")
                 slow_runs.extend(pool.start_batches(0, [(slow_program, 4096)], user="a"))
-                await wait_until(lambda: slow_runs[-1].cpu_ns > 1e9)
+                model = pool._get_cost_model(slow_program)
+                await wait_until(lambda model=model: model.has_blocked_node)
             result = await asyncio.wait_for(pool.run_batch(program, 0, 4096, user="b"), 120)
             for slow_run in slow_runs:
                 slow_run.task.cancel()
