@@ -127,7 +127,9 @@ def test_y_bias_of_two_qubit_channels_counts():
     assert get_decoder_name(create_model(text, "auto")) == "bp-ensemble"
 
 
-@pytest.mark.xfail(reason="auto picks matching, which ignores the correlations of Y errors")
+@pytest.mark.xfail(
+    reason="auto picks matching, which ignores the correlations of Y errors", raises=AssertionError
+)
 @pytest.mark.parametrize("generator", ["surface_code:lattice_surgery_x", "honeycomb_code:memory_x"])
 def test_auto_has_about_the_errors_of_the_ensemble(generator):
     text = generate_circuit_text(generator, 3, 3, 0.002)
@@ -136,7 +138,9 @@ def test_auto_has_about_the_errors_of_the_ensemble(generator):
     assert errors < 1.15 * expected
 
 
-@pytest.mark.xfail(reason="each matcher breaks ties between logical classes in its own way")
+@pytest.mark.xfail(
+    reason="each matcher breaks ties between logical classes in its own way", raises=AssertionError
+)
 def test_ties_do_not_change_the_error_count():
     text = str(
         stim.Circuit.generated(

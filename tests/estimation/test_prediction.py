@@ -171,7 +171,7 @@ def test_noisy_pairs_that_cause_no_logical_error_do_not_raise_the_prediction(tmp
     assert expected / 10 < compiled.summary["predicted_error_rate"] < 10 * expected
 
 
-@pytest.mark.xfail(reason="the conversion was fitted to longer circuits")
+@pytest.mark.xfail(reason="the conversion was fitted to longer circuits", raises=AssertionError)
 def test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_twenty(tmp_path):
     text = generate_circuit_text("surface_code:rotated_memory_x", 31, 5, 0.002)
     network = {"qpu_count": 27, "data_qubits": 200}
