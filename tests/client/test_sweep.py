@@ -250,3 +250,13 @@ def test_a_table_is_replaced_in_either_spelling(source_key):
     assert get_values(link={}) == (0.01, 0.97)
     assert get_values(circuit=second) == (None, 0.9)
     assert get_values(circuit={"name": "other"}, link={"cutoff": 1}) == (0.01, 0.9)
+
+
+def test_a_path_with_the_copy_method_of_python_3_14_is_a_file_name(tmp_path, monkeypatch):
+    monkeypatch.setattr(Path, "copy", lambda self, target: target, raising=False)
+    (path := tmp_path / "circuit.stim").write_text("M 0")
+    sweeps = [
+        Sweep(circuit=value, network={"qpu_count": 1}, sweep={"circuit": [value]})
+        for value in (path, str(path))
+    ]
+    assert sweeps[0].configurations == sweeps[1].configurations

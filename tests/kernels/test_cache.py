@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 
+import pytest
+
 MODULE = """
 from qpunet.kernels.jit import kernel
 
@@ -51,3 +53,39 @@ def test_concurrent_writers_keep_their_own_code_and_damaged_files_are_replaced(t
     for path, size in zip(tmp_path.rglob("*.nbc"), (0, 4, 1000), strict=True):
         os.truncate(path, size)
     assert run_machines(tmp_path) == ["3 0", "3.0 0", "3 0"]
+
+
+# Root ignores permissions, so the script refuses writes as a read-only mount does.
+READ_ONLY_SCRIPT = """
+import errno, os, sys
+
+def is_read_only(path):
+    return len(sys.argv) > 1 and str(path).startswith(sys.argv[1])
+
+def refuse_writes(event, arguments):
+    is_write = event == "os.mkdir" or (event == "open" and arguments[2] & os.O_ACCMODE)
+    if is_write and is_read_only(arguments[0]):
+        raise OSError(errno.EROFS, os.strerror(errno.EROFS))
+
+sys.addaudithook(refuse_writes)
+os.access = lambda path, mode, access=os.access: not is_read_only(path) and access(path, mode)
+from shared_kernel import halve
+
+for value in (7, 7.0)[: len(sys.argv)]:
+    print(halve(value), sum(halve.dispatcher.stats.cache_hits.values()))
+"""
+
+
+@pytest.mark.parametrize("variable", ["XDG_CACHE_HOME", "NUMBA_CACHE_DIR"])
+def test_a_read_only_cache_is_read_and_missing_kernels_are_stored_elsewhere(tmp_path, variable):
+    def run_script(*arguments):
+        command = [sys.executable, "-c", READ_ONLY_SCRIPT, *arguments]
+        return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True)
+
+    (tmp_path / "shared_kernel.py").write_text(MODULE)
+    environment = {name: text for name, text in os.environ.items() if name != "NUMBA_CACHE_DIR"}
+    environment |= {"TMPDIR": str(tmp_path), "XDG_CACHE_HOME": str(tmp_path / "home")}
+    environment[variable] = str(tmp_path / "mount")
+    assert run_script() == "3 0\n"
+    assert run_script(tmp_path / "mount") == "3 1\n3.0 1\n"
+    assert run_script(tmp_path / "mount") == "3 1\n3.0 2\n"

@@ -57,3 +57,29 @@ def test_a_slurm_allocation_applies_without_cgroups(monkeypatch, variables, core
     for name, value in variables.items():
         monkeypatch.setenv(f"SLURM_{name}", str(value))
     assert (resources.count_cores(), resources.get_memory_bytes()) == (core_count, memory_mib * MIB)
+
+
+@pytest.mark.parametrize(
+    ("variables", "core_count", "memory_mib"),
+    [
+        ({"STEP_TASKS_PER_NODE": 4, "MEM_PER_CPU": 100}, 2, 200),
+        ({"STEP_TASKS_PER_NODE": 4, "MEM_PER_NODE": 400}, 2, 100),
+        ({"STEP_TASKS_PER_NODE": 2, "MEM_PER_NODE": 400, "CPUS_PER_TASK": 3}, 3, 200),
+        ({"STEP_TASKS_PER_NODE": "4(x12),2,1", "NODEID": 11, "MEM_PER_NODE": 400}, 2, 100),
+        ({"STEP_TASKS_PER_NODE": "4(x12),2,1", "NODEID": 12, "MEM_PER_NODE": 400}, 4, 200),
+        ({"STEP_TASKS_PER_NODE": "4(x12),2,1", "NODEID": 13, "MEM_PER_NODE": 400}, 8, 400),
+        ({"STEP_TASKS_PER_NODE": 16, "MEM_PER_CPU": 100}, 1, 50),  # With `--overcommit`.
+        ({"TASKS_PER_NODE": 4, "MEM_PER_CPU": 100}, 8, 800),  # A batch script is one process.
+    ],
+)
+def test_the_tasks_of_a_slurm_step_share_a_node(monkeypatch, variables, core_count, memory_mib):
+    for name, value in (variables | {"CPUS_ON_NODE": 8}).items():
+        monkeypatch.setenv(f"SLURM_{name}", str(value))
+    assert (resources.count_cores(), resources.get_memory_bytes()) == (core_count, memory_mib * MIB)
+
+
+def test_the_tasks_of_a_slurm_step_share_its_cgroup(tmp_path, monkeypatch):
+    (tmp_path / "membership").write_text("0::/\n")
+    (tmp_path / "memory.max").write_text(f"{200 * MIB}\n")
+    monkeypatch.setenv("SLURM_STEP_TASKS_PER_NODE", "4")
+    assert resources.get_memory_bytes() == 50 * MIB

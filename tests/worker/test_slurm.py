@@ -91,3 +91,11 @@ def test_the_example_job_array_computes_within_its_allocation(
     assert client.get_cluster_status()["workers"] == []
     logs = [path.read_text() for path in worker_file.parent.glob("qpunet-worker-*.log")]
     assert ['"stopping"' in log and "Traceback" not in log for log in logs] == [True, True]
+
+
+@pytest.mark.parametrize("memory_option", ["--mem=2G", "--mem-per-cpu=1G"])
+def test_the_tasks_of_a_step_divide_their_node(run_slurm_command, memory_option):
+    script = "from qpunet.processes.resources import *; print(count_cores(), get_memory_bytes())"
+    allocation = "salloc", "--ntasks=2", memory_option
+    output = run_slurm_command(*allocation, "srun", sys.executable, "-c", script)
+    assert output.splitlines() == [f"1 {1 << 30}"] * 2

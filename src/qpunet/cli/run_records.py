@@ -5,12 +5,13 @@ a shared lock on it while it waits, so a file without a lock belongs to an inter
 """
 
 import contextlib
-import fcntl
 import hashlib
+import os
 from collections.abc import Iterator
 from pathlib import Path
 
 from qpunet.analysis.output_files import write_output_file
+from qpunet.file_locks import FileLock
 
 _DIRECTORY_NAME = ".runs"
 _SUFFIX = ".sweep"
@@ -20,8 +21,7 @@ _SUFFIX = ".sweep"
 def lock_output(output_directory: Path) -> Iterator[None]:
     """Exclude the other commands, so that files that belong together are written together."""
     (output_directory / _DIRECTORY_NAME).mkdir(parents=True, exist_ok=True)
-    with (output_directory / _DIRECTORY_NAME / "lock").open("a") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
+    with FileLock(output_directory / _DIRECTORY_NAME / "lock", create_mode=0o666):
         yield
 
 
@@ -44,9 +44,8 @@ class RunRecords:
     @contextlib.contextmanager
     def hold_record(self, sweep_id: str) -> Iterator[None]:
         """Record that this process waits for `sweep_id`. After an exception the record stays."""
-        with self._get_path(sweep_id).open("w+b", buffering=0) as record:
-            fcntl.flock(record, fcntl.LOCK_SH)
-            record.write(self._source)
+        with FileLock(self._get_path(sweep_id), is_shared=True, create_mode=0o666) as record:
+            os.ftruncate(record.descriptor, os.write(record.descriptor, self._source))
             yield
             self.delete_record(sweep_id)
 
@@ -62,10 +61,9 @@ class RunRecords:
         """Return whether `sweep_id` is from this sweep file, and no command waits for it."""
         with (
             contextlib.suppress(FileNotFoundError, BlockingIOError),
-            self._get_path(sweep_id).open("r+b") as record,
+            FileLock(self._get_path(sweep_id), is_blocking=False) as record,
         ):
-            fcntl.flock(record, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            return record.read() == self._source
+            return os.read(record.descriptor, len(self._source) + 1) == self._source
         return False
 
     def _hash_output(self, submission: bytes) -> bytes:

@@ -26,6 +26,7 @@ from qpunet.deployment.client_file import (
     ClientSettings,
 )
 from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.paths import find_user_directory
 
 CLIENT_FILE_VARIABLE = "QPUNET_CONFIG"
 
@@ -58,9 +59,10 @@ def find_client_file() -> Path | None:
     """Return the file that `QPUNET_CONFIG` names, else the user's default file if it exists."""
     if path := os.environ.get(CLIENT_FILE_VARIABLE):
         return Path(path)
-    directory = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config")
-    default_path = directory / "qpunet" / CLIENT_FILE_NAME
-    return default_path if os.path.exists(default_path) else None
+    directory = find_user_directory("XDG_CONFIG_HOME", ".config")
+    if directory and os.path.exists(directory / CLIENT_FILE_NAME):
+        return directory / CLIENT_FILE_NAME
+    return None
 
 
 def decode_document(response: httpx.Response) -> dict[str, Any]:

@@ -36,6 +36,8 @@ def _convert_value(value: Any, copies: dict[int, tuple[Any, Any]]) -> Any:
     """`copies` has each circuit object and its copy by ID. The original keeps its ID in use."""
     if type(value) in (int, float, str):
         return value
+    if isinstance(value, os.PathLike):  # Since Python 3.14, `Path` also has a method `copy`.
+        return os.fspath(value)
     if isinstance(value, datetime.timedelta | np.timedelta64 | np.datetime64):
         return _format_time(value)
     if isinstance(value, Mapping):
@@ -57,7 +59,7 @@ def _convert_value(value: Any, copies: dict[int, tuple[Any, Any]]) -> Any:
         if id(value) not in copies:
             copies[id(value)] = value, value.copy()
         return copies[id(value)][1]
-    return os.fspath(value) if isinstance(value, os.PathLike) else value
+    return value
 
 
 def convert_to_plain_values(value: Any) -> Any:

@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import fcntl
 import hashlib
 import mmap
 import os
@@ -17,6 +16,7 @@ import psutil
 import xxhash
 
 from qpunet.arrays import Array, pack_arrays, unpack_arrays
+from qpunet.file_locks import FileLock
 from qpunet.spec.code_digest import hash_installation
 
 _Arguments = TypeVarTuple("_Arguments")
@@ -121,20 +121,19 @@ def _hash_value(digest: xxhash.xxh3_128, value: object) -> int:
     return array.nbytes
 
 
-def _wait_for_builder(lock_descriptor: int) -> None:
+def _wait_for_builder(lock_path: Path) -> contextlib.AbstractContextManager[object]:
     """Take the lock and record this process in it, or go on without it if its holder is paused."""
     while True:
         with contextlib.suppress(BlockingIOError):
-            fcntl.flock(lock_descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            lock = FileLock(lock_path, is_blocking=False, create_mode=0o666)
             break
-        with contextlib.suppress(ValueError, psutil.Error):
-            holder = psutil.Process(int(os.pread(lock_descriptor, 32, 0)))
-            if holder.status() == psutil.STATUS_STOPPED:
-                return
+        with contextlib.suppress(ValueError, FileNotFoundError, psutil.Error):
+            if psutil.Process(int(lock_path.read_bytes())).status() == psutil.STATUS_STOPPED:
+                return contextlib.nullcontext()
         time.sleep(_LOCK_POLL_INTERVAL_S)
     with contextlib.suppress(OSError):
-        os.ftruncate(lock_descriptor, 0)
-        os.write(lock_descriptor, b"%d" % os.getpid())
+        os.ftruncate(lock.descriptor, os.write(lock.descriptor, b"%d" % os.getpid()))
+    return lock
 
 
 def _load_or_build(
@@ -145,9 +144,11 @@ def _load_or_build(
     with contextlib.ExitStack() as cleanup:
         with contextlib.suppress(OSError):
             directory.mkdir(parents=True, exist_ok=True)
-            lock = cleanup.enter_context(open(f"{path}.lock", "a+b", buffering=0))
-            cleanup.callback(_remove_file, Path(lock.name))
-            _wait_for_builder(lock.fileno())
+            lock_path = Path(f"{path}.lock")
+            try:
+                cleanup.enter_context(_wait_for_builder(lock_path))
+            finally:
+                cleanup.callback(_remove_file, lock_path)
         arrays, is_eviction_due = _read_entry(path), False
         if arrays is None:
             arrays = build()

@@ -2,7 +2,6 @@
 
 import contextlib
 import dataclasses
-import fcntl
 import http.client
 import json
 import logging
@@ -34,6 +33,7 @@ from qpunet.deployment.machine import (
 from qpunet.deployment.member_hosts import repair_member
 from qpunet.deployment.ports import PortReservations
 from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.file_locks import FileLock
 from qpunet.gangs.node_options import NodeCounts
 from qpunet.network.identity import load_identity
 from qpunet.processes.supervisor import build_module_command
@@ -213,18 +213,12 @@ def _register_user(directory: DataDirectory) -> Iterator[None]:
     if directory.get_watchdog_pid() and not directory.users_file.exists():
         yield
         return
-    with open(os.open(directory.users_file, os.O_RDWR | os.O_CREAT, 0o600)) as lock:
-        fcntl.flock(lock, fcntl.LOCK_SH)
-        owner_pid = os.getpid()
+    with FileLock(directory.users_file, is_shared=True, create_mode=0o600) as lock:
         try:
             yield
-        finally:
-            if os.getpid() == owner_pid:  # A forked child's exit finalizes this generator too.
-                with contextlib.suppress(BlockingIOError):
-                    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    if os.fstat(lock.fileno()).st_nlink:
-                        stop_local_cluster(directory.path)
-                fcntl.flock(lock, fcntl.LOCK_UN)  # A forked child would keep the lock otherwise.
+        finally:  # A forked child's exit finalizes this generator too, but cannot upgrade.
+            if lock.try_upgrade() and lock.has_current_file():
+                stop_local_cluster(directory.path)
 
 
 def _require_startable(directory: DataDirectory) -> None:

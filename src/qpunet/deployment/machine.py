@@ -1,11 +1,11 @@
 """A machine's data directory: its layout, and the settings of the hosts that run from it."""
 
 import contextlib
-import fcntl
 import logging
 import os
 import secrets
 import shutil
+import socket
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -17,6 +17,7 @@ import psutil
 from qpunet.deployment.client_file import CLIENT_FILE_NAME
 from qpunet.durable_files import sync_path, write_durably
 from qpunet.errors import QpunetError
+from qpunet.file_locks import FileLock
 
 LOOPBACK_ADDRESS = "127.0.0.1"
 LOADING_KERNELS = "loading kernels; the first start on a machine compiles them"
@@ -132,6 +133,11 @@ class DataDirectory:
         return self.path / "watchdog.pid"
 
     @property
+    def boot_file(self) -> Path:
+        """The boot ID and the host name of the machine on which `pid_file` is valid."""
+        return self.path / "watchdog.boot"
+
+    @property
     def users_file(self) -> Path:
         """Exists if the cluster is to stop once no process holds a shared lock on this file."""
         return self.path / "users.lock"
@@ -179,17 +185,34 @@ class DataDirectory:
         """Store `settings`."""
         write_durably(self.settings_file, msgspec.json.format(msgspec.json.encode(settings)))
 
+    def lock_pid_file(self) -> FileLock:
+        """Make this process the directory's watchdog, until the returned lock is closed."""
+        write_durably(self.boot_file, f"{_read_boot_id()} {socket.gethostname()}\n".encode())
+        write_durably(self.pid_file, b"%d\n" % os.getpid())
+        return FileLock(self.pid_file)
+
     def get_watchdog_pid(self) -> int | None:
-        """Return the process ID of the running watchdog, or None if there is none."""
-        with (
-            contextlib.suppress(FileNotFoundError, NotADirectoryError),
-            self.pid_file.open() as file,
-        ):
+        """Return the process ID of the running watchdog, or None if there is none.
+
+        Raises:
+            QpunetError: it runs on another machine that mounts this directory.
+        """
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
             try:
-                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                FileLock(self.pid_file, is_shared=True, is_blocking=False).close()
             except BlockingIOError:
-                return int(file.read())
+                self._require_local_watchdog()
+                return int(self.pid_file.read_text())
         return None
+
+    def _require_local_watchdog(self) -> None:
+        with contextlib.suppress(FileNotFoundError):  # Version 0.4 writes no `boot_file`.
+            boot_id, _, machine_name = self.boot_file.read_text().strip().partition(" ")
+            if boot_id != _read_boot_id():
+                raise QpunetError(
+                    f"the cluster in {self.path} runs on the machine {machine_name}; "
+                    "run this command there, or use another directory"
+                )
 
     def stop_watchdog(self) -> None:
         """Return once the watchdog, and so every process of the directory, has ended."""
@@ -230,6 +253,10 @@ class DataDirectory:
             _logger.warning("Moved %s to %s; delete it if you do not need it", path, target.name)
 
 
+def _read_boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
 @contextlib.contextmanager
 def lock_directory(path: Path) -> Iterator[DataDirectory]:
     """Create the data directory, and exclude the other commands that change it."""
@@ -237,10 +264,7 @@ def lock_directory(path: Path) -> Iterator[DataDirectory]:
     with contextlib.ExitStack() as cleanup:
         try:
             directory.path.mkdir(0o700, parents=True, exist_ok=True)
-            descriptor = os.open(directory.path, os.O_RDONLY | os.O_DIRECTORY)
+            lock = cleanup.enter_context(FileLock(directory.path))
         except OSError as error:
             raise QpunetError(f"cannot use the data directory {path}: {error}") from error
-        cleanup.callback(os.close, descriptor)
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        cleanup.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child would keep it.
-        yield DataDirectory(directory.path, descriptor)
+        yield DataDirectory(directory.path, lock.descriptor)

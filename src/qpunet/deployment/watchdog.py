@@ -9,7 +9,6 @@ It exits with 2 if the cluster refuses its host, so that a service manager does 
 
 import asyncio
 import contextlib
-import fcntl
 import functools
 import itertools
 import logging
@@ -28,6 +27,7 @@ from qpunet.deployment.heartbeat import HANG_TIMEOUT_S, HEARTBEAT_VARIABLE, Hang
 from qpunet.deployment.machine import DataDirectory
 from qpunet.deployment.temporary_keys import delete_temporary_keys
 from qpunet.durable_files import write_durably
+from qpunet.file_locks import FileLock
 from qpunet.logs import configure_logging
 from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
 from qpunet.processes.supervisor import ChildReaper, build_module_command, supervise_process
@@ -106,13 +106,8 @@ class Watchdog:
         if not self.owns_directory():
             return False
         try:
-            descriptor = os.open(self._directory.users_file, os.O_RDWR)
-        except FileNotFoundError:
-            return True
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            os.close(descriptor)
+            FileLock(self._directory.users_file, is_blocking=False)
+        except (FileNotFoundError, BlockingIOError):
             return True
         return False
 
@@ -240,11 +235,9 @@ def main() -> None:
     reservations = sorted(map(int, sys.argv[2:]))
     configure_logging()
     adopt_orphans()
-    write_durably(directory.pid_file, b"%d\n" % os.getpid())
-    with directory.pid_file.open() as pid_file:
-        fcntl.flock(pid_file, fcntl.LOCK_EX)
+    with directory.lock_pid_file() as lock:
         # Only now release the launcher's lock. An inherited pipe would keep its reader waiting.
-        kept_descriptors = sorted([2, pid_file.fileno(), *reservations, 1 << 20])
+        kept_descriptors = sorted([2, lock.descriptor, *reservations, 1 << 20])
         for kept, next_kept in itertools.pairwise(kept_descriptors):
             os.closerange(kept + 1, next_kept)
         with freeze_decoders(directory.path):

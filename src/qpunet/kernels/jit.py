@@ -21,7 +21,7 @@ import numba
 import xxhash
 
 from qpunet.kernels.signals import defer_signals_during_boxing
-from qpunet.paths import get_cache_directory
+from qpunet.paths import create_writable_directory, list_cache_directories
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _SOURCE_ROOT = Path(__file__).parents[2]
@@ -62,9 +62,17 @@ def _has_named_tuple(kind: Any) -> bool:
     return isinstance(kind, numba.types.BaseNamedTuple)
 
 
+def _list_kernel_directories() -> list[Path]:
+    """Return the roots of the cache. The first is writable, and the others are only read."""
+    configured = [Path(numba.config.CACHE_DIR)] if numba.config.CACHE_DIR else []
+    if configured and create_writable_directory(configured[0]):
+        return configured
+    return [*(directory / "kernels" for directory in list_cache_directories()), *configured]
+
+
 def get_kernel_directory() -> Path:
-    """Return the root of the cache. Machines of any processor types may share it."""
-    return Path(numba.config.CACHE_DIR or get_cache_directory() / "kernels")
+    """Return the writable root of the cache. Machines of any processor types may share it."""
+    return _list_kernel_directories()[0]
 
 
 class _CacheFiles:
@@ -74,25 +82,27 @@ class _CacheFiles:
     writers can thus leave an index that names the code for another processor or signature.
     """
 
-    def __init__(self, indexed_files: Any) -> None:
-        self._files = indexed_files
+    def __init__(self, indexed_files: Any, directories: list[Path]) -> None:
+        self._files, self._directories = indexed_files, directories
 
-    def _get_path(self, key: object) -> Path:
+    def _get_name(self, key: object) -> Path:
         identity = repr((key, self._files._version, self._files._source_stamp))
         digest = xxhash.xxh3_64_hexdigest(identity.encode())
-        return Path(self._files._index_path).with_suffix(f".{digest}.nbc")
+        return Path(self._files._index_name).with_suffix(f".{digest}.nbc")
 
     def save(self, key: object, data: object) -> None:
         content = self._files._dump(data)
-        with contextlib.suppress(OSError), self._files._open_for_write(self._get_path(key)) as file:
+        path = self._directories[0] / self._get_name(key)
+        with contextlib.suppress(OSError), self._files._open_for_write(path) as file:
             file.write(xxhash.xxh3_64_digest(content) + content)
 
     def load(self, key: object) -> object:
-        """Return None if the file is missing, or damaged as by a power loss."""
-        with contextlib.suppress(OSError), self._get_path(key).open("rb") as file:
-            checksum, content = file.read(8), file.read()
-            if checksum == xxhash.xxh3_64_digest(content):
-                return pickle.loads(content)
+        """Return None if each directory's file is missing, or damaged as by a power loss."""
+        for directory in self._directories:
+            with contextlib.suppress(OSError), (directory / self._get_name(key)).open("rb") as file:
+                checksum, content = file.read(8), file.read()
+                if checksum == xxhash.xxh3_64_digest(content):
+                    return pickle.loads(content)
         return None
 
 
@@ -120,12 +130,16 @@ class _Kernel:
         """The cached dispatcher that Python calls."""
         with _CONFIG_LOCK:
             original_directory = numba.config.CACHE_DIR
-            numba.config.CACHE_DIR = str(get_kernel_directory() / self._source_digest)
+            roots = [root / self._source_digest for root in _list_kernel_directories()]
+            numba.config.CACHE_DIR = str(roots[0])
             try:
                 dispatcher = numba.njit(cache=True, nogil=True, **self._options)(self._function)
             finally:
                 numba.config.CACHE_DIR = original_directory
-        dispatcher._cache._cache_file = _CacheFiles(dispatcher._cache._cache_file)
+        # Numba's own path lacks `_source_digest` if it cannot write in `roots[0]`.
+        cache = dispatcher._cache
+        name = cache._impl.locator.get_suitable_cache_subpath(self._function.__code__.co_filename)
+        cache._cache_file = _CacheFiles(cache._cache_file, [root / name for root in roots])
         return dispatcher
 
     @functools.cached_property

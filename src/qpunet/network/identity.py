@@ -8,16 +8,16 @@ DATA_DIRECTORY/
   <name>.fork-<position>/   a backup of a ledger with records that the cluster's lacks
 """
 
-import fcntl
 import shutil
 from dataclasses import dataclass
 from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import TypeVar
 
 import msgspec
 
 from qpunet.durable_files import write_durably
 from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.file_locks import FileLock
 from qpunet.network.members import Member
 from qpunet.network.tls import (
     Credentials,
@@ -156,22 +156,20 @@ def list_identities(data_directory: Path) -> list[HostIdentity]:
     ]
 
 
-def lock_identity(host: HostIdentity, *, is_blocking: bool) -> BinaryIO:
-    """Return a file that excludes other processes from acting as `host` until it is closed."""
-    file = (host.identity_directory / "host.json").open("rb")
+def lock_identity(host: HostIdentity, *, is_blocking: bool) -> FileLock:
+    """Return a lock that excludes other processes from acting as `host` until it is closed."""
     try:
-        fcntl.flock(file, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+        return FileLock(host.identity_directory / "host.json", is_blocking=is_blocking)
     except BlockingIOError:
-        file.close()
         raise QpunetError(f"host {host.name} is already running") from None
-    return file
 
 
 def delete_host(host: HostIdentity) -> None:
     """Wait until `host` has stopped, and delete its identity and state."""
     with lock_identity(host, is_blocking=True):
-        shutil.rmtree(host.identity_directory)
-        shutil.rmtree(host.state_directory, ignore_errors=True)
+        (host.identity_directory / "host.json").unlink()
+    shutil.rmtree(host.identity_directory)  # NFS deletes no directory with an open file.
+    shutil.rmtree(host.state_directory, ignore_errors=True)
 
 
 def read_known_membership(host: HostIdentity) -> KnownMembership:

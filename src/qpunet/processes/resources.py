@@ -4,6 +4,7 @@ import contextlib
 import functools
 import math
 import os
+import re
 from pathlib import Path
 
 import psutil
@@ -39,8 +40,25 @@ def _read_slurm_variable(name: str) -> int:
     return int(value) if value.isdecimal() else 0
 
 
+def _count_slurm_tasks() -> int:
+    """Return how many tasks `srun` has started on this node, or 1 outside of a job step.
+
+    The variable has one count for each node, and `2(x3),1` means 2, 2, 2 and 1.
+    """
+    node_index = _read_slurm_variable("NODEID")
+    text = os.environ.get("SLURM_STEP_TASKS_PER_NODE", "")
+    for task_count, node_count in re.findall(r"(\d+)(?:\(x(\d+)\))?", text):
+        node_index -= int(node_count or 1)
+        if node_index < 0:
+            return max(int(task_count), 1)
+    return 1
+
+
 def _count_slurm_cores() -> int:
-    return _read_slurm_variable("CPUS_PER_TASK") or _read_slurm_variable("CPUS_ON_NODE")
+    """Return this task's share of the allocation, or 0 for no limit."""
+    node_core_count = _read_slurm_variable("CPUS_ON_NODE")
+    share = node_core_count and max(node_core_count // _count_slurm_tasks(), 1)
+    return _read_slurm_variable("CPUS_PER_TASK") or share
 
 
 def count_cores() -> int:
@@ -63,14 +81,18 @@ def _read_memory_limits() -> dict[Path, int]:
 
 
 def get_memory_bytes() -> int:
-    """Return the lowest of the machine's memory, the cgroups' limits and the Slurm allocation."""
-    limits = [
+    """Return the lowest of the machine's memory, the cgroups' limits and the Slurm allocation.
+
+    The tasks of a Slurm step on one node share these equally.
+    """
+    shared_limits = [
         os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"),
         _read_slurm_variable("MEM_PER_NODE") << 20,
-        _read_slurm_variable("MEM_PER_CPU") * _count_slurm_cores() << 20,
+        _read_slurm_variable("MEM_PER_CPU") * _read_slurm_variable("CPUS_ON_NODE") << 20,
         *_read_memory_limits().values(),
     ]
-    return min(filter(None, limits))
+    share = min(filter(None, shared_limits)) // _count_slurm_tasks()
+    return min(share, _read_slurm_variable("MEM_PER_CPU") * _count_slurm_cores() << 20 or share)
 
 
 def get_available_memory_fraction() -> float:

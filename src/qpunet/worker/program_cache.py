@@ -6,7 +6,6 @@ Only stages in a directory that `PLAN_CACHE_VARIABLE` names outlive it.
 
 import asyncio
 import contextlib
-import fcntl
 import os
 import shutil
 import tempfile
@@ -15,6 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn, Self, TypeVar
 
+from qpunet.file_locks import FileLock
 from qpunet.gangs.batch_program import ProgramUnavailableError
 from qpunet.network.concurrency import run_first
 from qpunet.paths import PLAN_CACHE_VARIABLE
@@ -52,12 +52,11 @@ def list_directory_names(plan: Plan) -> DirectoryNames:
 class ProgramDirectory:
     """A directory of programs. A shared lock keeps every host from evicting it until `close`."""
 
-    def __init__(self, path: Path, lock_mode: int = fcntl.LOCK_SH) -> None:
+    def __init__(self, path: Path, *, is_shared: bool = True) -> None:
         self.path = path
         self._checksums: Checksums | None = None
-        self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+        self._lock = FileLock(path, is_shared=is_shared, is_blocking=False)
         try:
-            fcntl.flock(self._descriptor, lock_mode | fcntl.LOCK_NB)
             self._require_same_directory()
         except OSError:
             self.close()
@@ -71,7 +70,7 @@ class ProgramDirectory:
 
     def close(self) -> None:
         """Release the lock."""
-        os.close(self._descriptor)
+        self._lock.close()
 
     @property
     def build_id(self) -> str:
@@ -115,7 +114,7 @@ class ProgramDirectory:
             shutil.rmtree(self.path, ignore_errors=True)
 
     def _require_same_directory(self) -> None:
-        if not os.path.samestat(os.fstat(self._descriptor), self.path.stat()):
+        if not os.path.samestat(os.fstat(self._lock.descriptor), self.path.stat()):
             raise FileNotFoundError(self.path)
 
     async def _verify_periodically(self) -> NoReturn:
@@ -161,5 +160,5 @@ class ProgramCache:
             if shutil.disk_usage(self._program_directory).free < _LOW_SPACE_BYTES:
                 retained_count = _LOW_SPACE_DIRECTORY_COUNT
         for _, path in sorted(entries)[:-retained_count]:
-            with contextlib.suppress(OSError), ProgramDirectory(path, fcntl.LOCK_EX) as directory:
+            with contextlib.suppress(OSError), ProgramDirectory(path, is_shared=False) as directory:
                 directory.delete()

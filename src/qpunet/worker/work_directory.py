@@ -1,7 +1,6 @@
 """A worker's private directories, for its cache and its nodes' sockets."""
 
 import contextlib
-import fcntl
 import os
 import shutil
 import socket
@@ -10,6 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from qpunet.errors import InvalidInputError
+from qpunet.file_locks import FileLock
 
 _LOCK_FILE_NAME = "lock"
 
@@ -33,15 +33,15 @@ def create_work_directory(parent: Path | None) -> Iterator[Path]:
             parent.mkdir(0o700, parents=True, exist_ok=True)
             path = Path(tempfile.mkdtemp(prefix=prefix, dir=parent))
             cleanup.callback(shutil.rmtree, path, ignore_errors=True)
-            lock = cleanup.enter_context((path / "new-lock").open("wb"))
-            fcntl.flock(lock, fcntl.LOCK_EX)
-            os.rename(lock.name, path / _LOCK_FILE_NAME)
+            cleanup.enter_context(FileLock(path / "new-lock", create_mode=0o600))
+            os.rename(path / "new-lock", path / _LOCK_FILE_NAME)
         except OSError as error:
+            reason = error.strerror or error
             raise InvalidInputError(
-                f"cannot use the directory {parent}: {error.strerror}; change {option_name}"
+                f"cannot use the directory {parent}: {reason}; change {option_name}"
             ) from error
         for other_path in parent.glob(f"{prefix}*/{_LOCK_FILE_NAME}"):
-            with contextlib.suppress(OSError), other_path.open("r+b") as other_lock:
-                fcntl.flock(other_lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            with contextlib.suppress(OSError):
+                FileLock(other_path, is_blocking=False).close()  # NFS deletes no open file.
                 shutil.rmtree(other_path.parent)
         yield path

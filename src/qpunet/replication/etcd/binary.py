@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
 import json
 import logging
 import os
@@ -14,7 +13,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from qpunet.errors import InvalidInputError, QpunetError
-from qpunet.paths import get_cache_directory, get_home_cache_directory
+from qpunet.file_locks import FileLock, FileLockError
+from qpunet.paths import list_cache_directories
 from qpunet.resource_limits import append_limits
 
 _PACKAGE_SPEC = "etcd >=3.4.16,<3.5"
@@ -84,17 +84,18 @@ def find_etcd(option: Path | None = None) -> Path:
             return program
         except InvalidInputError as error:
             _logger.warning("Ignoring the etcd on PATH: %s", error)
-    if os.path.exists(installed := get_home_cache_directory() / "bin" / "etcd"):
+    paths = [directory / "bin" / "etcd" for directory in list_cache_directories()]
+    if installed := next(filter(os.path.exists, paths), None):
         return installed
-    target = get_cache_directory() / "bin" / "etcd"
-    if not target.exists():
-        target.parent.mkdir(parents=True, exist_ok=True)
-        with target.with_suffix(".lock").open("w") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
-            if not target.exists():
-                # A thread of its own, because the caller's thread may be running an event loop.
-                with ThreadPoolExecutor(1) as executor:
-                    executor.submit(asyncio.run, _install_etcd(target)).result()
+    target = paths[0]
+    target.parent.mkdir(parents=True, exist_ok=True)
+    with contextlib.ExitStack() as cleanup:
+        with contextlib.suppress(FileLockError):  # The lock only saves a second download.
+            cleanup.enter_context(FileLock(target.with_suffix(".lock"), create_mode=0o666))
+        if not target.exists():
+            # A thread of its own, because the caller's thread may be running an event loop.
+            with ThreadPoolExecutor(1) as executor:
+                executor.submit(asyncio.run, _install_etcd(target)).result()
     return target
 
 
