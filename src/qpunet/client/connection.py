@@ -18,7 +18,6 @@ from typing import Any
 import httpx
 import msgspec
 
-from qpunet.client.generation_store import GenerationStore
 from qpunet.deployment.client_file import (
     CLIENT_FILE_NAME,
     HEARTBEAT_HEADER,
@@ -26,8 +25,8 @@ from qpunet.deployment.client_file import (
     POSITION_HEADER,
     ClientSettings,
 )
-from qpunet.deployment.generations_header import GENERATIONS_HEADER
 from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.paths import find_user_directory
 
 CLIENT_FILE_VARIABLE = "QPUNET_CONFIG"
 
@@ -60,9 +59,10 @@ def find_client_file() -> Path | None:
     """Return the file that `QPUNET_CONFIG` names, else the user's default file if it exists."""
     if path := os.environ.get(CLIENT_FILE_VARIABLE):
         return Path(path)
-    directory = Path(os.environ.get("XDG_CONFIG_HOME") or Path.home() / ".config")
-    default_path = directory / "qpunet" / CLIENT_FILE_NAME
-    return default_path if os.path.exists(default_path) else None
+    directory = find_user_directory("XDG_CONFIG_HOME", ".config")
+    if directory and os.path.exists(directory / CLIENT_FILE_NAME):
+        return directory / CLIENT_FILE_NAME
+    return None
 
 
 def decode_document(response: httpx.Response) -> dict[str, Any]:
@@ -168,8 +168,6 @@ class ClusterConnection:
         self._preferred_index = random.randrange(len(self._endpoints))
         self._has_reached_host = False
         self._position: tuple[int, ...] = ()
-        certificate = settings.ca_certificate
-        self._generations = GenerationStore(certificate) if certificate else None
 
     def close(self) -> None:
         """Close this process's sockets."""
@@ -268,13 +266,9 @@ class ClusterConnection:
             headers["Content-Length"] = str(sum(map(len, options["content"])))
         if self._position:
             headers[POSITION_HEADER] = ".".join(map(str, self._position))
-        if self._generations:
-            headers[GENERATIONS_HEADER] = self._generations.read_header()
         resources = self._get_resources()
         response = resources.session.request(method, url, **options)
         self._has_reached_host = True
-        if self._generations:
-            self._generations.record_header(response.headers.get(GENERATIONS_HEADER, ""))
         # A host may be declining this client's position, which a retry must then send again.
         is_declined = response.status_code in _RETRY_STATUSES
         if (position := response.headers.get(POSITION_HEADER)) and not is_declined:

@@ -14,7 +14,6 @@ from qpunet.compiler.schedule.durations import PICOSECONDS
 from qpunet.compiler.schedule.policy import NO_TIMER
 from qpunet.compiler.timeline_summary import summarize_timeline
 from qpunet.error_model.detector_model import build_error_model
-from qpunet.error_model.logical_operators import describe_basis
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction import predict_error_rate
 from qpunet.spec.aliases import Document
@@ -187,6 +186,6 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation, options: ScheduleOp
         ],
         "partition": _list_partition(circuit.qubit_labels, placement),
         "routing_digest": _hash_routing(circuit, evaluation),
-        **describe_basis(circuit),
+        "noiseless_digest": circuit.compute_noiseless_digest(),
     }
     return summary | ({"timeline": summarize_timeline(evaluation)} if len(routes.links) else {})

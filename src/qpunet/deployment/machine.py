@@ -1,11 +1,11 @@
 """A machine's data directory: its layout, and the settings of the hosts that run from it."""
 
 import contextlib
-import fcntl
 import logging
 import os
 import secrets
 import shutil
+import socket
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -17,6 +17,7 @@ import psutil
 from qpunet.deployment.client_file import CLIENT_FILE_NAME
 from qpunet.durable_files import sync_path, write_durably
 from qpunet.errors import QpunetError
+from qpunet.file_locks import FileLock
 
 LOOPBACK_ADDRESS = "127.0.0.1"
 LOADING_KERNELS = "loading kernels; the first start on a machine compiles them"
@@ -122,11 +123,6 @@ class DataDirectory:
         return self.path / "left-cluster"
 
     @property
-    def retirement_marker(self) -> Path:
-        """Names the restored cluster that has replaced the directory's hosts."""
-        return self.path / "replaced-by"
-
-    @property
     def socket_directory(self) -> Path:
         """The nodes' Unix sockets."""
         return self.path / "sockets"
@@ -135,6 +131,11 @@ class DataDirectory:
     def pid_file(self) -> Path:
         """The watchdog's process ID. The watchdog holds a lock on it for as long as it runs."""
         return self.path / "watchdog.pid"
+
+    @property
+    def boot_file(self) -> Path:
+        """The boot ID and the host name of the machine on which `pid_file` is valid."""
+        return self.path / "watchdog.boot"
 
     @property
     def users_file(self) -> Path:
@@ -167,15 +168,6 @@ class DataDirectory:
             if cause := self.read_failure(name):
                 raise QpunetError(f"{name} failed: {cause}; see {self.get_log_file(name)}")
 
-    def require_not_retired(self) -> None:
-        """Raise if a restored cluster has retired the directory's hosts."""
-        if self.retirement_marker.exists():
-            raise QpunetError(
-                f"the restored cluster at {self.retirement_marker.read_text()} has replaced the "
-                f"one in {self.path}; run `qpunet cluster join` with its join.json and a new "
-                "--data-dir"
-            )
-
     def read_settings(self) -> MachineSettings | None:
         """Return the stored settings, or None if the directory is new."""
         path = self.settings_file
@@ -193,17 +185,34 @@ class DataDirectory:
         """Store `settings`."""
         write_durably(self.settings_file, msgspec.json.format(msgspec.json.encode(settings)))
 
+    def lock_pid_file(self) -> FileLock:
+        """Make this process the directory's watchdog, until the returned lock is closed."""
+        write_durably(self.boot_file, f"{_read_boot_id()} {socket.gethostname()}\n".encode())
+        write_durably(self.pid_file, b"%d\n" % os.getpid())
+        return FileLock(self.pid_file)
+
     def get_watchdog_pid(self) -> int | None:
-        """Return the process ID of the running watchdog, or None if there is none."""
-        with (
-            contextlib.suppress(FileNotFoundError, NotADirectoryError),
-            self.pid_file.open() as file,
-        ):
+        """Return the process ID of the running watchdog, or None if there is none.
+
+        Raises:
+            QpunetError: it runs on another machine that mounts this directory.
+        """
+        with contextlib.suppress(FileNotFoundError, NotADirectoryError):
             try:
-                fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                FileLock(self.pid_file, is_shared=True, is_blocking=False).close()
             except BlockingIOError:
-                return int(file.read())
+                self._require_local_watchdog()
+                return int(self.pid_file.read_text())
         return None
+
+    def _require_local_watchdog(self) -> None:
+        with contextlib.suppress(FileNotFoundError):  # Version 0.4 writes no `boot_file`.
+            boot_id, _, machine_name = self.boot_file.read_text().strip().partition(" ")
+            if boot_id != _read_boot_id():
+                raise QpunetError(
+                    f"the cluster in {self.path} runs on the machine {machine_name}; "
+                    "run this command there, or use another directory"
+                )
 
     def stop_watchdog(self) -> None:
         """Return once the watchdog, and so every process of the directory, has ended."""
@@ -244,6 +253,10 @@ class DataDirectory:
             _logger.warning("Moved %s to %s; delete it if you do not need it", path, target.name)
 
 
+def _read_boot_id() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+
+
 @contextlib.contextmanager
 def lock_directory(path: Path) -> Iterator[DataDirectory]:
     """Create the data directory, and exclude the other commands that change it."""
@@ -251,10 +264,7 @@ def lock_directory(path: Path) -> Iterator[DataDirectory]:
     with contextlib.ExitStack() as cleanup:
         try:
             directory.path.mkdir(0o700, parents=True, exist_ok=True)
-            descriptor = os.open(directory.path, os.O_RDONLY | os.O_DIRECTORY)
+            lock = cleanup.enter_context(FileLock(directory.path))
         except OSError as error:
             raise QpunetError(f"cannot use the data directory {path}: {error}") from error
-        cleanup.callback(os.close, descriptor)
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        cleanup.callback(fcntl.flock, descriptor, fcntl.LOCK_UN)  # A forked child would keep it.
-        yield DataDirectory(directory.path, descriptor)
+        yield DataDirectory(directory.path, lock.descriptor)
