@@ -1,5 +1,7 @@
 # Scheduling pairs
 
+The blocks and the order of requests described here are superseded by [exact-timing.md](exact-timing.md) and [request-order.md](request-order.md).
+
 The first sections describe the waves of engine version 1 (commit 21da57e). Version 2 follows them.
 
 ## Problem
