@@ -12,7 +12,7 @@ import pprint
 import sys
 import traceback
 
-from qpunet.errors import RefusalError
+from qpunet.errors import InvalidInputError, RefusalError
 from tests.support.engine_times import EngineRun, describe_policy
 from tests.support.event_simulator.draws import Draws
 from tests.support.event_simulator.simulation import Simulation
@@ -21,6 +21,7 @@ from tests.support.timing_features import EXPECTED_FEATURES, list_plan_features
 
 SHOT_COUNT = 3
 """Shots of each circuit."""
+_DEADLOCK_MESSAGES = {"random order": "earlier pairs keep", "random timers": "for its own pair"}
 
 
 def _get_lane_draws(run, lane):
@@ -63,15 +64,25 @@ def compare_case(case):
         features.add(f"borrow at depth {simulation.policy.borrow_depth}")
     if "prefetch" in features and simulation.policy.prefetch_depth in (1, 2, 4):
         features.add(f"prefetch at depth {simulation.policy.prefetch_depth}")
-    if "plan" in case.sections and simulation.requests:
-        features.add("planner's routing")
     return features
+
+
+def compare_generated_case(case):
+    """Return the features of `compare_case` and the kind of plan. A random policy may deadlock."""
+    try:
+        features = compare_case(case)
+    except InvalidInputError as error:
+        message = _DEADLOCK_MESSAGES.get(case.plan_kind)
+        if message is None or message not in str(error):
+            raise
+        return {f"refused {case.plan_kind}"}
+    return features | {case.plan_kind} if "at least one pair" in features else features
 
 
 def _try_case(case):
     """Return the features of `case`, and the last lines of its traceback or None."""
     try:
-        return compare_case(case), None
+        return compare_generated_case(case), None
     except Exception:
         return {"FAILED"}, traceback.format_exc(limit=-1)
 

@@ -8,7 +8,7 @@ import dataclasses
 import pytest
 
 from qpunet.circuit import model
-from tests.physics.compare_timing import compare_case
+from tests.physics.compare_timing import compare_generated_case
 from tests.support.engine_times import describe_policy
 from tests.support.event_simulator.draws import Draws
 from tests.support.event_simulator.simulation import Simulation
@@ -24,7 +24,7 @@ def test_engine_and_simulator_agree_on_every_feature():
     features = set()
     for seed in range(CIRCUIT_COUNT):
         try:
-            features |= compare_case(generate_case(seed))
+            features |= compare_generated_case(generate_case(seed))
         except Exception as error:
             error.add_note(f"python -m tests.physics.compare_timing --reduce {seed}")
             raise

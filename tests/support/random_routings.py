@@ -86,8 +86,14 @@ class _RoutingBuilder:
             self.exchange_count += (qubit, destination) in self._in_comm_slot
             self._send_qubit(self._random.choice(bystanders), source)
 
-    def add_operation(self, kind, code, a, b):
-        """Add the actions that precede an operation of the circuit."""
+    def _release_qubit(self, qubit):
+        self.close_copies(qubit)
+        self._add_action(actions.RELEASE, qubit, self._qpus[qubit])
+        self._in_comm_slot.discard((qubit, self._qpus[qubit]))
+        self._qpus[qubit] = None
+
+    def add_operation(self, kind, code, a, b, is_last_use):
+        """Add the actions around an operation. With `is_last_use`, `a` is next reset, if used."""
         if kind == model.GATE1:
             for key, basis in self._copies.items():
                 self._copies[key] = int(CONJUGATED_PAULI[code, basis]) if key[0] == a else basis
@@ -95,9 +101,7 @@ class _RoutingBuilder:
             self.close_copies(a, code)
         elif kind == model.RESET:
             self.close_copies(a)
-            if self._random.random() < self._move_rate / 2:
-                self._add_action(actions.RELEASE, a, self._qpus[a])
-                self._in_comm_slot.discard((a, self._qpus[a]))
+            if self._qpus[a] is None:
                 self._qpus[a] = self._random.randrange(self._hardware.qpu_count)
                 self._add_action(actions.PLACE, a, self._qpus[a])
         elif kind == model.GATE2:
@@ -108,13 +112,20 @@ class _RoutingBuilder:
         self.position += 1
         if kind == model.GATE2 and self._random.random() < self._close_rate:
             self.close_copies()
+        if is_last_use and self._random.random() < self._move_rate:
+            self._release_qubit(a)
 
 
 def generate_routing(generator, circuit, placement, hardware):
     """Return a routing drawn with the `random.Random` `generator`, and its number of exchanges."""
     builder = _RoutingBuilder(generator, placement, hardware)
-    for kind, code, _, _, a, b, _ in circuit.operations.tolist():
-        builder.add_operation(kind, code, a, b)
+    rows, next_kinds = [], {}
+    for kind, code, _, _, a, b, _ in reversed(circuit.operations.tolist()):
+        is_last_use = kind != model.GATE1 and next_kinds.get(a, model.RESET) == model.RESET
+        rows.append((kind, code, a, b, is_last_use and a >= 0))
+        next_kinds |= dict.fromkeys([a, b] if model.HAS_SECOND_QUBIT[kind] else [a], kind)
+    for row in reversed(rows):
+        builder.add_operation(*row)
     builder.close_copies()
-    rows = np.array(builder.rows, actions.ACTION)
-    return actions.Routing(np.array(placement, np.int32), rows), builder.exchange_count
+    routing = actions.Routing(np.array(placement, np.int32), np.array(builder.rows, actions.ACTION))
+    return routing, builder.exchange_count

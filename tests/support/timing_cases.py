@@ -6,21 +6,27 @@ import random
 import msgspec
 import numpy as np
 
+from qpunet.circuit import model
 from qpunet.circuit.parser import parse_circuit
 from qpunet.circuit.products import sort_products
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.protocols import write_protocols
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.verifier import verify_plan
+from tests.support.event_simulator.network import Network
+from tests.support.event_simulator.operations import OperationGraph
 from tests.support.random_routings import generate_routing
-from tests.support.simulation import build_configuration, compile_text
+from tests.support.simulation import build_configuration, compile_plan_file, compile_text
 
 
 @dataclasses.dataclass(frozen=True)
 class TimingCase:
     """A circuit, the sections of a sweep file, and a plan file's `schedule`.
 
-    With a `plan` section the planner chooses the routing, and otherwise `seed` does.
+    With a `plan` section the planner chooses the routing, and otherwise `seed` does. `seed` also
+    chooses the list that replaces the `order` "random". A `schedule` with a `preparation_limit`
+    becomes a plan file with random timers.
     """
 
     seed: int
@@ -28,20 +34,75 @@ class TimingCase:
     sections: dict
     schedule: dict
 
+    @property
+    def plan_kind(self):
+        if "plan" in self.sections:
+            return "planner's routing"
+        if "preparation_limit" in self.schedule:
+            return "random timers"
+        return "random order" if self.schedule["order"] == "random" else "random routing"
+
     def evaluate(self):
         """Return the evaluation of the plan, and the number of its random exchanges."""
         text = "\n".join(self.lines)
-        if "plan" in self.sections:
+        if self.plan_kind == "planner's routing":
             return compile_text(text, self.sections).plan.evaluation, 0
         hardware = Hardware.from_configuration(build_configuration(text, self.sections))
         circuit, generator = parse_circuit(text), random.Random(self.seed)
         placement = (circuit.qubit_labels % hardware.qpu_count).tolist()
         circuit = sort_products(circuit, np.array(placement, np.int32))
+        if self.plan_kind == "random timers":
+            plan = {
+                "version": 2,
+                "placement": dict(zip(map(str, circuit.qubit_labels), placement, strict=True)),
+            }
+            plan["schedule"] = self.schedule | _draw_timers(generator, circuit, placement)
+            return compile_plan_file(text, plan, self.sections).plan.evaluation, 0
         routing, exchange_count = generate_routing(generator, circuit, placement, hardware)
-        options = msgspec.convert(self.schedule, ScheduleOptions)
+        schedule = self.schedule
+        if schedule["order"] == "random":
+            protocols = write_protocols(circuit, routing, hardware)
+            schedule = schedule | {"order": _draw_order(generator, protocols, hardware)}
+        options = msgspec.convert(schedule, ScheduleOptions)
         evaluation = evaluate_routing(circuit, routing, hardware, options)
         verify_plan(evaluation)
         return evaluation, exchange_count
+
+
+def _draw_order(generator, protocols, hardware):
+    """Return a random order of the pairs in which no request waits for a later one."""
+    graph = OperationGraph(protocols, Network(hardware, tick=1), 0, {})
+    keys = []
+    for pair in range(len(graph.half_operations)):
+        earlier_pairs = [p for item in graph.list_prerequisites(pair) for p in item.pairs]
+        keys.append(max((keys[p] for p in earlier_pairs), default=0) + generator.uniform(0.1, 1))
+    return np.argsort(keys).tolist()
+
+
+def _draw_timers(generator, circuit, placement):
+    """Return a plan file's timers, for a plan with one pair for each remote gate."""
+    gates = circuit.operations[circuit.operations["kind"] == model.GATE2]
+    timers, prefetch_timers, remote_gates = [], [], []
+
+    def draw_timer(probability, **target):
+        timer = target | {"delay": generator.choice(["0ms", "100us", "700us", "3ms", "8ms"])}
+        if remote_gates and generator.random() < 0.8:
+            timer["after"] = generator.choice(remote_gates[-4:])
+        return [timer] * (generator.random() < probability)
+
+    for gate, (a, b) in enumerate(gates[["a", "b"]].tolist()):
+        qubit = int(circuit.qubit_labels[a])
+        has_preparation = gate == min(np.flatnonzero((gates["a"] == a) | (gates["b"] == a)))
+        first_row = circuit.operations[circuit.operations["a"] == a][0]
+        if has_preparation and first_row["kind"] in (model.GATE1, model.RESET):
+            timers += draw_timer(0.3, qubit=qubit, next_gate=gate)
+        if placement[a] != placement[b]:
+            timers += draw_timer(0.2, request=gate)
+            prefetch_timers += draw_timer(0.6, request=gate)
+            remote_gates.append(gate)
+        elif not gates["flags"][gate] & model.CONTINUES:
+            timers += draw_timer(0.2, gate=gate)
+    return {"timers": timers, "prefetch_timers": prefetch_timers}
 
 
 def _draw_instruction(generator, kind, qubit_count):
@@ -144,12 +205,16 @@ def generate_case(seed):
     sections = _draw_sections(generator, qubit_count, is_congested)
     schedule = {
         "prefetch_depth": generator.choice([0, 0, 1, 2, 4, None]),
-        "order": generator.choice(["ready", "ready", "circuit"]),
+        "order": generator.choice(["ready", "ready", "ready", "circuit", "random"]),
     }
     if generator.random() < 0.05:
         network = sections["network"]
         network["data_qubits"] = -(-qubit_count // network["qpu_count"])
         remote_gate = generator.choice(["auto", "gate", "state"])
         sections["plan"] = {"partition": "contiguous", "remote_gate": remote_gate, "effort": 0.1}
+        sections["decoder"] = "none"
+    elif schedule["order"] != "random" and generator.random() < 0.15:
+        schedule["preparation_limit"] = generator.choice(["auto", "0us", "50us", "70us", "5ms"])
+        schedule["prefetch_depth"] = generator.choice([1, 2, 4, "inf"])
         sections["decoder"] = "none"
     return TimingCase(seed, lines, sections, schedule)

@@ -93,7 +93,7 @@ class OperationGraph:
 
     def __init__(self, protocols, network, preparation_limit, timers):
         self._rows, self._qpus = protocols.circuit.operations, protocols.qubit_qpus.tolist()
-        self._timers, self.operations, self.half_operations = timers, [], {}
+        self.operations, self.half_operations = [], {}
         # By qubit. One is in `_preparations` only while its preparation may continue.
         self._histories = collections.defaultdict(list)
         self._preparations = {qubit: [] for qubit in range(len(self._qpus))}
@@ -101,6 +101,7 @@ class OperationGraph:
         self._last_ticks = collections.defaultdict(list)
         self._since_tick = collections.defaultdict(list)
         for operation in _list_operations(protocols, network):
+            operation.timer = next((timers[row] for row in operation.rows if row in timers), None)
             if operation.kind == TICK:
                 qpus = range(len(network.comm_qubits))
                 for group in [qpus] if network.tick_barrier == "global" else zip(qpus):
@@ -110,6 +111,10 @@ class OperationGraph:
             else:
                 self._add_local_operation(operation, preparation_limit)
         self._cancel_preparations(range(len(self._qpus)))
+        self.half_operations = {
+            pair: [[item for item in history if item.kind != BARRIER] for history in histories]
+            for pair, histories in self.half_operations.items()
+        }
 
     def _append(self, operation):
         for qubit in operation.qubits:
@@ -120,9 +125,6 @@ class OperationGraph:
                 operation.predecessors.append((predecessor, sum_durations(preparation)))
             self._histories[qubit].append(operation)
             self._since_tick[self._qpus[qubit]].append(operation)
-        for member in [operation, *(m for members in operation.preparations for m in members)]:
-            for row in member.rows:
-                operation.timer = self._timers.get(row, operation.timer)
         if operation.kind == model.PAIR:
             operation.pairs = frozenset([operation.pair])
         else:
@@ -156,6 +158,8 @@ class OperationGraph:
         qubits = operation.qubits
         if operation.kind in (model.RESET, BARRIER):
             self._cancel_preparations(qubits)
+        if operation.kind == model.TRANSFER:
+            self._cancel_preparations(qubits[1:])  # The slot's previous occupant has met its end.
         if operation.kind == model.RESET:
             self._preparations[qubits[0]] = []
         preparation = self._preparations.get(qubits[0])
@@ -166,6 +170,8 @@ class OperationGraph:
             and sum_durations([*preparation, operation]) <= preparation_limit
         ):
             preparation.append(operation)
+            if operation.timer:
+                self._cancel_preparations(qubits)
         else:
             self._append(operation)
 
