@@ -17,7 +17,7 @@ from qpunet.planner.planning_circuit import build_planning_circuit
 from qpunet.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER
 from qpunet.planner.refinement.nets import SHARED, SHARED_IF_NATIVE, TELEPORTED, UNSHARED
 from qpunet.planner.refinement.problem import Problem
-from qpunet.planner.search import search_candidates
+from qpunet.planner.search import Search, search_candidates
 from qpunet.planner.threads import ThreadPool
 from tests.support.simulation import build_configuration
 
@@ -146,12 +146,20 @@ def test_undetectable_fault_adds_its_probability_to_objective_and_estimate(code)
     assert run_unprotected(0.25) - run_unprotected(0.05) == pytest.approx([0.2, 0.2], rel=0.01)
 
 
-def test_each_purification_value_is_calibrated_by_its_own_pilot():
+def test_each_purification_value_is_calibrated_by_its_own_pilot(monkeypatch):
+    """Both runs may end in one plan, which `search_candidates` then returns only once."""
+    finalists, find_finalists = [], Search.find_finalists
+
+    def record_finalists(*arguments):
+        finalists.extend(candidates := find_finalists(*arguments))
+        return candidates
+
+    monkeypatch.setattr(Search, "find_finalists", record_finalists)
     sections = {"network": {"qpu_count": 3}, "link": {"purification_rounds": "auto"}}
     builder = create_builder(
         MEMORY, "graph", sections, {"plan": {"objective": "duration", "effort": 0.1}}
     )
-    finalists, _ = search_candidates([builder], ThreadPool())
+    search_candidates([builder], ThreadPool())
     assert {item.generator.purification_rounds for item in finalists} == {0, 1}
     for item in finalists:
         start = builder.run_trial(builder.start_candidate(item.generator), [ScheduleOptions()])

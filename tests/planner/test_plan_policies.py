@@ -4,6 +4,7 @@ import copy
 import json
 import random
 import re
+import types
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.verifier import InvalidPlanError, verify_plan
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.pipeline.compilation import compile_configuration
+from tests.physics.compare_timing import compare_case
 from tests.support.engine_times import EngineRun, list_durations
 from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit
 from tests.support.simulation import compile_plan_file, compile_text, simulate_batch
@@ -285,6 +287,13 @@ def assert_physical_times(evaluation, options):
         assert (time >= (consumptions[anchor] if anchor >= 0 else 0) + delay - tolerance).all()
 
 
+def assert_simulated_times(evaluation, seed):
+    """Compare every time with the event simulator's, unless the clock's tick rounds a delay."""
+    if evaluation.pilot.tick <= evaluation.pilot.problem.resolution:
+        case = types.SimpleNamespace(seed=seed, sections={}, evaluate=lambda: (evaluation, 0))
+        assert "compared" in compare_case(case)
+
+
 @pytest.mark.parametrize("seed", range(12))
 def test_edited_policy_keeps_the_physics_or_names_an_entry(seed):
     text, sections, saved = build_random_case(seed)
@@ -299,6 +308,8 @@ def test_edited_policy_keeps_the_physics_or_names_an_entry(seed):
             assert re.match(r"plan.file = 'cut.plan.json': schedule\.\w+\[\d+\]", str(error))
         else:
             assert_physical_times(compiled.plan.evaluation, compiled.plan.options)
+            if "1e5 s" not in json.dumps(plan):  # Such a shot has a coarser tick.
+                assert_simulated_times(compiled.plan.evaluation, seed)
             if accepted_count < 2:
                 assert_plan_is_reproduced(compiled, text, sections)
             accepted_count += 1

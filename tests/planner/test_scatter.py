@@ -108,7 +108,7 @@ def test_similar_efforts_give_similar_plans_with_state_teleportation():
     text = generate_circuit_text("surface_code:rotated_memory_x", 15, 8, 0.001)
     sections = {"qpu": {"t2": 60}, "network": {"qpu_count": 12, "data_qubits": 39}}
     rates = []
-    for factor in (1, 0.98, 0.96, 0.94):
+    for factor in np.linspace(1, 0.78, 12).round(2):
         plan = {"partition": "graph", "remote_gate": "state", "effort": 0.3 * factor}
         rates.append(compile_text(text, sections, {"plan": plan}).summary["predicted_error_rate"])
     assert max(rates) < 1.3 * min(rates)
@@ -120,7 +120,7 @@ def test_similar_efforts_give_similar_plans_with_state_teleportation():
 def test_order_of_gates_within_a_layer_does_not_change_the_rate():
     circuit = stim.Circuit(generate_circuit_text("surface_code:rotated_memory_x", 11, 11, 0.001))
     rates = []
-    for seed in range(4):
+    for seed in range(12):
         shuffled, keys = stim.Circuit(), np.random.default_rng(seed).permutation(circuit.num_qubits)
         for item in circuit.flattened():
             if item.name == "CX":
