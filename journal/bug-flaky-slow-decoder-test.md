@@ -13,3 +13,5 @@ Beside the same busy loops the old test failed in its one run, and the new one p
 **Seen and left.** The reserved eighth is chosen among the connected nodes. While a killed node restarts, the next one counts as
 reserved, and is killed too if it is in a long step. That repeats a slow decoder's step and changes no result. Killing only nodes that
 were reserved when the attempt started would avoid it, but would free no node while the reserved one is paused.
+
+**The new test is as strict.** It fails if the pool kills no reserved node, and if it reserves none.
