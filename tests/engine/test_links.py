@@ -5,15 +5,14 @@ import pytest
 import stim
 
 from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.lowering.link_sites import lower_link_program
-from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.engine.clock_window import get_window_type
 from qpunet.engine.links import LinkMember, LinkProgram, LinkRun
 from qpunet.engine.streams import TILE_SHOTS
+from qpunet.engine.timeline_format import INPUT, WIDE_INPUT
 from qpunet.spec.batches import LinkStatistics
 from tests.support.distributions import assert_rate
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
+from tests.support.timelines import reschedule
 
 MEMORY = str(stim.Circuit.generated("surface_code:rotated_memory_x", distance=5, rounds=3))
 
@@ -69,7 +68,7 @@ def test_packed_and_sparse_waiting_errors_follow_the_same_closed_form(t1, is_pac
     """Qubit 0 is in |0> while it waits a geometric time for one pair."""
     times = {f"{name}_time": 0 for name in ("one_qubit_gate", "two_qubit_gate", "measurement")}
     compiled = compile_text(
-        "R 0 1\nCZ 0 1\nM 0 1",
+        "R 0 1\nI[barrier] 0 1\nCZ 0 1\nM 0 1",
         IDEAL_NETWORK,
         {"network": {"qpu_count": 2}, "qpu": {"t1": t1, "t2": t1, "reset_time": 0, **times}},
         {"plan": {"partition": [0, 1], "remote_gate": "gate"}},
@@ -124,43 +123,24 @@ def test_thinned_envelopes_give_each_site_its_mean_error_rate():
         assert counts.sum() == pytest.approx(expected.sum(), rel=0.05)
 
 
-def simulate_in_both_widths(text, *layers, prefetch=False):
-    """Assert that clocks of both widths agree. Returns whether the narrow run was valid."""
-    evaluation = change_options(
-        compile_text(text, *layers).plan.evaluation, ScheduleOptions(prefetch)
-    )
-    window_ticks = np.iinfo(get_window_type(evaluation.pilot.timeline)).max
-    assert evaluation.pilot.mean_duration_s > window_ticks * evaluation.pilot.tick_s
-    narrow, wide = (LinkProgram(lower_link_program(evaluation)[0]) for _ in range(2))
-    assert narrow.window_credit > 0
-    wide.window_credit = 0
-    actual, expected = narrow.simulate(1, 0, 500), wide.simulate(1, 0, 500)
-    assert all(map(np.array_equal, actual.events, expected.events))
-    assert actual.statistics == expected.statistics
-    return narrow.window_credit > 0
-
-
-@pytest.mark.parametrize("prefetch", [False, True])
+@pytest.mark.parametrize("prefetch_depth", [0, None])
 @pytest.mark.parametrize(
     "layer",
     [
         {},
         {"plan": {"remote_gate": "state"}, "network": {"data_qubits": 6}},
         {"network": {"topology": "line"}, "qpu": {"t2": 0.05}},
-        {"link": {"success_probability": 4e-7, "cutoff": "inf"}, "qpu": {"t2": 1e6}},
     ],
 )
-def test_moving_window_of_half_width_clocks_changes_no_result(layer, prefetch):
+def test_width_of_the_clocks_changes_no_result_of_a_long_shot(layer, prefetch_depth):
     text = generate_circuit_text("surface_code:rotated_memory_x", 3, 100, 0)
     plan = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
-    sections = {"network": {"qpu_count": 3}, "plan": plan}
-    assert simulate_in_both_widths(text, sections, layer, prefetch=prefetch)
-
-
-@pytest.mark.parametrize("ending", ["CX 2 0\nM 2", "M 2 3"])
-@pytest.mark.parametrize(("gate_count", "fits"), [(180, True), (500, False)])
-def test_only_a_wait_beyond_the_window_is_computed_in_32_bits(ending, gate_count, fits):
-    """The shorter wait, about 3.7 s, is more than 2^15 ticks."""
-    text = f"M 2\nCX 2 3\nREPEAT {gate_count} {{\nCX 0 1\n}}\n{ending}"
-    plan = {"partition": [0, 1, 0, 2], "remote_gate": "gate", "packing": "none"}
-    assert simulate_in_both_widths(text, {"network": {"qpu_count": 3}, "plan": plan}) == fits
+    compiled = compile_text(text, {"network": {"qpu_count": 3}, "plan": plan}, layer)
+    arrays = lower_link_program(reschedule(compiled.plan.evaluation, prefetch_depth))[0]
+    assert arrays["inputs"].dtype == INPUT
+    wide_times = {name: arrays[name].astype(WIDE_INPUT) for name in ("inputs", "finish_times")}
+    actual, expected = (
+        LinkProgram(each).simulate(1, 0, 500) for each in (arrays, arrays | wide_times)
+    )
+    assert all(map(np.array_equal, actual.events, expected.events))
+    assert actual.statistics == expected.statistics

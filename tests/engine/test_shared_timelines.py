@@ -43,7 +43,7 @@ def compile_variant(*layers, text=None, common=None):
     text, common = text or get_memory_text(), common or {}
     routing = compile_text(text, BASE, common).plan.routing
     configuration = build_configuration(text, BASE, common, *layers)
-    plan = serialize_plan(routing, ScheduleOptions(prefetch=True))
+    plan = serialize_plan(routing, ScheduleOptions(prefetch_depth=None))
     return compile_configuration(configuration, text, serialized_plan=plan)
 
 

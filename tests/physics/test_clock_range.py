@@ -6,9 +6,7 @@ import math
 import numpy as np
 import pytest
 
-from qpunet.compiler.evaluation import change_options
 from qpunet.compiler.lowering.link_sites import lower_link_program
-from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.engine.links import LinkProgram
 from qpunet.engine.streams import TILE_SHOTS
 from qpunet.engine.timeline_format import WIDE_INPUT
@@ -18,7 +16,7 @@ from qpunet.spec.results import CommittedTotals, build_configuration_result
 from tests.engine.test_links import MEMORY
 from tests.support.distributions import assert_rate
 from tests.support.simulation import compile_text
-from tests.support.timelines import simulate_cut
+from tests.support.timelines import reschedule, simulate_cut
 
 SHOT_COUNT = 100_000
 T2 = 20e-6
@@ -75,12 +73,11 @@ def test_64_bit_clocks_give_the_results_of_32_bit_clocks_in_any_slicing(topology
     sections = {"network": {"qpu_count": 4, "topology": topology}, "link": {"cutoff": "30 ms"}}
     plan = {"plan": {"partition": "random", "remote_gate": "gate"}}
     evaluation = compile_text(MEMORY, sections, plan).plan.evaluation
-    arrays = lower_link_program(change_options(evaluation, ScheduleOptions(True)))[0]
+    arrays = lower_link_program(reschedule(evaluation, prefetch_depth=None))[0]
     expected = LinkProgram(arrays).simulate(1, 0, TILE_SHOTS + 100)
     wide = LinkProgram(
         arrays | {name: arrays[name].astype(WIDE_INPUT) for name in ("inputs", "finish_times")}
     )
-    wide.window_credit = 0
     actual = wide.simulate(1, 0, TILE_SHOTS + 100)
     assert all(map(np.array_equal, actual.events, expected.events))
     slices = [wide.simulate(1, 0, TILE_SHOTS), wide.simulate(1, TILE_SHOTS, 100)]

@@ -6,8 +6,6 @@ import math
 import numpy as np
 import pytest
 
-from qpunet.compiler.evaluation import change_options
-from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import RefusalError
 from qpunet.spec.batches import INFIDELITY_SCALE
 from tests.support.distributions import assert_rate, assert_same_rates, sample_measurements
@@ -16,6 +14,7 @@ from tests.support.timelines import (
     SHOT_COUNT,
     compute_mean_decay,
     get_mean_duration,
+    reschedule,
     simulate_cut,
 )
 
@@ -480,7 +479,7 @@ def test_schedule_has_the_pair_time_that_shots_have(hop_count, round_count, atte
         link=link | {"purification_rounds": round_count},
         qpu={"measurement_time": 0.001},
     )
-    evaluation = change_options(batch.compiled.plan.evaluation, ScheduleOptions(prefetch=False))
+    evaluation = reschedule(batch.compiled.plan.evaluation, prefetch_depth=0)
     expected_s = evaluation.pilot.mean_duration_s / 20 - 0.001
     assert evaluation.routes.pair_times == pytest.approx(expected_s, rel=0.05)
 

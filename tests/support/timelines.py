@@ -49,6 +49,12 @@ def evaluate_actions(text, partition, action_rows, *layers, prefetch=False):
     return evaluation
 
 
+def reschedule(evaluation, prefetch_depth):
+    """Return the evaluation of the same routing with another `prefetch_depth`."""
+    options = ScheduleOptions(prefetch_depth)
+    return evaluate_routing(evaluation.circuit, evaluation.routing, evaluation.hardware, options)
+
+
 def get_mean_duration(batch):
     return batch.to_seconds(batch.get_mean("duration"))
 
