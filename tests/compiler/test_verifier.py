@@ -73,7 +73,7 @@ def test_repeater_without_enough_communication_qubits(evaluation):
 
 
 def test_request_that_needs_the_slot_of_an_open_copy(evaluation):
-    evaluation.hardware.comm_qubits[:] = [4, 4, 2]
+    evaluation.hardware.comm_qubits[:] = evaluation.policy.slot_counts[0] = [4, 4, 2]
     hardware = evaluation.hardware.with_purification([[0, 1, 1], [1, 2, 1]])
     assert_rejected(replace(evaluation, hardware=hardware), "request 1 needs a communication qubit")
 
@@ -111,18 +111,20 @@ def test_clock_that_waits_for_a_later_one(evaluation):
 
 def test_slot_that_is_freed_before_its_copy_is_closed(evaluation):
     clocks, inputs = evaluation.schedule.clocks, evaluation.schedule.inputs
-    inputs["offset"][clocks["input_stop"][clocks["released_task"] >= 0] - 1] -= 1
+    inputs["offset"][clocks["input_stop"][clocks["released_pair"] >= 0] - 1] -= 1
     assert_rejected(evaluation, "request 0 frees its slot before its last use")
 
 
 def test_requests_out_of_order(evaluation):
-    evaluation.schedule.request_tasks[:] = evaluation.schedule.request_tasks[::-1].copy()
+    schedule = evaluation.schedule
+    schedule.clocks["pair"][schedule.request_clocks] = schedule.request_pairs[::-1]
     assert_rejected(evaluation, "outside the reservation order")
 
 
 def test_pair_without_a_request(evaluation):
-    evaluation.schedule.request_tasks[1] = evaluation.schedule.request_tasks[0]
-    assert_rejected(evaluation, "wrong number of requests")
+    schedule = evaluation.schedule
+    schedule.clocks["pair"][schedule.request_clocks[1]] = schedule.request_pairs[0]
+    assert_rejected(evaluation, "pair 0 has no single request")
 
 
 def test_operation_before_its_predecessor(evaluation):

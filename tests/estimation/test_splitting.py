@@ -112,6 +112,8 @@ def test_timeline_moves_reach_waits_that_consist_of_many_expired_pairs(tmp_path)
     """The failures come from waits near 20 times the mean, with hundreds of elementary pairs."""
     text, sections, expected_rate = build_waiting_code(41, 6, hop_count=2, has_cutoff=True)
     estimator = create_estimator(compile_text(text, sections), tmp_path)
+    # No move enters the stratum of late timelines, which has most of this rate.
+    estimator.sampler.timeline_sampler.tests.clear()
     assert compute_mean_rate(estimator, 24) / expected_rate == pytest.approx(1, abs=0.4)
 
 

@@ -17,6 +17,7 @@ from tests.support.timelines import (
     compute_mean_decay,
     evaluate_actions,
     get_mean_duration,
+    reschedule,
     simulate_cut,
 )
 
@@ -74,9 +75,13 @@ def test_barrier_makes_a_qubit_wait_for_the_random_time_of_other_qpus():
 def test_global_tick_barrier_adds_up_the_slowest_operation_of_each_layer():
     text = "H 0\nM 1\nTICK\nM 0\nH 1\nTICK\nCX 0 2\nM 1\nTICK\nH 1"
     qpu = {"tick_barrier": "global", "one_qubit_gate_time": 1e-4, "measurement_time": 1e-3}
-    link = CERTAIN_LINKS["link"] | {"cutoff": 1e-6}
-    batch = simulate_cut(text, [0, 1, 2], 64, qpu=qpu, link=link)
-    assert get_mean_duration(batch) == pytest.approx(1e-3 + 1e-3 + 11e-3 + 1e-4)
+    evaluation = simulate_cut(
+        text, [0, 1, 2], 64, qpu=qpu, **CERTAIN_LINKS
+    ).compiled.plan.evaluation
+    # A prefetched pair takes its 10 ms from the start of the shot, during the first two layers.
+    for prefetch_depth, expected_s in (0, 1e-3 + 1e-3 + 11e-3 + 1e-4), (None, 11e-3 + 1e-4):
+        pilot = reschedule(evaluation, prefetch_depth).pilot
+        assert pilot.mean_duration_s == pytest.approx(expected_s)
 
 
 @pytest.mark.parametrize("wait", ["I[delay=1s] 0\nI 3 3", "I[delay=1s] 3\nI[barrier] 0 3"])

@@ -242,7 +242,9 @@ def _shorten_local_times(timeline: Timeline, level: int) -> Timeline:
     leads = timeline.hops["attempt_time"][timeline.requests["hop_start"]]
     offsets = tables["requests"]["trigger_offset"]
     offsets -= np.clip(offsets, 0, leads - leads * level // LEVEL_COUNT)
-    return timeline._replace(**tables)
+    parameters = timeline.parameters.copy()
+    parameters["notice"] = parameters["notice"] * level // LEVEL_COUNT
+    return timeline._replace(parameters=parameters, **tables)
 
 
 @kernel

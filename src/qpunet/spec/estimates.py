@@ -17,7 +17,7 @@ from scipy.special import pdtr, pdtrc
 from qpunet.spec.aliases import Document
 from qpunet.spec.rates import compute_confidence_interval
 
-ESTIMATOR_VERSION = 5
+ESTIMATOR_VERSION = 6
 """Raised by every change that alters a run's bits."""
 
 MIN_RUN_COUNT = 12
