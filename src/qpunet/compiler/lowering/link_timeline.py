@@ -300,7 +300,12 @@ def lower_timeline(
     )
     claim_order = np.argsort(np.append(request_steps[owners], release_steps), kind="stable")
     hops, requests["hop_start"] = build_hops(
-        routes, hardware, tick / PICOSECONDS, max_ticks, protocol_time, prefetch=is_prefetched.any()
+        routes,
+        hardware,
+        tick / PICOSECONDS,
+        max_ticks,
+        protocol_time,
+        prefetch=bool(is_prefetched.any()),
     )
     requests["hop_stop"] = requests["hop_start"] + routes.hop_counts
     herald_addresses = zero_address + problem.herald_clocks * LANE_COUNT

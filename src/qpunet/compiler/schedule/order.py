@@ -13,7 +13,7 @@ start, and every order is free of deadlock.
 """
 
 import heapq
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -204,7 +204,7 @@ def _simulate_requests(
     successor_rows, successor_offsets, released_pairs, release_offsets = successors
     (priorities, route_indices, means, deviations), scale = requests, seconds_per_picosecond
     missing_counts = graph.dependency_offsets[1:] - graph.dependency_offsets[:-1]
-    finished = [np.int64(task) for task in np.flatnonzero(missing_counts == 0)]
+    finished: list[Any] = [np.int64(task) for task in np.flatnonzero(missing_counts == 0)]
     # A task has a row of `times` from the end of its first predecessor until it has run.
     rows, times = np.full(len(graph.tasks), -1), np.zeros((0, LANE_COUNT), _FREE_TIME_TYPE)
     free_rows, order, count = finished[:0], np.empty(len(priorities), np.int64), 0
@@ -213,7 +213,9 @@ def _simulate_requests(
     events = [(0.0, False, 0, 0)][:0]
     queues = [[(0, 0)][:0] for _ in range(route_indices.max() + 1)]
     blocked = [finished[:0] for _ in pools.kept_counts]
-    now, changed_pools, started_task = 0.0, finished[:0], -1
+    now, changed_pools = 0.0, finished[:0]
+    started_task: Any = -1
+    pair: Any
     while finished or events or changed_pools:
         if finished:
             task = finished.pop()
@@ -365,7 +367,8 @@ def _rank_by_chains(graph: TaskGraph, weights: Array) -> Array:
     totals = np.zeros(len(graph.tasks))
     for row in graph.dependencies[::-1]:
         totals[row.before] = min(totals[row.before], totals[row.after] - weights[row.after])
-    return totals[graph.requests["task"]]
+    pair_totals: Array = totals[graph.requests["task"]]
+    return pair_totals
 
 
 def simulate_orders(graph: TaskGraph, routes: Routes, slot_counts: Array) -> dict[str, Array]:

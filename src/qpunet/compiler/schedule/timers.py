@@ -227,7 +227,7 @@ def _fill_task_timers(
     for row in graph.dependencies[::-1]:
         max_ranks[row.before] = min(max_ranks[row.before], max_ranks[row.after])
     for task in np.flatnonzero(postponement.is_first):
-        start, clock = _get_start(graph, means, task), postponement.limiting_clocks[task]
+        start, clock = _get_start(graph, means, int(task)), postponement.limiting_clocks[task]
         pair, delay, time = _find_timer(
             means, clock, start + postponement.delays[task], _TASK_LATENESS, ranks, max_ranks[task]
         )

@@ -170,7 +170,7 @@ class UserTimers:
         limits = _MAX_EXPIRY_COUNT * cycles[graph.tasks["pair"][entries["task"]]]
         for index in np.flatnonzero(waits > limits):
             raise RefusalError(
-                f"{self._get_entry_name(index)}: the request may start "
+                f"{self._get_entry_name(int(index))}: the request may start "
                 f"{waits[index] / PICOSECONDS:.3g} s before it is ready, in which its pair can "
                 f"expire more than {_MAX_EXPIRY_COUNT:,} times; start it later or raise link.cutoff"
             )
