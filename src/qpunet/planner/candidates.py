@@ -17,6 +17,7 @@ from qpunet.compiler.evaluation import Evaluation, evaluate_routing
 from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.errors import RefusalError
 from qpunet.planner.generators import MODES, PHASES, Generator, Placer, create_solution, list_modes
 from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
 from qpunet.planner.layers import describe_gates, mix_bits
@@ -264,11 +265,18 @@ class CandidateBuilder:
         """Pilot the candidate with each of `options`, and return the best trial.
 
         Raises:
-            RefusalError: the network cannot run the candidate.
+            RefusalError: the network cannot run the candidate with any of them.
         """
-        trials = [
-            self._create_trial(candidate, x, self.evaluate_candidate(candidate, x)) for x in options
-        ]
+        trials, refusals = [], []
+        for each in options:
+            try:
+                evaluation = self.evaluate_candidate(candidate, each)
+            except RefusalError as error:  # Pairs may expire without end only if prefetched.
+                refusals.append(error)
+            else:
+                trials.append(self._create_trial(candidate, each, evaluation))
+        if not trials:
+            raise refusals[0]
         return min(trials, key=lambda trial: trial.rank)
 
     def _create_trial(
