@@ -21,7 +21,7 @@ from tests.support.timing_features import EXPECTED_FEATURES, list_plan_features
 
 SHOT_COUNT = 3
 """Shots of each circuit."""
-_DEADLOCK_MESSAGES = {"random order": "earlier pairs keep", "random timers": "for its own pair"}
+_DEADLOCK_MESSAGES = {"random order": "earlier pairs keep", "random timers": "with this timer"}
 
 
 def _get_lane_draws(run, lane):

@@ -9,7 +9,6 @@ import dataclasses
 import numba
 import numpy as np
 
-from qpunet.circuit import model
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.schedule.durations import compute_durations
 from qpunet.compiler.schedule.policy import NO_TIMER
@@ -49,14 +48,10 @@ def _list_timers(timers):
 
 
 def describe_policy(evaluation):
-    policy, graph = evaluation.policy, evaluation.graph
-    operations, timers = evaluation.protocols.circuit.operations, {}
+    policy, graph, timers = evaluation.policy, evaluation.graph, {}
     for task, timer in _list_timers(policy.task_timers).items():
-        rows = np.flatnonzero(graph.operation_tasks == task)
-        # The task's preparations come first, and its last native gate is the operation itself.
-        timers[int(rows[operations["flags"][rows] & model.CONTINUES == 0].max(initial=rows[0]))] = (
-            timer
-        )
+        # The task's preparations come first, so its last row belongs to the operation itself.
+        timers[int(np.flatnonzero(graph.operation_tasks == task)[-1])] = timer
     return PlainPolicy(
         policy.order.tolist(),
         *([count or None for count in row] for row in policy.slot_counts.tolist()),
