@@ -118,9 +118,6 @@ class OperationGraph:
 
     def _append(self, operation):
         for qubit in operation.qubits:
-            members = self._preparations.get(qubit, [])
-            if any(row in self._timers for member in members for row in member.rows):
-                self._cancel_preparations([qubit])
             preparation = self._preparations.pop(qubit, [])
             if preparation:
                 operation.preparations.append(preparation)
