@@ -10,6 +10,7 @@ from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routi
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.serialized_plans import serialize_plan
 from qpunet.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD
+from qpunet.errors import RefusalError
 from qpunet.pipeline.compilation import compile_configuration
 from tests.support.distributions import assert_rate
 from tests.support.engine_times import change_options
@@ -190,3 +191,39 @@ def test_repeater_is_charged_only_the_purification_of_its_own_hops():
         text = "R 0 1 2 3 4 5 6\nCX 0 2"
         evaluation = evaluate_plan_file(text, plan, {"network": {"topology": topology}})
         assert evaluation.routes.qpus.tolist() == expected
+
+
+def test_timers_do_not_count_as_the_time_of_operations():
+    text = "M 0 1\nREPEAT 20 {\nCX 0 1\nCX 1 0\n}\nM 0 1"
+    plan = {"version": 1, "placement": [0, 1], "schedule": {"prefetch": False}}
+    delayed_schedule = {"prefetch_depth": 0, "timers": [{"request": 0, "delay": "5s"}]}
+    delayed_plan = {"version": 2, "placement": {"0": 0, "1": 1}, "schedule": delayed_schedule}
+    operation_time_s = 2 * 500e-6 + 40 * 200e-6
+    for each in (plan, delayed_plan):
+        compiled = compile_plan_file(text, each, {"network": {"qpu_count": 2}})
+        batch = simulate_batch(compiled, 64)
+        stall_time_s = batch.to_seconds(max(batch.statistics.qpu_stall_time) / 64)
+        duration_s = batch.to_seconds(batch.get_mean("duration"))
+        assert duration_s - stall_time_s == pytest.approx(operation_time_s)
+        assert "communication qubits" in compiled.summary["bottleneck"]
+
+
+# The last gate has a fast link, and waits for the later of two slow pairs.
+TWO_SLOW_PAIRS = "M 0 1 2 3 4\nCZ 0 2 1 3\nCZ 0 1\nCZ 0 4\nM 0 4"
+SLOW_LINK = {"qpus": [0, 1], "attempt_time": "1ms", "success_probability": 0.001}
+FAST_LINKS = {"attempt_time": "1us", "success_probability": 0.5, "override": [SLOW_LINK]}
+
+
+def test_fast_pair_is_not_regenerated_throughout_the_wait_for_slow_pairs():
+    sections = {"link": FAST_LINKS | {"cutoff": "200us"}, "plan": {"prefetch_depth": 4}}
+    pilot = evaluate_text(TWO_SLOW_PAIRS, [0, 0, 1, 1, 2], sections).pilot
+    assert sum(pilot.statistics.link_expired_count) < pilot.shot_count
+
+
+def test_prefetch_timer_that_is_early_in_only_some_shots_is_refused():
+    # The request is ready after 1.5 s on average.
+    schedule = {"prefetch_timers": [{"request": 3, "delay": "1.6s"}]}
+    plan = {"version": 2, "placement": dict(zip("01234", [0, 0, 1, 1, 2], strict=True))}
+    sections = {"network": {"qpu_count": 3}, "link": FAST_LINKS | {"cutoff": "10us"}}
+    with pytest.raises(RefusalError, match=r"prefetch_timers\[0\].*expire more than 10,000"):
+        compile_plan_file(TWO_SLOW_PAIRS, plan | {"schedule": schedule}, sections)

@@ -10,7 +10,7 @@ from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.compiler.routes import Routes, check_links, order_routes
 from qpunet.compiler.schedule.clocks import CLOCK, INPUT, TIME, Schedule
 from qpunet.compiler.schedule.policy import Policy, create_timers
-from qpunet.compiler.schedule.tasks import REQUEST, TASK, TaskGraph
+from qpunet.compiler.schedule.tasks import DEPENDENCY, REQUEST, TASK, TaskGraph
 from qpunet.compiler.waiting_sites import GROUP
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.timeline_format import LANE_COUNT
@@ -27,7 +27,8 @@ def _sample_pair_times(routes: Routes, hardware: Hardware) -> Array:
     finish_times = np.array([(count + 1, 0)] * hardware.qpu_count, TIME)
     requests, empty = np.zeros(count, REQUEST), np.zeros(0, np.int32)
     requests["release_task"] = -1
-    graph = TaskGraph(np.zeros(0, TASK), requests, empty, empty, empty, empty)
+    tasks, dependencies = np.zeros(hardware.qpu_count, TASK), np.zeros(0, DEPENDENCY)
+    graph = TaskGraph(tasks, requests, empty, empty.astype(np.int64), dependencies, empty)
     slot_counts, timers = np.zeros((2, hardware.qpu_count), np.int64), create_timers(count)
     policy = Policy(np.arange(count), slot_counts, 0, 0, 0, 0, timers, timers)
     schedule = Schedule(finish_times, clocks, inputs)

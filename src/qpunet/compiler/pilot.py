@@ -70,7 +70,7 @@ class Pilot:
 
     @property
     def busy_times(self) -> Array:
-        """int64 ticks, by QPU: when it would finish if pairs took no time."""
+        """int64 ticks, by QPU: when it would finish without timers if pairs took no time."""
         return self.constants.busy_times
 
     @property

@@ -28,6 +28,8 @@ from qpunet.compiler.schedule.user_policy import UserTimers, find_timer_operatio
 _PREPARATION_SHARE = 1 / 8
 """A preparation can delay its use by its own length, so it is short against a pair's time."""
 _MAX_RELATIVE_RESOLUTION = 1 / 50
+_MAX_PLANNED_EXPIRY_COUNT = 100
+"""A timer whose pair would expire more often on average does not predict when it is needed."""
 
 
 def _choose_preparation_limit(routes: Routes, hardware: Hardware) -> int:
@@ -121,13 +123,37 @@ class _PolicyBuilder:
         policies = [policy._replace(order=orders[name]) for name in ("time", "layers")]
         return min(policies, key=self.measure_total_wait).order
 
+    def _sample_without_prefetching(self, policy: Policy) -> tuple[TimingProblem, Array, int]:
+        problem = self.build_problem(
+            policy._replace(prefetch_timers=create_timers(len(policy.order)))
+        )
+        return problem, *sample_clocks(problem)
+
+    def _list_regeneration_times(self) -> Array:
+        """Return by pair the mean picoseconds from one expiry to the next."""
+        routes, cutoff = self.routes, int(min(self.hardware.link.cutoff * PICOSECONDS, 1 << 60))
+        max_ages = list_max_ages(self.hardware, 1 / PICOSECONDS, cutoff)[routes.hop_classes]
+        times = np.full(len(routes.pair_times), np.inf)
+        np.minimum.at(times, routes.hop_requests, max_ages)
+        return np.asarray(times + routes.pair_times * PICOSECONDS)
+
+    def check_expiries(self, policy: Policy, user_timers: UserTimers) -> None:
+        problem, samples, tick = self._sample_without_prefetching(policy)
+        leads = timers.average_prefetch_leads(
+            problem.schedule, samples, tick, policy.prefetch_timers
+        )
+        user_timers.check_expiries(leads, self._list_regeneration_times())
+
     def add_prefetching(self, policy: Policy) -> Policy:
         if self.has_prefetch_timers or policy.prefetch_depth == 0 or len(policy.order) == 0:
             return policy
-        means = self.measure_times(
-            policy._replace(prefetch_timers=create_timers(len(policy.order)))
-        )
-        return policy._replace(prefetch_timers=timers.choose_prefetch_timers(means, self.time_unit))
+        problem, samples, tick = self._sample_without_prefetching(policy)
+        means = timers.average_clocks(problem.schedule, problem.routes, samples, tick)
+        chosen = timers.choose_prefetch_timers(means, self.time_unit)
+        leads = timers.average_prefetch_leads(problem.schedule, samples, tick, chosen)
+        is_wasteful = leads > _MAX_PLANNED_EXPIRY_COUNT * self._list_regeneration_times()
+        chosen[is_wasteful] = create_timers(1)
+        return policy._replace(prefetch_timers=chosen)
 
     def postpone_fresh_tasks(self, policy: Policy, *, can_reorder: bool) -> Policy:
         """Add the timers of the postponement after which the qubits wait least."""
@@ -196,11 +222,7 @@ def schedule_circuit(
         *user_timers.build_timers(),
     )
     if user_timers.entries["is_prefetch"].any():
-        means = builder.measure_times(
-            policy._replace(prefetch_timers=create_timers(len(policy.order)))
-        )
-        cutoff = int(min(hardware.link.cutoff * PICOSECONDS, 1 << 60))
-        user_timers.check_expiries(means, list_max_ages(hardware, 1 / PICOSECONDS, cutoff))
+        builder.check_expiries(policy, user_timers)
     if options.order == "ready":
         policy = policy._replace(order=builder.choose_order(policy, cache_directory))
     policy = builder.add_prefetching(policy)

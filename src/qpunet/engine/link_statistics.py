@@ -14,7 +14,7 @@ class Constants(NamedTuple):
     """The parts of the statistics that are equal in every shot. Times are ticks; all are int64.
 
     Attributes:
-        busy_times: by QPU, when it would finish if pairs took no time.
+        busy_times: by QPU, when it would finish without timers if pairs took no time.
         hold_times: by QPU, its slots' time after consumptions, except for kept slots.
         link_qpus: shape (link_count, 2).
         link_slots: by link, the communication qubits that a hop takes at each end.

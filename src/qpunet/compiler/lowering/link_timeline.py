@@ -84,9 +84,9 @@ class TimingProblem:
 
 @kernel
 def _run_serially(
-    schedule: Schedule, routes: tuple[Array, Array, Array], pair_times: Array, shares_qpus: bool
+    schedule: Schedule, routes: tuple[Array, Array, Array], pair_times: Array
 ) -> Array:
-    """Return the clocks for constant `pair_times`, with one request at a time on a shared QPU."""
+    """Return the clocks for constant `pair_times`, with one request at a time on each QPU."""
     offsets, qpus, destinations = routes
     times, qpu_times = np.zeros(len(schedule.clocks)), np.zeros(qpus.max() + 1 if len(qpus) else 0)
     request = 0
@@ -94,7 +94,7 @@ def _run_serially(
         row, time = schedule.clocks[clock], 0.0
         for source in schedule.inputs[schedule.clocks[clock - 1].input_stop : row.input_stop]:
             time = max(time, times[source.clock] + source.offset)
-        if row.released_pair >= 0 and shares_qpus:
+        if row.released_pair >= 0:
             qpu = destinations[row.released_pair]
             qpu_times[qpu] = max(qpu_times[qpu], time)
         if row.pair >= 0:
@@ -103,20 +103,28 @@ def _run_serially(
                 time = max(time, qpu_times[qpu])
             time, request = time + pair_times[request], request + 1
             for qpu in route:
-                qpu_times[qpu] = time * shares_qpus
+                qpu_times[qpu] = time
         times[clock] = time
     return times
 
 
-def _compute_finish_times(problem: TimingProblem, pair_times: Array, shares_qpus: bool) -> Array:
+def _bound_duration(problem: TimingProblem, pair_times: Array) -> float:
     routes = (
         problem.routes.offsets,
         problem.routes.qpus,
         problem.graph.requests["qpus"][:, 1].copy(),
     )
-    finish_times = problem.finish_times
-    times = _run_serially(problem.schedule, routes, pair_times, shares_qpus)
-    return np.asarray(times[finish_times["clock"]] + finish_times["offset"])
+    finish_times, times = problem.finish_times, _run_serially(problem.schedule, routes, pair_times)
+    return float((times[finish_times["clock"]] + finish_times["offset"]).max())
+
+
+@kernel
+def _compute_earliest_starts(graph: TaskGraph) -> Array:
+    """Return the start of each task if pairs take no time and the policy delays nothing."""
+    starts = graph.tasks["lead"].copy()
+    for row in graph.dependencies:
+        starts[row.after] = max(starts[row.after], starts[row.before] + row.offset)
+    return starts
 
 
 def choose_sum_unit(problem: TimingProblem) -> int:
@@ -131,8 +139,7 @@ def choose_sum_unit(problem: TimingProblem) -> int:
     round_times = problem.routes.hop_rounds * float(get_protocol_time(problem.hardware))
     slowest += np.bincount(problem.routes.hop_requests, round_times, len(slowest))
     slowest += problem.routes.pair_times * (_MAX_EXPONENTIAL * PICOSECONDS)
-    bound = float(_compute_finish_times(problem, slowest, True).max())
-    unit = problem.resolution
+    bound, unit = _bound_duration(problem, slowest), problem.resolution
     while bound > unit * MAX_INT32_TICKS:
         unit *= 10
     return unit
@@ -221,7 +228,7 @@ def _build_constants(problem: TimingProblem, hold_times: Array, tick: int) -> Co
     infidelities = 1 - hardware.link_table["fidelity"][hardware.link_classes[ends]]
     direct_links = routes.hop_links[routes.is_direct[routes.hop_requests]]
     arrays = (
-        to_ticks(_compute_finish_times(problem, routes.pair_times * 0, False), tick),
+        to_ticks(_compute_earliest_starts(problem.graph)[-hardware.qpu_count :], tick),
         np.bincount(routes.qpus, hold_times, hardware.qpu_count),
         routes.links,
         hardware.purification_rounds[ends] + 1,

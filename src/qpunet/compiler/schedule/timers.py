@@ -15,11 +15,11 @@ from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.clocks import Schedule, find_last_requests
 from qpunet.compiler.schedule.durations import PICOSECONDS
 from qpunet.compiler.schedule.fresh_tasks import find_fresh_tasks, find_unmeasured_tasks
-from qpunet.compiler.schedule.policy import SHOT_START, create_timers
+from qpunet.compiler.schedule.policy import NO_TIMER, SHOT_START, create_timers
 from qpunet.compiler.schedule.tasks import TaskGraph, get_dependency_rows
 from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
-from qpunet.kernels.simd import broadcast, convert, load, sum_lanes
+from qpunet.kernels.simd import Vector, broadcast, convert, load, sum_lanes
 
 _MARGIN = 1.5
 """How early a series of pairs starts, in standard deviations of its time."""
@@ -50,23 +50,34 @@ class MeanTimes(NamedTuple):
         return np.asarray(self.clocks["time"][times["clock"]] + times["offset"])
 
 
+@inline_int64_kernel
+def _load_clock(samples: Array, tick: int, clock: int) -> Vector:
+    return convert(load(samples, clock * LANE_COUNT), np.float64) * tick
+
+
+@inline_int64_kernel
+def _load_ready_time(schedule: Schedule, samples: Array, tick: int, clock: int) -> Vector:
+    clocks, ready = schedule.clocks, broadcast(0.0)
+    for row in schedule.inputs[clocks[clock - 1].input_stop : clocks[clock].input_stop]:
+        ready = max(ready, _load_clock(samples, tick, row.clock) + row.offset)
+    return ready
+
+
 @kernel
 def _average_clocks(schedule: Schedule, samples: Array, tick: int, means: Array) -> None:
     clocks = schedule.clocks
     for clock in range(1, len(clocks)):
-        own, ready, latest = means[clock], broadcast(0.0), -1.0
+        own, latest = means[clock], -1.0
         for row in schedule.inputs[clocks[clock - 1].input_stop : clocks[clock].input_stop]:
             if means[row.clock].time + row.offset > latest:
                 latest, is_request = means[row.clock].time + row.offset, clocks[row.clock].pair >= 0
                 own.previous_request = (
                     row.clock if is_request else means[row.clock].previous_request
                 )
-            if clocks[clock].pair >= 0:
-                time = convert(load(samples, row.clock * LANE_COUNT), np.float64)
-                ready = max(ready, time * tick + row.offset)
-        time = convert(load(samples, clock * LANE_COUNT), np.float64) * tick
+        time = _load_clock(samples, tick, clock)
         own.time = own.ready_time = sum_lanes(time) / LANE_COUNT
         if clocks[clock].pair >= 0:
+            ready = _load_ready_time(schedule, samples, tick, clock)
             own.ready_time = sum_lanes(ready) / LANE_COUNT
             error = time - ready - (own.time - own.ready_time)
             own.deviation = np.sqrt(sum_lanes(error * error) / LANE_COUNT)
@@ -122,6 +133,25 @@ def choose_prefetch_timers(means: MeanTimes, time_unit: int) -> Array:
     _fill_prefetch_timers(means, timers)
     timers["delay"] -= timers["delay"] % time_unit
     return timers
+
+
+@kernel
+def average_prefetch_leads(schedule: Schedule, samples: Array, tick: int, timers: Array) -> Array:
+    """Return by pair the mean picoseconds from its prefetch timer until its request is ready.
+
+    A shot in which the timer is later counts as 0. `samples` is as for `average_clocks`.
+    """
+    pair_clocks, leads = np.zeros(len(timers), np.int64), np.zeros(len(timers))
+    for clock, row in enumerate(schedule.clocks):
+        if row.pair >= 0:
+            pair_clocks[row.pair] = clock
+    for pair, timer in enumerate(timers):
+        if timer.pair != NO_TIMER:
+            anchor = pair_clocks[timer.pair] if timer.pair >= 0 else 0
+            start = _load_clock(samples, tick, anchor) + timer.delay
+            ready = _load_ready_time(schedule, samples, tick, pair_clocks[pair])
+            leads[pair] = sum_lanes(max(ready - start, 0.0)) / LANE_COUNT
+    return leads
 
 
 class Postponement(NamedTuple):

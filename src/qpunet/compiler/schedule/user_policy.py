@@ -25,7 +25,6 @@ from qpunet.compiler.schedule.tasks import (
     get_dependency_rows,
     sort_dependencies,
 )
-from qpunet.compiler.schedule.timers import MeanTimes
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.kernels.jit import kernel
 
@@ -151,23 +150,16 @@ class UserTimers:
         timers["pair"][index], timers["delay"][index] = self.entries["pair"], self.entries["delay"]
         return timers[0], timers[1][self.graph.requests["task"]]
 
-    def check_expiries(self, means: MeanTimes, max_ages: Array) -> None:
+    def check_expiries(self, leads: Array, regeneration_times: Array) -> None:
         """Refuse a prefetch timer whose pairs would expire so often that a shot takes too long.
 
         Args:
-            means: without prefetching.
-            max_ages: by row of the hardware's `link_table`, the picoseconds until a pair expires.
+            leads: from `average_prefetch_leads`.
+            regeneration_times: by pair, the mean picoseconds from one expiry to the next.
         """
-        graph, routes, entries = self.graph, self.routes, self.entries
-        cycles = np.full(len(graph.requests), np.inf)
-        np.minimum.at(cycles, routes.hop_requests, max_ages[routes.hop_classes])
-        cycles += routes.pair_times * PICOSECONDS
-        starts = np.append(means.task_starts[graph.requests["task"]], 0)[entries["pair"]]
-        ready_times = means.clocks["ready_time"][
-            means.schedule.task_times["clock"][entries["task"]]
-        ]
-        waits = (ready_times - starts - entries["delay"]) * entries["is_prefetch"]
-        limits = _MAX_EXPIRY_COUNT * cycles[graph.tasks["pair"][entries["task"]]]
+        pairs = self.graph.tasks["pair"][self.entries["task"]]
+        waits = leads[pairs] * self.entries["is_prefetch"]
+        limits = _MAX_EXPIRY_COUNT * regeneration_times[pairs]
         for index in np.flatnonzero(waits > limits):
             raise RefusalError(
                 f"{self._get_entry_name(int(index))}: the request may start "
