@@ -1,7 +1,5 @@
 """The times of a shot, against a longest-path calculation that shares no code with the compiler."""
 
-import collections
-
 import numpy as np
 import pytest
 import stim
@@ -10,6 +8,7 @@ from qpunet.circuit import model
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.timeline_summary import summarize_timeline
+from qpunet.engine.timeline_format import TRACE_HERALD, TRACE_START
 from tests.support.engine_times import change_options
 from tests.support.simulation import compile_plan_file, compile_text
 
@@ -59,30 +58,11 @@ def get_end_times(evaluation, kind, shot=0):
     return clocks_s + (starts["offset"] + graph.operation_offsets[rows]) * 1e-12
 
 
-def find_only_measurements(text):
-    """Return for each measurement whether it is the only one between two resets of its qubit."""
-    lifetimes, reset_counts = [], collections.Counter()
-    for instruction in stim.Circuit(text).flattened():
-        for qubit in (target.value for target in instruction.targets_copy()):
-            lifetimes += [(qubit, reset_counts[qubit])] * (instruction.name in ("M", "MR"))
-            reset_counts[qubit] += instruction.name in ("R", "MR")
-    counts = collections.Counter(lifetimes)
-    return np.array([counts[lifetime] == 1 for lifetime in lifetimes])
-
-
 def assert_longest_path(text, partition, pair_time_s):
-    """Only a helper qubit of a postponed preparation may be measured later, if that saves waits."""
     link = {"success_probability": 1, "attempt_time": pair_time_s}
-    evaluation = evaluate_text(text, partition, link)
-    ends = get_end_times(evaluation, model.MEASURE)
+    ends = get_end_times(evaluate_text(text, partition, link), model.MEASURE)
     expected = compute_measurement_ends(text, partition, pair_time_s)
-    assert (ends - expected).min() > -1e-9
-    assert ends.max() == pytest.approx(expected.max(), abs=1e-9)
-    if (is_late := ends - expected > 1e-9).any():
-        assert find_only_measurements(text)[is_late].all()
-        eager = change_options(evaluation, ScheduleOptions(0, timers=()))
-        np.testing.assert_allclose(get_end_times(eager, model.MEASURE), expected, rtol=0, atol=1e-9)
-        assert evaluation.expected_faults["data_waiting"] < eager.expected_faults["data_waiting"]
+    np.testing.assert_allclose(ends, expected, rtol=0, atol=1e-9)
 
 
 def generate_rounds(generator, partition, remote_share):
@@ -157,7 +137,8 @@ def test_qubit_is_reset_at_most_one_pair_before_its_preparation_must_start(name,
     assert evaluation.pilot.mean_duration_s <= use_s + remaining_s + MEASUREMENT_S + pair_time_s / 8
 
 
-def test_long_preparation_does_not_wait_through_a_queue_of_requests():
+@pytest.mark.parametrize(("order", "min_end_s"), [("circuit", 0.4), ("ready", 0.02)])
+def test_long_preparation_does_not_wait_through_a_queue_of_requests(order, min_end_s):
     others = " ".join(map(str, range(2, 78, 2)))
     gates = "CX " + " ".join(map(str, range(80))) + f"\nCZ {others} 0 2" * 3
     sections = {
@@ -167,9 +148,9 @@ def test_long_preparation_does_not_wait_through_a_queue_of_requests():
     }
     text = f"{gates}\nR 80\nI[delay=5ms] 80\nCZ 78 80\nM 80"
     evaluation = compile_text(text, sections).plan.evaluation
-    evaluation = change_options(evaluation, ScheduleOptions(0, "circuit"))
+    evaluation = change_options(evaluation, ScheduleOptions(0, order))
     (reset_s,), (end_s,) = (get_end_times(evaluation, k) for k in (model.RESET, model.MEASURE))
-    assert end_s > 0.4
+    assert end_s > min_end_s
     assert end_s - reset_s < 0.005 + 2 * 0.0107
 
 
@@ -219,14 +200,18 @@ def test_qubit_is_not_reset_before_the_queue_of_its_own_request(partner_gate, co
     assert ends_s.max() < -(-50 // comm_qubits) * 0.011
 
 
-def compute_mean_end_times(text, partition, network, link, kind=model.MEASURE):
-    """Return the mean end of each input operation of `kind` in the traced shots, in seconds."""
+def evaluate_on_network(text, partition, network, link):
     sections = {
         "network": {"qpu_count": max(partition) + 1, **network},
         "link": link,
         "plan": {"partition": partition, "remote_gate": "gate", "packing": "none"},
     }
-    evaluation = compile_text(text, sections).plan.evaluation
+    return compile_text(text, sections).plan.evaluation
+
+
+def compute_mean_end_times(text, partition, network, link, kind=model.MEASURE):
+    """Return the mean end of each input operation of `kind` in the traced shots, in seconds."""
+    evaluation = evaluate_on_network(text, partition, network, link)
     shots = range(evaluation.pilot.traced_clocks.shape[1])
     return np.mean([get_end_times(evaluation, kind, shot) for shot in shots], axis=0)
 
@@ -234,8 +219,11 @@ def compute_mean_end_times(text, partition, network, link, kind=model.MEASURE):
 @pytest.mark.parametrize("gate_count", [6, 40])
 def test_fresh_chain_on_the_critical_path_starts_at_once(gate_count):
     text = f"M 2\nR 0 1\nREPEAT {gate_count // 2} {{\nCX 0 1\nCX 1 0\n}}\nCZ 0 2\nM 0 1 2"
-    resets_s = compute_mean_end_times(text, [0, 1, 0], {"comm_qubits": 1}, {}, model.RESET)
-    assert resets_s.max() < 1.25 * 0.02  # They are the preparations of the first gate.
+    evaluation = evaluate_on_network(text, [0, 1, 0], {"comm_qubits": 1}, {})
+    trace = evaluation.pilot.trace[0] * evaluation.pilot.tick_s
+    assert trace[TRACE_START].max() < 0.001
+    for shot, herald_s in enumerate(trace[TRACE_HERALD]):  # The resets prepare the first gate.
+        assert get_end_times(evaluation, model.RESET, shot).max() < herald_s + 0.001
 
 
 @pytest.mark.parametrize("slow_qpus", [[2, 3], [1, 2]])
@@ -274,6 +262,9 @@ def test_postponed_requests_cost_qubits_in_use_less_than_they_save():
     assert end_s < 1001 * MEASUREMENT_S + 50 * pair_s
     # Without postponement, the 20 prepared qubits wait for over 0.8 s each.
     assert (end_s - compute_mean_end_times(*arguments, model.RESET)).mean() < 0.25
+    postponed = evaluate_on_network(*arguments)
+    eager = change_options(postponed, ScheduleOptions(0, timers=()))
+    assert postponed.expected_faults["data_waiting"] < eager.expected_faults["data_waiting"] / 2
 
 
 def test_qubits_are_not_reset_before_the_queue_for_parallel_attempts():

@@ -1,4 +1,4 @@
-"""The timeline against longest paths, and its causality."""
+"""The timeline against the event simulator and longest paths, and its causality."""
 
 import numpy as np
 import pytest
@@ -9,9 +9,11 @@ from qpunet.compiler.routing_actions import CLOSE_COPY, OPEN_COPY
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.engine.clock_sampler import ClockSampler
 from qpunet.engine.timeline_format import LANE_COUNT
+from tests.physics.compare_timing import compare_case
 from tests.support.engine_times import change_options
 from tests.support.simulation import compile_text
 from tests.support.timelines import evaluate_actions
+from tests.support.timing_cases import TimingCase
 
 QPU_COUNT, QUBIT_COUNT = 5, 60
 PARTITION = [qubit % QPU_COUNT for qubit in range(QUBIT_COUNT)]
@@ -28,6 +30,27 @@ def evaluate_gates(gates, sections, lines=None):
     return evaluate_actions(
         text + "I " + " ".join(map(str, range(QUBIT_COUNT))), PARTITION, rows, sections
     )
+
+
+@pytest.mark.parametrize("prefetch_depth", [0, None])
+@pytest.mark.parametrize(
+    ("slot_count", "borrow_depth", "measurement_time"),
+    [(4, 2, 7e-4), (4, 0, 7e-4), (1, 1, 0), (2, 5, 3e-3), (1000, 2, 7e-4)],
+)
+def test_long_queues_of_requests_agree_with_the_event_simulator(
+    slot_count, borrow_depth, measurement_time, prefetch_depth
+):
+    """The random circuits have at most 24 qubits and 8 communication qubits."""
+    generator = np.random.default_rng(slot_count)
+    gates = np.concatenate([generator.permutation(QUBIT_COUNT) for _ in range(3)]).reshape(-1, 2)
+    sections = {
+        "network": {"qpu_count": QPU_COUNT, "comm_qubits": slot_count},
+        "link": {"borrow_depth": borrow_depth},
+        "qpu": {"measurement_time": measurement_time},
+    }
+    schedule = {"prefetch_depth": prefetch_depth, "order": "ready"}
+    case = TimingCase(slot_count, [f"CX {a} {b}" for a, b in gates], sections, schedule)
+    assert "compared" in compare_case(case)
 
 
 @pytest.mark.parametrize("seed", range(20))
