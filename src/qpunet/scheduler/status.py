@@ -15,6 +15,7 @@ class SchedulerStatus(msgspec.Struct, frozen=True):
         queued_cpu_seconds: the estimated CPU time of all work that is not leased.
         wait_reasons: of the configurations that no machine can run, or that keep failing.
         waiting_sweep_ids: the started sweeps that wait for their users' other sweeps.
+        held_shots: computed by workers, and uncommitted until an audit has confirmed them.
     """
 
     cpu_seconds: dict[str, float] = {}
@@ -26,6 +27,7 @@ class SchedulerStatus(msgspec.Struct, frozen=True):
     wait_reasons: dict[ConfigurationKey, str] = {}
     has_machines: bool = True
     waiting_sweep_ids: frozenset[str] = frozenset()
+    held_shots: dict[ConfigurationKey, int] = {}
 
     def get_wait_reason(self, key: ConfigurationKey, is_queued: bool) -> str | None:
         """Return why `key` or its estimate makes no progress, if that is known."""
