@@ -12,6 +12,7 @@ from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.network.members import Member
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
+from qpunet.spec.states import SupersessionCause
 
 _TYPICAL_PLAN_BYTES = 128 << 10
 _TYPICAL_BATCH_BYTES = 8 << 10
@@ -126,6 +127,29 @@ class DiscardPlan(RequestEntry, frozen=True):
     """Stops offering a plan to other configurations, and deletes it if it has no shot."""
 
     key: ConfigurationKey
+
+
+class SupersedePlan(_Entry, frozen=True):
+    """Ends the sampling or the estimate of `key`, whose plan cannot be continued.
+
+    A successor sweep runs it again. A configuration without shots is only planned again.
+
+    Attributes:
+        cause: `DECODER_CHANGED` covers all of the sweep's plans with the same `decoder_version`.
+        discard_count: that of the configuration, which identifies the plan.
+    """
+
+    key: ConfigurationKey
+    cause: SupersessionCause
+    discard_count: int
+
+
+class DisputeBatch(_Entry, frozen=True):
+    """Disputes each configuration that holds a batch of `key`, unless it has `shot_digest`."""
+
+    key: ConfigurationKey
+    batch_index: int
+    shot_digest: str
 
 
 class RecomputeConfiguration(RequestEntry, frozen=True):

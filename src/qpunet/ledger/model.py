@@ -13,9 +13,11 @@ from qpunet.spec.batches import BatchResult, LinkStatistics, Tally
 from qpunet.spec.plans import ConfigurationKey as ConfigurationKey
 from qpunet.spec.plans import Phase as Phase
 from qpunet.spec.plans import Plan as Plan
-from qpunet.spec.states import ACTIVE_STATES, get_sweep_state
+from qpunet.spec.states import ACTIVE_STATES, DisputeCause, SupersessionCause, get_sweep_state
 
-ConfigurationState = Literal["queued", "running", "completed", "refused", "failed", "cancelled"]
+ConfigurationState = Literal[
+    "queued", "running", "completed", "refused", "failed", "cancelled", "superseded"
+]
 SKIPPED = "skipped"
 """The state of a conditional estimate that was not needed. Results show no estimate."""
 
@@ -89,6 +91,9 @@ class StoredSweep(msgspec.Struct, frozen=True):
         skipped_shots: the requested shots that ended configurations have not committed.
         estimate_request_index: ledger index of the last `RequestEstimates` that had an effect.
         resumption_index: that of the last one that made the ended sweep active again.
+        disputed_count: the number of configurations that have a `dispute`.
+        successor_ids: the sweeps that run its superseded work again, oldest first.
+        predecessor_id: the sweep of which this one is a successor.
     """
 
     sweep_id: str
@@ -108,6 +113,9 @@ class StoredSweep(msgspec.Struct, frozen=True):
     active_estimate_count: int = 0
     estimate_request_index: int = 0
     resumption_index: int = 0
+    disputed_count: int = 0
+    successor_ids: tuple[str, ...] = ()
+    predecessor_id: str | None = None
 
     @property
     def is_sampling(self) -> bool:
@@ -149,7 +157,10 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
         outcome_digest: set once the configuration has ended.
         reused_shots: the part of `committed_shots` that other configurations ran.
         min_shots: `max_errors` ends no shorter prefix. A replacement covers what was shown before.
-        discard_count: how many of its plans have been discarded or replaced.
+        discard_count: how many of its plans have been discarded.
+        dispute: why the counts may be wrong. It is never cleared.
+        supersession: why its sampling or its estimate has ended as `superseded`.
+        successor: the configuration that then runs it again.
     """
 
     key: ConfigurationKey
@@ -166,6 +177,9 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
     reused_shots: int = 0
     min_shots: int = 0
     discard_count: int = 0
+    dispute: DisputeCause | None = None
+    supersession: SupersessionCause | None = None
+    successor: ConfigurationKey | None = None
 
     @property
     def is_active(self) -> bool:
@@ -206,6 +220,7 @@ class EstimateStatus(msgspec.Struct, frozen=True):
         runs_key: names its runs, which identical configurations share. Empty until they start.
         run_count: the length of the prefix of runs that `document_json` describes.
         target_run_count: the runs below this index are worth running.
+        dispute: why the figures may be wrong. It is never cleared.
     """
 
     precision: float
@@ -217,6 +232,7 @@ class EstimateStatus(msgspec.Struct, frozen=True):
     run_count: int = 0
     target_run_count: int = 0
     document_json: str = "{}"
+    dispute: DisputeCause | None = None
 
     @property
     def is_active(self) -> bool:

@@ -1,9 +1,52 @@
 """States of configurations and sweeps."""
 
 from collections.abc import Iterable
+from enum import StrEnum
 
 ACTIVE_STATES = ("queued", "running")
-FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled"})
+FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled", "superseded"})
+
+
+class DisputeCause(StrEnum):
+    """Why committed counts or figures may be wrong. The last three come from release 0.4."""
+
+    DUPLICATE_MISMATCH = "duplicate_mismatch"
+    REPLAY_MISMATCH = "replay_mismatch"
+    REFUTED = "refuted"
+    UNAUDITED = "unaudited"
+    BEING_REPLACED = "being_replaced"
+
+    @property
+    def description(self) -> str:
+        """The text for a `reason`."""
+        return f"disputed: {_DISPUTE_DESCRIPTIONS[self]}"
+
+
+class SupersessionCause(StrEnum):
+    """Why a plan that has committed results cannot be continued."""
+
+    ENGINE_CHANGED = "engine_changed"
+    DECODER_CHANGED = "decoder_changed"
+    PLAN_UNUSABLE = "plan_unusable"
+
+    @property
+    def description(self) -> str:
+        """The text for a `reason`."""
+        return _SUPERSESSION_DESCRIPTIONS[self]
+
+
+_DISPUTE_DESCRIPTIONS = {
+    DisputeCause.DUPLICATE_MISMATCH: "a repetition gave another result than the committed one",
+    DisputeCause.REPLAY_MISMATCH: "a replay gave other shots than the committed ones",
+    DisputeCause.REFUTED: "an earlier release refuted these counts",
+    DisputeCause.UNAUDITED: "these counts awaited an audit at the upgrade",
+    DisputeCause.BEING_REPLACED: "these counts were being replaced at the upgrade",
+}
+_SUPERSESSION_DESCRIPTIONS = {
+    SupersessionCause.ENGINE_CHANGED: "the engine's version has changed",
+    SupersessionCause.DECODER_CHANGED: "the decoder's version has changed",
+    SupersessionCause.PLAN_UNUSABLE: "no machine can reproduce the plan or its decoder model",
+}
 
 REFUTED_BATCH_REASON = "another machine has refuted a worker's batch"
 REJECTED_PLAN_REASON = "a host cannot use a worker's plan"
@@ -24,4 +67,5 @@ def get_sweep_state(configuration_states: Iterable[str], *, has_active_estimate:
         return states.pop()
     if has_active_estimate or not states <= FINAL_STATES:
         return "running"
-    return next((state for state in ("cancelled", "failed") if state in states), "completed")
+    incomplete_states = ("cancelled", "failed", "superseded")
+    return next((state for state in incomplete_states if state in states), "completed")
