@@ -1,6 +1,7 @@
-"""A replay holds the frames of only a range of shots, since a batch may span machines."""
+"""A replay holds the frames and samples of only a range of shots, since a batch may span machines."""
 
 import json
+import shutil
 import tracemalloc
 
 import numpy as np
@@ -26,6 +27,14 @@ def compile_programs(directory, noise):
     return run_task(task).stream_key
 
 
+def replay_batch(directory, stream_key, batch_index, shot_count, kind):
+    """Write the shots to `samples.b8` in `directory`."""
+    output_path = str(directory / "samples.b8")
+    return run_task(
+        SampleTask(str(directory), stream_key, batch_index, shot_count, kind, output_path)
+    )
+
+
 @pytest.mark.parametrize("noise", [0.001, 0.3])
 def test_a_replay_in_ranges_has_the_bits_of_the_whole_batch(tmp_path, monkeypatch, noise):
     monkeypatch.setattr(subprocess_operations, "_REPLAY_RANGE_BYTES", 1)
@@ -34,34 +43,41 @@ def test_a_replay_in_ranges_has_the_bits_of_the_whole_batch(tmp_path, monkeypatc
     for shot_count in (1, 2 * TILE_SHOTS, 3 * TILE_SHOTS + 777):
         records, qpu_records, _ = run_batch(tmp_path, derive_batch_key(stream_key, 2), shot_count)
         for kind in SAMPLE_KINDS:
-            samples = run_task(SampleTask(str(tmp_path), stream_key, 2, shot_count, kind))
+            samples = replay_batch(tmp_path, stream_key, 2, shot_count, kind)
             assert samples.shot_digest == combine_digests(x.digest for x in qpu_records)
             expected = extract_samples(readout, records, shot_count, kind, reference)
-            assert samples.content == expected.tobytes()
+            assert (tmp_path / "samples.b8").read_bytes() == expected.tobytes()
 
 
 def test_the_memory_of_a_replay_does_not_grow_with_its_frames(tmp_path):
     stream_key, peak_bytes = compile_programs(tmp_path, 0.001), []
-    run_task(SampleTask(str(tmp_path), stream_key, 0, 1, "observables"))  # Loads the kernels.
+    replay_batch(tmp_path, stream_key, 0, 1, "observables")  # Loads the kernels.
     for shot_count in (1 << 19, 1 << 21):
         tracemalloc.start()
         try:
-            run_task(SampleTask(str(tmp_path), stream_key, 0, shot_count, "observables"))
+            replay_batch(tmp_path, stream_key, 0, shot_count, "observables")
             peak_bytes.append(tracemalloc.get_traced_memory()[1])
         finally:
             tracemalloc.stop()
     assert peak_bytes[1] < 1.5 * peak_bytes[0]
 
 
-@pytest.mark.xfail(reason="a replay holds all samples", strict=True, raises=AssertionError)
 def test_a_replay_needs_less_memory_than_its_measurements(tmp_path, monkeypatch):
     monkeypatch.setattr(subprocess_operations, "_REPLAY_RANGE_BYTES", 1)
     stream_key, shot_count = compile_programs(tmp_path, 0.001), 1 << 19
-    run_task(SampleTask(str(tmp_path), stream_key, 0, 1, "measurements"))  # Loads the kernels.
+    replay_batch(tmp_path, stream_key, 0, 1, "measurements")  # Loads the kernels.
     tracemalloc.start()
     try:
-        samples = run_task(SampleTask(str(tmp_path), stream_key, 0, shot_count, "measurements"))
+        samples = replay_batch(tmp_path, stream_key, 0, shot_count, "measurements")
         peak_bytes = tracemalloc.get_traced_memory()[1]
     finally:
         tracemalloc.stop()
     assert peak_bytes < shot_count * samples.bit_count / 8
+
+
+def test_a_replay_leaves_half_of_the_free_space(tmp_path, monkeypatch):
+    stream_key, usage = compile_programs(tmp_path, 0.001), shutil.disk_usage(tmp_path)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage._replace(free=2000))
+    replay_batch(tmp_path, stream_key, 0, 1000, "observables")
+    with pytest.raises(OSError, match="1,001 bytes of samples exceed half of the 2,000 free bytes"):
+        replay_batch(tmp_path, stream_key, 0, 1001, "observables")

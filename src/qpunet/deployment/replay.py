@@ -6,7 +6,7 @@ import asyncio
 import contextlib
 import secrets
 from collections.abc import Iterator
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, BinaryIO
 
 from qpunet.errors import QpunetError, UnavailableError
 from qpunet.ledger.entries import RefuteBatch
@@ -26,10 +26,12 @@ _VERIFICATION_ATTEMPT_COUNT, _VERIFICATION_RETRY_S = 60, 5.0
 
 
 @contextlib.contextmanager
-def _convert_unsupported_errors(agent: Agent) -> Iterator[None]:
+def _convert_host_errors(agent: Agent) -> Iterator[None]:
     """Make the client fail over if this host cannot run a task and another machine might."""
     try:
         yield
+    except OSError as error:
+        raise UnavailableError(f"host {agent.host.name} cannot replay: {error}") from error
     except UnsupportedTaskError as error:
         if agent.settings.is_standalone or len(agent.host.state.members) == 1:
             raise
@@ -38,12 +40,16 @@ def _convert_unsupported_errors(agent: Agent) -> Iterator[None]:
 
 async def replay_batch(
     agent: Agent, key: ConfigurationKey, batch_index: int, kind: SampleKind
-) -> Samples:
-    """Return the shots of a committed batch. If they have another digest, refute it and raise."""
+) -> tuple[BinaryIO, int]:
+    """Return an unlinked file with a committed batch's shots, and the bits of each shot.
+
+    The caller closes the file. If the shots have another digest, dispute the result and raise.
+    """
     digest = agent.host.state.get_batch_digest(key, batch_index)
-    samples = await _compute_samples(agent, key, batch_index, kind)
+    file, samples = await _compute_samples(agent, key, batch_index, kind)
     if samples.shot_digest == digest:
-        return samples
+        return file, samples.bit_count
+    await asyncio.to_thread(file.close)
     request_id = secrets.token_hex(16)
     await agent.host.append(
         RefuteBatch(key, batch_index, samples.shot_digest, digest, request_id=request_id)
@@ -56,7 +62,7 @@ async def replay_batch(
 
 async def _compute_samples(
     agent: Agent, key: ConfigurationKey, batch_index: int, kind: SampleKind
-) -> Samples:
+) -> tuple[BinaryIO, Samples]:
     state = agent.host.state
     plan, status = state.get_plan(key), state.get_status(key)
     assert plan and status
@@ -69,24 +75,29 @@ async def _compute_samples(
             return compress_blob(plan.serialized_plan)
         return await agent.host.get_blob(file_digest, is_compressed=True)
 
-    with _convert_unsupported_errors(agent):
-        directory = await agent.runtime.programs.open_replay_programs(
-            programs,
-            fetch_file,
-            with_reference_sample=kind == "measurements",
+    with _convert_host_errors(agent), contextlib.ExitStack() as cleanup:
+        directory = cleanup.enter_context(
+            await agent.runtime.programs.open_replay_programs(
+                programs, fetch_file, with_reference_sample=kind == "measurements"
+            )
         )
-    with directory, _convert_unsupported_errors(agent):
-        shot_count = status.get_shot_count(batch_index)
-        task = SampleTask(str(directory.path), plan.stream_key, batch_index, shot_count, kind)
+        output_directory = cleanup.enter_context(agent.runtime.cache.create_directory())
+        cleanup.callback(output_directory.delete)
+        path, shot_count = output_directory.path / "samples.b8", status.get_shot_count(batch_index)
+        task = SampleTask(
+            str(directory.path), plan.stream_key, batch_index, shot_count, kind, str(path)
+        )
         replay = agent.subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
-        return await directory.run_verified(replay)
+        samples = await directory.run_verified(replay)
+        return path.open("rb"), samples
 
 
 async def verify_batch(agent: Agent, key: ConfigurationKey, batch_index: int, digest: str) -> bool:
     """Return whether this host reproduces the shot digest `digest` of a batch."""
     for _ in range(_VERIFICATION_ATTEMPT_COUNT):
         try:
-            samples = await _compute_samples(agent, key, batch_index, "observables")
+            file, samples = await _compute_samples(agent, key, batch_index, "observables")
+            file.close()
         except (UnavailableError, SubprocessUnavailableError):
             await asyncio.sleep(_VERIFICATION_RETRY_S)
         except QpunetError:
@@ -101,5 +112,5 @@ async def export_plan(agent: Agent, key: ConfigurationKey, plan: Plan) -> PlanEx
     spec = agent.host.state.get_spec(key)
     circuit = await agent.host.get_blob(spec.circuit_digest) if spec.circuit_digest else None
     task = PlanExportTask(spec.configuration_json, circuit, plan.serialized_plan)
-    with _convert_unsupported_errors(agent):
+    with _convert_host_errors(agent):
         return await agent.subprocesses.run(task, PlanExport, CpuAccount(is_urgent=False))

@@ -211,17 +211,17 @@ class Admission:
     async def _run_request(
         self, user_name: str | None, scope: Scope, receive: Receive, send: Send
     ) -> None:
-        request = self._create_request(scope, user_name)
+        request, unsent_bytes = self._create_request(scope, user_name), 0
 
         async def send_outside_slot(message: Message) -> None:
-            """A client that reads slowly holds no slot."""
+            """A client that reads slowly holds no slot, but its whole reply counts as unsent."""
+            nonlocal unsent_bytes
             self._requests.discard(request)
             await request.release_slot()
-            self._unsent_bytes[user_name] += (size := len(message.get("body", b"")))
-            try:
-                await send(message)
-            finally:
-                self._unsent_bytes[user_name] -= size
+            if message["type"] == "http.response.start":
+                unsent_bytes = int(Headers(raw=message["headers"]).get("content-length", 0))
+                self._unsent_bytes[user_name] += unsent_bytes
+            await send(message)
 
         scope["state"]["open_request"] = request
         self._requests.add(request)
@@ -240,6 +240,7 @@ class Admission:
                 await response(scope, receive, send_outside_slot)
         finally:
             self._requests.discard(request)
+            self._unsent_bytes[user_name] -= unsent_bytes
 
     async def supervise_requests(self) -> None:
         """Send heartbeats and decline stalled requests until cancelled, and then decline all."""

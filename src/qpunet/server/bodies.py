@@ -1,19 +1,25 @@
-"""Reading and writing JSON bodies.
+"""Reading and writing the bodies of requests and replies.
 
 FastAPI reads a declared body before it checks the token, and without a size limit. Routes
 therefore call `read_body`, and declare the schema with `describe_body`.
 """
 
 import asyncio
-from typing import Any
+import os
+from functools import partial
+from typing import Any, BinaryIO
 
 import msgspec
 from fastapi import HTTPException, Request, Response, status
+from fastapi.responses import StreamingResponse
 from pydantic import BaseModel
+from starlette.types import Receive, Scope, Send
 
 SCHEMA_REFERENCE = "#/components/schemas/{model}"
 _CHUNK_TIMEOUT_S = 30
 """A stalled upload would hold one of its user's slots."""
+
+_FILE_CHUNK_BYTES = 1 << 19
 
 
 class JsonResponse(Response):
@@ -23,6 +29,23 @@ class JsonResponse(Response):
 
     def render(self, content: object) -> bytes:
         return msgspec.json.encode(content)
+
+
+class OpenFileResponse(StreamingResponse):
+    """Streams an open file, and closes it however the request ends."""
+
+    media_type = "application/octet-stream"
+
+    def __init__(self, file: BinaryIO, headers: dict[str, str]) -> None:
+        headers = headers | {"Content-Length": str(os.fstat(file.fileno()).st_size)}
+        super().__init__(iter(partial(file.read, _FILE_CHUNK_BYTES), b""), headers=headers)
+        self._file = file
+
+    async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
+        try:
+            await super().__call__(scope, receive, send)
+        finally:  # Closing an unlinked file frees its blocks, which is slow.
+            await asyncio.to_thread(self._file.close)
 
 
 def describe_body(model: type[BaseModel], *, is_required: bool = True) -> dict[str, Any]:

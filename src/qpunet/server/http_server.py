@@ -71,7 +71,7 @@ class _ReplyMiddleware:
                     headers[GENERATIONS_HEADER] = self._generation_check.format_header()
                 headers["X-Content-Type-Options"] = "nosniff"
                 self._record_request(scope, message["status"], time.monotonic() - started_at)
-            # Encrypting a whole batch of samples at once would block the event loop.
+            # Encrypting a large body at once would block the event loop.
             while len(body := memoryview(message.get("body", b""))) > _BODY_CHUNK_SIZE:
                 chunk = {**message, "body": body[:_BODY_CHUNK_SIZE], "more_body": True}
                 await _send_or_abort(scope, send, chunk)

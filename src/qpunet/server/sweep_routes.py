@@ -25,7 +25,7 @@ from qpunet.ledger.transitions import check_queue_limit
 from qpunet.ledger.upgrades import describe_other_engine, has_other_engine
 from qpunet.server import models
 from qpunet.server.admission import suspend_request
-from qpunet.server.bodies import JsonResponse, describe_body, read_body
+from qpunet.server.bodies import JsonResponse, OpenFileResponse, describe_body, read_body
 from qpunet.server.changes import (
     ChangesDependency,
     IdempotencyHeader,
@@ -374,9 +374,9 @@ async def get_samples(
             f"batch {batch} of configuration {key.configuration_index} is not committed",
         )
     async with request.app.state.replay_slots.hold_slot(user.name):
-        samples = await replay.replay_batch(agent, key, batch, kind)
+        file, bit_count = await replay.replay_batch(agent, key, batch, kind)
     headers = {
-        "Qpunet-Bit-Count": str(samples.bit_count),
+        "Qpunet-Bit-Count": str(bit_count),
         "Qpunet-Shot-Count": str(configuration.get_shot_count(batch)),
     }
-    return Response(samples.content, headers=headers, media_type="application/octet-stream")
+    return OpenFileResponse(file, headers)

@@ -1,10 +1,14 @@
 """What subprocesses do: compile, replay batches and run estimates."""
 
+import errno
 import json
 import math
+import os
 import secrets
+import shutil
 import tempfile
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
@@ -195,22 +199,31 @@ def _run_local_batch(task: BatchTask) -> LocalBatch:
     return LocalBatch(BatchResult(task.shot_count, qpu_records, link_statistics, tally))
 
 
+def _reserve_space(file: BinaryIO, size_bytes: int) -> None:
+    """Take at most half of the free space, since the ledger may be on the same disk."""
+    if size_bytes > (free_bytes := shutil.disk_usage(file.name).free) // 2:
+        message = f"{size_bytes:,} bytes of samples exceed half of the {free_bytes:,} free bytes"
+        raise OSError(errno.ENOSPC, message)
+    if size_bytes:
+        os.posix_fallocate(file.fileno(), 0, size_bytes)
+
+
 def _replay_batch(task: SampleTask) -> Samples:
     directory = Path(task.program_directory)
     batch_key = derive_batch_key(task.stream_key, task.batch_index)
     readout = map_arrays(directory / "readout.bin")
     reference = np.load(directory / _REFERENCE_FILE_NAME) if task.kind == "measurements" else None
     bit_count = get_bit_count(readout, task.kind)
-    samples = np.empty((task.shot_count, -(-bit_count // 8)), np.uint8)
-
-    def store_samples(shots: range, records: Array) -> None:
-        samples[shots.start : shots.stop] = extract_samples(
-            readout, records, len(shots), task.kind, reference
-        )
-
     manifest = msgspec.json.decode((directory / MANIFEST_FILE_NAME).read_bytes(), type=Manifest)
     tile_count = math.ceil(_REPLAY_RANGE_BYTES / TILE_SHOTS / max(manifest.qpu_shot_bytes, 1))
-    digest = run_batch_in_ranges(
-        directory, batch_key, task.shot_count, tile_count * TILE_SHOTS, store_samples
-    )
-    return Samples(samples.reshape(-1).data, bit_count, digest)
+    with open(task.output_path, "wb") as file:
+        _reserve_space(file, task.shot_count * math.ceil(bit_count / 8))
+
+        def write_samples(shots: range, records: Array) -> None:
+            samples = extract_samples(readout, records, len(shots), task.kind, reference)
+            file.write(samples.tobytes())
+
+        digest = run_batch_in_ranges(
+            directory, batch_key, task.shot_count, tile_count * TILE_SHOTS, write_samples
+        )
+    return Samples(bit_count, digest)

@@ -76,13 +76,14 @@ class Search(msgspec.Struct, frozen=True, tag=True):
 
 
 class SampleTask(msgspec.Struct, frozen=True, tag=True):
-    """Replays a batch and returns its shots."""
+    """Replays a batch, and writes its shots to `output_path` in Stim's `b8` format."""
 
     program_directory: str
     stream_key: int
     batch_index: int
     shot_count: int
     kind: SampleKind
+    output_path: str
 
 
 class BatchTask(msgspec.Struct, frozen=True, tag=True):
@@ -139,14 +140,8 @@ class Compilation(msgspec.Struct, frozen=True, tag=True):
 
 
 class Samples(msgspec.Struct, frozen=True, tag=True):
-    """The result of a `SampleTask`: `bit_count` bits a shot, in Stim's `b8` format.
+    """The result of a `SampleTask`: the bits of each shot, and the digest of the replayed batch."""
 
-    Attributes:
-        content: a view, so that decoding a reply copies nothing on the agent's event loop.
-        shot_digest: of the replayed batch.
-    """
-
-    content: memoryview
     bit_count: int
     shot_digest: str
 
