@@ -15,15 +15,12 @@ from qpunet.durable_files import replace_durably, sync_path
 from qpunet.errors import QpunetError, StorageFullError, UnavailableError
 from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
-from qpunet.ledger.records import Record
+from qpunet.ledger.records import FORMAT_VERSION, Record
 from qpunet.ledger.row_checksums import RowChecksums, compute_checksum
 from qpunet.ledger.tables import RowGroup
 
-FORMAT_VERSION = 8
-"""Each format only adds to the previous one, but an earlier release would misread it."""
-
 _PLAUSIBLE_FORMAT_VERSIONS = range(64)
-"""Any other value in the header is taken for corruption. One flipped bit turns 8 into 0."""
+"""Any other value in the header is taken for corruption."""
 _UNWRITABLE_CODES = (
     sqlite3.SQLITE_FULL,
     sqlite3.SQLITE_IOERR,

@@ -1,207 +1,97 @@
-"""Commits results that may contradict recorded ones, and withdraws those that are refuted."""
+"""Flags the committed results that a repetition contradicts. Their counts and figures stay."""
 
-import msgspec
 from msgspec.structs import replace
 
-from qpunet.ledger import audits, estimates, sampling
+from qpunet.ledger import estimates, reuse, sampling
 from qpunet.ledger.entries import (
     APPLIED,
+    DUPLICATE,
     CommitBatch,
     CommitEstimateRun,
+    DisputeBatch,
     Outcome,
-    RecomputeConfiguration,
-    RefuteBatch,
 )
-from qpunet.ledger.errors import MismatchError, RejectionError
-from qpunet.ledger.model import Attestation, ConfigurationKey, EstimateStatus, PeerAudit
-from qpunet.ledger.replacements import apply_recomputation, recompute_configuration
+from qpunet.ledger.errors import MismatchError
+from qpunet.ledger.holders import list_holders
+from qpunet.ledger.model import ConfigurationKey
 from qpunet.ledger.state import LedgerState, format_row_key
-from qpunet.ledger.statuses import require_status
-from qpunet.spec.states import REFUTED_BATCH_REASON
+from qpunet.ledger.statuses import require_current_plan, require_status, update_status
+from qpunet.spec.states import DisputeCause
 
 
-def commit_batch(state: LedgerState, entry: CommitBatch, is_trusted: bool, is_shared: bool) -> None:
-    """Apply `entry`. A mismatch fails a configuration only if no worker can be the cause."""
-    key, attestation = entry.key, entry.attestation
-    _require_unrefuted(state, attestation)
-    _require_current_plan(state, entry)
-    if attestation and state.get_phase(key) == "sample":
-        row_key = format_row_key(key)
-        if worker_id := audits.find_audited_worker(state, row_key, entry.batch_index):
-            sampling.require_planned_batch(state, entry)
-            if worker_id == audits.PLAN_AUDIT.recorded.worker_id and attestation.has_worker_plan:
-                _require_host_digest(state, entry, attestation.worker_id)
-            refuted_ids = audits.compare_repetition(state, PeerAudit(key), worker_id, attestation)
-            holders = _list_batch_holders(state, entry) if worker_id in refuted_ids else []
-            for refuted_id in refuted_ids:
-                _refute_worker(state, refuted_id, f"batch {entry.batch_index} of {row_key}")
-            _recompute_refuted(state, holders)
-            if worker_id not in refuted_ids and state.get_phase(key) == "sample":
-                sampling.resume_after_audit(state, key)
-            return
-    has_worker_results = state.worker_results.get(_get_results_key(state, key)) is not None
+def commit_result(
+    state: LedgerState, entry: CommitBatch | CommitEstimateRun, is_shared: bool = True
+) -> Outcome:
+    """Apply `entry`. If it contradicts a recorded result, dispute that and raise MismatchError."""
+    require_current_plan(state, entry.key, entry.discard_count)
     try:
-        sampling.commit_batch(state, entry, is_trusted and not has_worker_results, is_shared)
+        if isinstance(entry, CommitBatch):
+            outcome = sampling.commit_batch(state, entry, is_shared)
+        else:
+            outcome = estimates.commit_run(state, entry)
     except MismatchError:
-        if is_trusted and has_worker_results:
-            refute_batch(state, RefuteBatch(key, entry.batch_index, entry.result.shot_digest))
+        if isinstance(entry, CommitBatch):
+            repetition = DisputeBatch(entry.key, entry.batch_index, entry.result.shot_digest)
+            _dispute_batch(state, repetition, DisputeCause.DUPLICATE_MISMATCH)
+        else:
+            _dispute_run(state, entry)
         raise
+    if entry.is_self_audited and outcome == APPLIED:
+        sampling.mark_self_audited(state, entry.key)
+    return outcome
 
 
-def _require_host_digest(state: LedgerState, entry: CommitBatch, auditor_id: str | None) -> None:
-    """Other shots than a host's refute the auditor. If that is a host too, all shots run again."""
-    key, index, digest = entry.key, entry.batch_index, entry.result.shot_digest
-    if (recorded_digest := state.get_recorded_digest(key, index)) == digest:
+def dispute_replayed_batch(state: LedgerState, entry: DisputeBatch) -> Outcome:
+    """Apply `entry`."""
+    if state.get_recorded_digest(entry.key, entry.batch_index) in (None, entry.shot_digest):
+        return DUPLICATE
+    _dispute_batch(state, entry, DisputeCause.REPLAY_MISMATCH)
+    return APPLIED
+
+
+def _dispute_batch(state: LedgerState, repetition: DisputeBatch, cause: DisputeCause) -> None:
+    """A batch of another length has other shots, so `repetition` does not contradict it."""
+    index, reuse_key = repetition.batch_index, state.get_reuse_key(repetition.key)
+    shot_count = require_status(state, repetition.key).get_shot_count(index)
+    reuse.mark_disputed(state, reuse_key)
+    for key in [repetition.key, *list_holders(state, reuse_key)]:
+        if (
+            state.get_recorded_digest(key, index) not in (None, repetition.shot_digest)
+            and require_status(state, key).get_shot_count(index) == shot_count
+            and state.get_reuse_key(key) == reuse_key
+        ):
+            dispute_configuration(state, key, cause)
+
+
+def _append_description(reason: str | None, cause: DisputeCause) -> str:
+    return f"{reason}; {cause.description}" if reason else cause.description
+
+
+def dispute_configuration(state: LedgerState, key: ConfigurationKey, cause: DisputeCause) -> None:
+    """Flag the counts of `key`, withdraw them and its plan from reuse, and end its active work."""
+    if require_status(state, key).dispute:
         return
-    if auditor_id:
-        _refute_worker(state, auditor_id, f"batch {index} of {format_row_key(key)}")
-    else:
-        refute_batch(state, RefuteBatch(key, index, digest))
-    raise MismatchError(f"batch {index} has the shot digest {digest}, expected {recorded_digest}")
+    plan = state.plans[format_row_key(key)]
+    reuse.withdraw_plan(state, key, plan)
+    reuse.mark_disputed(state, plan.reuse_key)
+    estimates.stop_estimate(state, key, "failed", f"its configuration is {cause.description}")
+    if key in state.active_statuses:
+        sampling.finish_configuration(state, key, "failed", None)
+    status = require_status(state, key)
+    reason = _append_description(status.reason, cause)
+    update_status(state, replace(status, reason=reason, dispute=cause))
 
 
-def refute_batch(state: LedgerState, entry: RefuteBatch) -> Outcome:
-    """Apply `entry`. A batch of another length has other shots, so it is not refuted."""
-    index = entry.batch_index
-    shot_count = require_status(state, entry.key).get_shot_count(index)
-    is_current = entry.recorded_digest in (None, state.get_recorded_digest(entry.key, index))
-    worker_ids = {entry.refuted_worker_id}
-    for key in _list_holders(state, entry.key):
-        has_other_digest = state.get_recorded_digest(key, index) not in (None, entry.shot_digest)
-        if has_other_digest and require_status(state, key).get_shot_count(index) == shot_count:
-            if is_current:
-                worker_ids.add(audits.find_batch_worker(state, key, index))
-            recompute_configuration(state, key, REFUTED_BATCH_REASON, is_refuted=True)
-    for worker_id in sorted(filter(None, worker_ids - state.refuted_workers.rows.keys())):
-        _refute_worker(state, worker_id, f"batch {index} of {format_row_key(entry.key)}")
-    return APPLIED
-
-
-def replace_plan(state: LedgerState, entry: RecomputeConfiguration) -> Outcome:
-    """Apply `entry`. Its worker is refuted even if the configuration has ended meanwhile."""
-    outcome, worker_id = apply_recomputation(state, entry), entry.refuted_worker_id
-    if worker_id is None or worker_id in state.refuted_workers.rows:
-        return outcome
-    _refute_worker(state, worker_id, f"plan of {format_row_key(entry.key)}")
-    return APPLIED
-
-
-def commit_run(state: LedgerState, entry: CommitEstimateRun) -> None:
-    """Apply `entry`. A mismatch fails an estimate only if no worker can be the cause."""
-    runs_key, index, attestation = entry.runs_key, entry.run_index, entry.attestation
-    _require_unrefuted(state, attestation)
-    _require_current_plan(state, entry)
-    recorded = state.get_estimate_runs(runs_key).get(index)
-    sharing_keys = state.estimate_groups.get(runs_key, set())
-    if attestation and (worker_id := audits.find_audited_worker(state, runs_key, index)):
-        state.changed_keys.update(sharing_keys)
-        subject = PeerAudit(entry.key, runs_key)
-        for refuted_id in audits.compare_repetition(state, subject, worker_id, attestation):
-            _refute_worker(state, refuted_id, f"run {index} of {format_row_key(entry.key)}")
-    elif recorded in (None, entry.result):
-        if estimates.commit_run(state, entry) == APPLIED and attestation and attestation.worker_id:
-            audits.mark_worker_results(state, runs_key)
-            if attestation.digest:
-                audits.open_run_audit(state, runs_key, index, attestation)
-    elif attestation and attestation.worker_id:
-        raise MismatchError(f"a worker's run {index} gave {entry.result}, expected {recorded}")
-    elif state.worker_results.get(runs_key) is None:
-        estimates.commit_run(state, entry)
-    else:
-        _restart_runs(state, runs_key, entry.key)
-        raise MismatchError(f"a host's run {index} gave {entry.result}, which refutes {recorded}")
-
-
-def _restart_runs(state: LedgerState, runs_key: str, known_key: ConfigurationKey) -> None:
-    """Delete the runs `runs_key`, and restart every estimate that has used them, ended or not."""
-    keys = {known_key, *state.estimate_groups.get(runs_key, ())}
-    keys.update(state.worker_results.get(runs_key) or ())
-    for table in (state.estimate_runs, state.audits, state.worker_results):
-        del table[runs_key]
-    for key in sorted(keys):
-        estimate = (
-            state.active_estimates.get(key) if key.is_replacement else state.get_estimate(key)
-        )
-        if estimate and estimate.runs_key == runs_key:
-            estimates.store_estimate(state, key, _withdraw_figures(estimate))
-
-
-def _withdraw_figures(estimate: EstimateStatus) -> EstimateStatus:
-    """Only `own_plan_estimate` stays. It is from other runs, which no machine can repeat."""
-    new_state = "cancelled" if estimate.state == "cancelled" else "running"
-    restarted = EstimateStatus(estimate.precision, new_state)
-    if figures := msgspec.json.decode(estimate.document_json).get("own_plan_estimate"):
-        document = msgspec.json.encode({"has_other_plan": True, "own_plan_estimate": figures})
-        return replace(restarted, runs_key=estimate.runs_key, document_json=document.decode())
-    return restarted
-
-
-def _require_unrefuted(state: LedgerState, attestation: Attestation | None) -> None:
-    if attestation and attestation.worker_id in state.refuted_workers.rows:
-        raise RejectionError(f"worker {attestation.worker_id} has been refuted")
-
-
-def _require_current_plan(state: LedgerState, entry: CommitBatch | CommitEstimateRun) -> None:
-    """A new plan may have equal programs, but another decoder model, version or stream key."""
-    if entry.discard_count not in (None, require_status(state, entry.key).discard_count):
-        raise RejectionError(f"configuration {format_row_key(entry.key)} has a later plan")
-
-
-def _get_results_key(state: LedgerState, key: ConfigurationKey) -> str:
-    batch_format = state.get_batch_format(key)
-    return (batch_format and batch_format.reuse_key) or format_row_key(key)
-
-
-def _list_holders(state: LedgerState, *keys: ConfigurationKey) -> list[ConfigurationKey]:
-    """Return the configurations that may have counted a batch of any of `keys`."""
-    results_keys = {_get_results_key(state, key) for key in keys}
-    candidates = {*keys, *state.active_statuses}
-    for results_key in results_keys:
-        candidates.update(map(state.get_original_key, state.worker_results.get(results_key) or ()))
-    return sorted(key for key in candidates if _get_results_key(state, key) in results_keys)
-
-
-def _list_batch_holders(state: LedgerState, entry: CommitBatch) -> list[ConfigurationKey]:
-    """Return the configurations that have the recorded batch which `entry` repeats."""
-    digest = state.get_recorded_digest(entry.key, entry.batch_index)
-    keys = _list_holders(state, entry.key)
-    return [key for key in keys if state.get_recorded_digest(key, entry.batch_index) == digest]
-
-
-def _recompute_refuted(state: LedgerState, keys: list[ConfigurationKey]) -> None:
-    for key in keys:
-        recompute_configuration(state, key, REFUTED_BATCH_REASON, is_refuted=True)
-
-
-def _void_peer_audits(state: LedgerState, worker_id: str) -> None:
-    """Withdraw the results on which `worker_id` agreed with a refuted worker, or with itself."""
-    subjects: list[PeerAudit] = []
-    for other_id in sorted(state.refuted_workers.rows):
-        pair = audits.format_worker_pair(worker_id, other_id)
-        if pair_subjects := state.peer_audits.get(pair):
-            subjects += pair_subjects
-            del state.peer_audits[pair]
-    for subject in subjects:
-        if runs_key := subject.runs_key:
-            _restart_runs(state, runs_key, subject.key)
-    if keys := [subject.key for subject in subjects if not subject.runs_key]:
-        _recompute_refuted(state, _list_holders(state, *keys))
-
-
-def _refute_worker(state: LedgerState, worker_id: str, result_name: str) -> None:
-    """Exclude `worker_id`, and compute again its results and plans that have passed no audit."""
-    state.refuted_workers[worker_id] = f"another machine has refuted its {result_name}"
-    state.verified_workers.clear()  # Others may have got the same fault since their audits.
-
-    def is_unaudited(key: ConfigurationKey) -> bool:
-        return worker_id in audits.list_unaudited_workers(state, require_status(state, key))
-
-    keys = {*state.active_statuses, *(state.unaudited_keys.get(worker_id) or ())}
-    _recompute_refuted(state, sorted(filter(is_unaudited, keys)))
-    _void_peer_audits(state, worker_id)
-    for runs_key in sorted(state.estimate_groups):
-        if audit := state.get_audits(runs_key).get(worker_id):
-            runs = state.get_estimate_runs(runs_key)
-            state.estimate_runs[runs_key] = {i: runs[i] for i in runs if i not in audit.run_indices}
-            audits.close_audit(state, runs_key, worker_id)
-            state.changed_keys.update(state.estimate_groups[runs_key])
+def _dispute_run(state: LedgerState, repetition: CommitEstimateRun) -> None:
+    """Delete the run, and flag each estimate that covers it, or may be about to."""
+    runs_key, index = repetition.runs_key, repetition.run_index
+    runs, cause = state.get_estimate_runs(runs_key), DisputeCause.DUPLICATE_MISMATCH
+    state.estimate_runs[runs_key] = {other: runs[other] for other in runs if other != index}
+    for key in [repetition.key, *list_holders(state, runs_key)]:
+        estimate = state.estimates[format_row_key(key)]
+        is_affected = estimate.is_active or estimate.run_count > index
+        if is_affected and estimate.runs_key == runs_key and not estimate.dispute:
+            if estimate.is_active:
+                estimate = replace(estimate, state="failed", reason=None)
+            reason = _append_description(estimate.reason, cause)
+            estimates.store_estimate(state, key, replace(estimate, reason=reason, dispute=cause))

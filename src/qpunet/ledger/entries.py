@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from qpunet.ledger.counters import PackedCounters, pack_counters
-from qpunet.ledger.model import Attestation, ConfigurationKey, ConfigurationSpec, Plan
+from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.network.members import Member
 from qpunet.spec.batches import BatchResult
@@ -112,11 +112,15 @@ class CommitPlan(_Entry, frozen=True):
     """Fixes a configuration's plan. The first one wins: read it back before running a batch.
 
     The configuration then reuses the leading batches that the ledger has for the plan.
+
+    Attributes:
+        is_self_audited: no other machine could repeat it, so its worker's own machine did.
     """
 
     is_bulk = True
     key: ConfigurationKey
     plan: Plan
+    is_self_audited: bool = False
 
     @property
     def blob_digests(self) -> set[str]:
@@ -152,36 +156,6 @@ class DisputeBatch(_Entry, frozen=True):
     shot_digest: str
 
 
-class RecomputeConfiguration(RequestEntry, frozen=True):
-    """Computes a running configuration or estimate again, because its plan cannot be continued.
-
-    Attributes:
-        needs_host_plan: the plan is a worker's, and a host cannot use it.
-        refuted_worker_id: that worker, if the host has computed other values than the plan's.
-    """
-
-    key: ConfigurationKey
-    reason: str
-    needs_host_plan: bool = False
-    refuted_worker_id: str | None = None
-
-
-class RefuteBatch(RequestEntry, frozen=True):
-    """Recomputes each configuration that shares a batch of `key`, unless it has `shot_digest`.
-
-    Attributes:
-        recorded_digest: of the batch when its replay began. If the batch has another one by now,
-            `shot_digest` may be that of a former plan, and refutes no recorded batch's worker.
-        refuted_worker_id: a worker whose repetition of the batch was dropped, and is wrong.
-    """
-
-    key: ConfigurationKey
-    batch_index: int
-    shot_digest: str
-    recorded_digest: str | None = None
-    refuted_worker_id: str | None = None
-
-
 class ReuseConfiguration(_Entry, frozen=True):
     """Completes a configuration with the plan of `source` and reused batches, or does nothing."""
 
@@ -212,9 +186,8 @@ class CommitBatch(_Entry, frozen=True, gc=False):
     Attributes:
         program_digest: names the programs that ran it.
         counters: after `pack`, the lists of the link statistics and the tally of `result`.
-        attestation: set for a worker's result, and for a host's audit.
         discard_count: that of the configuration when it was leased, which identifies the plan.
-            It is None in formats 1 to 5.
+        is_self_audited: as in `CommitPlan`.
     """
 
     is_bulk = True
@@ -223,8 +196,8 @@ class CommitBatch(_Entry, frozen=True, gc=False):
     program_digest: str
     result: BatchResult
     counters: PackedCounters | None = None
-    attestation: Attestation | None = None
     discard_count: int | None = None
+    is_self_audited: bool = False
 
     def pack(self) -> Self:
         if self.counters:
@@ -267,7 +240,7 @@ class CommitEstimateRun(_Entry, frozen=True):
     """Commits one run of an estimate. It shows in no result until a `PublishEstimate` covers it.
 
     Attributes:
-        attestation, discard_count: as in `CommitBatch`.
+        discard_count, is_self_audited: as in `CommitBatch`.
     """
 
     is_bulk = True
@@ -275,21 +248,19 @@ class CommitEstimateRun(_Entry, frozen=True):
     runs_key: str
     run_index: int
     result: RunResult
-    attestation: Attestation | None = None
     discard_count: int | None = None
+    is_self_audited: bool = False
 
 
 class CommitResults(_Entry, frozen=True):
-    """Commits the packed batches and the runs that one host has collected, each by itself.
+    """Commits the confirmed, packed batches and runs that one host has collected, each by itself.
 
     Attributes:
-        worker_results: a batch that differs from the recorded one is dropped, and fails nothing.
         is_shared: whether other configurations may reuse its full-size batches one by one.
     """
 
     is_bulk = True
-    host_results: list[CommitBatch | CommitEstimateRun]
-    worker_results: list[CommitBatch | CommitEstimateRun]
+    results: list[CommitBatch | CommitEstimateRun]
     is_shared: bool = True
 
 
@@ -366,8 +337,7 @@ class RegisterCertificate(_Entry, frozen=True):
 class SetEngineVersion(_Entry, frozen=True):
     """Settles the unfinished work that another engine planned. Every term starts with it.
 
-    A configuration without shots is planned again. Any other is computed again, and so is an
-    unfinished estimate. Before version 4, these failed.
+    It acts like a `SupersedePlan` for all such work, with one successor for each sweep.
     """
 
     version: int
@@ -393,8 +363,8 @@ Entry = (
     | CancelSweep
     | CommitPlan
     | DiscardPlan
-    | RecomputeConfiguration
-    | RefuteBatch
+    | SupersedePlan
+    | DisputeBatch
     | CommitBatch
     | ReuseConfiguration
     | ReuseBatches

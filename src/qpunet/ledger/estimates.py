@@ -2,7 +2,6 @@
 
 from msgspec.structs import replace
 
-from qpunet.ledger.audits import register_holder
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
@@ -14,7 +13,7 @@ from qpunet.ledger.entries import (
 from qpunet.ledger.errors import MismatchError, RejectionError
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus
 from qpunet.ledger.state import LedgerState, format_row_key
-from qpunet.ledger.statuses import add_blob_references, require_status, update_status
+from qpunet.ledger.statuses import add_blob_references, is_in_sweep, require_status, update_status
 
 
 def store_estimate(state: LedgerState, key: ConfigurationKey, estimate: EstimateStatus) -> None:
@@ -29,16 +28,12 @@ def store_estimate(state: LedgerState, key: ConfigurationKey, estimate: Estimate
         state.estimate_groups.setdefault(estimate.runs_key, set()).add(key)
     else:
         estimate = replace(estimate, decoder_digest=None, target_run_count=estimate.run_count)
-        if previous and estimate.run_count:
-            register_holder(state, estimate.runs_key, key)
-        if state.replacements.rows:
-            state.ended_keys.append(key)
     previous_digest = previous.decoder_digest if previous else None
     if estimate.decoder_digest != previous_digest:
         add_blob_references(state, estimate.decoder_digest, 1)
         add_blob_references(state, previous_digest, -1)
     state.estimates[format_row_key(key)] = estimate
-    if (change := estimate.is_active - (previous is not None)) and not key.is_replacement:
+    if (change := estimate.is_active - (previous is not None)) and is_in_sweep(key):
         sweep = state.sweeps[key.sweep_id]
         count = sweep.active_estimate_count + change
         state.sweeps[key.sweep_id] = replace(sweep, active_estimate_count=count)
@@ -64,86 +59,85 @@ def stop_estimate(
 
 def can_estimate(status: ConfigurationStatus) -> bool:
     """Return whether a configuration has a valid plan, or may still get one."""
-    return status.is_active or (
-        status.state in ("completed", "cancelled") and status.batch_size > 0
-    )
+    has_plan = status.state in ("completed", "cancelled") and status.batch_size > 0
+    return status.is_active or (has_plan and not status.dispute)
 
 
 def request_estimates(state: LedgerState, entry: RequestEstimates) -> Outcome:
     """Apply `entry`."""
+    statuses = list_requested_statuses(state, entry)
+    requests = {status.key: _build_request(state, status, entry) for status in statuses}
+    return store_requests(state, entry.sweep_id, requests)
+
+
+def list_requested_statuses(
+    state: LedgerState, entry: RequestEstimates
+) -> list[ConfigurationStatus]:
+    """Return those of the configurations of `entry` that can have an estimate."""
     keys = [ConfigurationKey(entry.sweep_id, index) for index in entry.configuration_indices]
-    statuses = filter(can_estimate, [require_status(state, key) for key in keys])
-    estimates = {status.key: _build_request(state, status, entry) for status in statuses}
-    if not any(estimates.values()):
+    return list(filter(can_estimate, [require_status(state, key) for key in keys]))
+
+
+def store_requests(
+    state: LedgerState, sweep_id: str, requests: dict[ConfigurationKey, EstimateStatus | None]
+) -> Outcome:
+    """Store the estimates in `requests`, and record the request in their sweep."""
+    if not any(requests.values()):
         return DUPLICATE
-    sweep = state.sweeps[entry.sweep_id]
+    sweep = state.sweeps[sweep_id]
     if not sweep.is_active:
         sweep = replace(sweep, resumption_index=state.position.index)
-    state.sweeps[entry.sweep_id] = replace(sweep, estimate_request_index=state.position.index)
-    for key, estimate in estimates.items():
+    state.sweeps[sweep_id] = replace(sweep, estimate_request_index=state.position.index)
+    for key, estimate in requests.items():
         if estimate:
             store_estimate(state, key, estimate)
-            replacement = state.replacements.get(format_row_key(key))
-            if replacement and (hidden := state.active_estimates.get(replacement.key)):
-                store_estimate(state, replacement.key, replace(hidden, precision=entry.precision))
     return APPLIED
 
 
-def _has_runs(state: LedgerState, runs_key: str, run_count: int) -> bool:
-    """Whether the first `run_count` runs are stored. Irreproducible runs are deleted."""
+def has_runs(state: LedgerState, runs_key: str, run_count: int) -> bool:
+    """Return whether the first `run_count` runs are stored. Disputed runs are deleted."""
     return state.get_estimate_runs(runs_key).keys() >= set(range(run_count))
 
 
 def _build_request(
     state: LedgerState, status: ConfigurationStatus, entry: RequestEstimates
 ) -> EstimateStatus | None:
-    """Return the estimate that replaces the configuration's, or None if that one suffices."""
-    estimate = state.get_estimate(status.key)
-    new_estimate = EstimateStatus(
-        entry.precision, is_conditional=not estimate or estimate.is_conditional
-    )
-    if estimate and estimate.has_other_plan:  # No run can restore its `own_plan_estimate`.
-        new_estimate = replace(estimate, precision=entry.precision, state="running", reason=None)
-    if estimate is None or not _has_runs(state, estimate.runs_key, estimate.run_count):
-        return new_estimate
+    """Return the estimate that continues the configuration's, or None if none does."""
+    if (estimate := state.get_estimate(status.key)) is None:
+        return EstimateStatus(entry.precision, is_conditional=True)
+    if estimate.dispute or estimate.state in ("refused", "superseded"):
+        return None
     if estimate.state in ("cancelled", "failed"):
         if status.revision > entry.revision:
             return None
-        # With a looser precision, the final prefix may be shorter than the published one.
-        if estimate.state == "failed" or entry.precision > estimate.precision:
-            return new_estimate
-    elif estimate.state == "refused" or entry.precision >= estimate.precision:
+        if not estimate.run_count:
+            return EstimateStatus(entry.precision, is_conditional=estimate.is_conditional)
+    elif entry.precision >= estimate.precision:
         return None
     active_state = "running" if estimate.run_count else "queued"
     return replace(estimate, precision=entry.precision, state=active_state, reason=None)
 
 
 def commit_run(state: LedgerState, entry: CommitEstimateRun) -> Outcome:
-    """Apply `entry`. A repeated run with a different result fails even a finished estimate."""
+    """Apply `entry`, or raise MismatchError if the ledger has another result for its run."""
     estimate, runs = state.get_estimate(entry.key), state.get_estimate_runs(entry.runs_key)
-    if estimate is None or not estimate.runs_key:  # A new request has superseded the run's.
+    if estimate is None or not estimate.runs_key:  # A new request has outdated the run's.
         return DUPLICATE
     if estimate.runs_key != entry.runs_key:
-        raise RejectionError(
-            "the committed runs are from another version of the estimator; request it again"
-        )
-    sharing_keys = sorted(state.estimate_groups.get(entry.runs_key, set()) | {entry.key})
+        raise RejectionError("the committed runs are from another version of the estimator")
     if recorded := runs.get(entry.run_index):
         if recorded == entry.result:
             return DUPLICATE
-        reason = f"run {entry.run_index} is not reproducible: it gave {recorded} and {entry.result}"
-        del state.estimate_runs[entry.runs_key]
-        for key in sharing_keys:
-            precision = state.estimates[format_row_key(key)].precision
-            store_estimate(state, key, EstimateStatus(precision, "failed", reason))
-        raise MismatchError(reason)
+        raise MismatchError(
+            f"run {entry.run_index} is not reproducible: it gave {recorded} and {entry.result}"
+        )
     state.estimate_runs[entry.runs_key] = runs | {entry.run_index: entry.result}
-    state.changed_keys.update(sharing_keys)
+    state.changed_keys.update(state.estimate_groups.get(entry.runs_key, ()), [entry.key])
     return APPLIED
 
 
 def publish_estimate(state: LedgerState, entry: PublishEstimate) -> Outcome:
-    """Apply `entry`, unless a later judgement or another precision has superseded it."""
+    """Apply `entry`, unless a later judgement or another precision has outdated it."""
     estimate = state.active_estimates.get(entry.key)
     if (
         not estimate
@@ -153,7 +147,7 @@ def publish_estimate(state: LedgerState, entry: PublishEstimate) -> Outcome:
         return DUPLICATE
     if estimate.runs_key not in ("", entry.runs_key):
         return DUPLICATE
-    if not _has_runs(state, entry.runs_key, entry.run_count):
+    if not has_runs(state, entry.runs_key, entry.run_count):
         raise RejectionError(f"run_count = {entry.run_count} exceeds the committed prefix")
     published = replace(
         estimate,

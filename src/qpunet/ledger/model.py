@@ -140,9 +140,6 @@ class BatchFormat(NamedTuple):
     program_digest: str
     qpu_count: int
     reuse_key: str | None
-    planner_id: str | None
-    needs_audit: bool
-    stream_key: int
 
 
 class ConfigurationStatus(msgspec.Struct, frozen=True):
@@ -156,11 +153,11 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
             they count in no figure until the prefix reaches them.
         outcome_digest: set once the configuration has ended.
         reused_shots: the part of `committed_shots` that other configurations ran.
-        min_shots: `max_errors` ends no shorter prefix. A replacement covers what was shown before.
         discard_count: how many of its plans have been discarded.
         dispute: why the counts may be wrong. It is never cleared.
         supersession: why its sampling or its estimate has ended as `superseded`.
         successor: the configuration that then runs it again.
+        is_self_audited: it has a result that only its worker's own machine has repeated.
     """
 
     key: ConfigurationKey
@@ -175,11 +172,11 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
     later_batches: tuple[int, ...] = ()
     outcome_digest: str | None = None
     reused_shots: int = 0
-    min_shots: int = 0
     discard_count: int = 0
     dispute: DisputeCause | None = None
     supersession: SupersessionCause | None = None
     successor: ConfigurationKey | None = None
+    is_self_audited: bool = False
 
     @property
     def is_active(self) -> bool:
@@ -198,7 +195,6 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
     def is_complete(self, error_count: int) -> bool:
         """Return whether the prefix, which has `error_count` errors, is the final one."""
         has_max_errors = self.max_errors is not None and error_count >= self.max_errors
-        has_max_errors &= self.prefix_length * self.batch_size >= self.min_shots
         return self.prefix_length > 0 and (self.prefix_length == self.batch_count or has_max_errors)
 
     def has_batch(self, batch_index: int) -> bool:
@@ -239,94 +235,12 @@ class EstimateStatus(msgspec.Struct, frozen=True):
         """Whether the estimate is queued or running."""
         return self.state in ACTIVE_STATES
 
-    @property
-    def has_other_plan(self) -> bool:
-        """Whether the figures and `runs_key` are those of a `Replacement` that `keeps_counts`."""
-        return bool(msgspec.json.decode(self.document_json).get("has_other_plan"))
-
-
-class Attestation(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Who computed a batch or a run, and what an audit compares.
-
-    Attributes:
-        worker_id: None for a host.
-        digest: of all values that every machine must reproduce exactly. Empty if there are none.
-        errors, discards, observable_errors: the counts, if they are compared with a tolerance and
-            not in `digest`.
-        is_audit: whether the result was leased as an audit.
-        has_worker_plan: whether a worker compiled its plan. It is False in format 5.
-        can_confirm: whether an equal result passes its audit. It is True in format 5.
-        is_unverified: its worker was not verified in its sweep. It is False before format 7.
-        is_attributed: a new batch gets a row in `batch_workers`. It is False before format 8.
-    """
-
-    worker_id: str | None
-    digest: str
-    errors: int = 0
-    is_audit: bool = False
-    discards: int = 0
-    observable_errors: tuple[int, ...] = ()
-    has_worker_plan: bool = False
-    can_confirm: bool = True
-    is_unverified: bool = False
-    is_attributed: bool = False
-
-
-class Audit(msgspec.Struct, frozen=True, array_like=True):
-    """A worker's batch or run `index` that awaits a repetition. See `qpunet.ledger.audits`.
-
-    Attributes:
-        challenges: other workers' repetitions, which differ from `recorded` and from each other.
-        run_indices: all runs of the worker that await this audit.
-        revision: the ledger index at which the batch was first committed.
-        next_audit: another audit of the same worker, which is due when this one has passed.
-        max_prefix_length: no longer prefix counts before it has passed, so it is due at once.
-    """
-
-    index: int
-    recorded: Attestation
-    challenges: tuple[Attestation, ...] = ()
-    run_indices: tuple[int, ...] = ()
-    revision: int = 0
-    next_audit: "Audit | None" = None
-    max_prefix_length: int | None = None
-
-
-class PeerAudit(msgspec.Struct, frozen=True, array_like=True):
-    """An audit that a worker has passed without a host: of a batch of `key`, or of a run."""
-
-    key: ConfigurationKey
-    runs_key: str | None = None
-
-
-class Replacement(msgspec.Struct, frozen=True):
-    """A running recomputation of a configuration. See `qpunet.ledger.replacements`.
-
-    Attributes:
-        key: of the hidden configuration. Its index is negative, and equal to the original's
-            modulo the sweep's `configuration_count`.
-        is_refuted: the original's counts are wrong, so even a cancellation does not keep them.
-        needs_host_plan: a worker's plan was unusable.
-        keeps_counts: the original gets only the replacement's estimate.
-    """
-
-    key: ConfigurationKey
-    reason: str
-    is_refuted: bool = False
-    needs_host_plan: bool = False
-    keeps_counts: bool = False
-
 
 class SharedBatch(msgspec.Struct, frozen=True, array_like=True):
-    """A batch that other configurations may reuse, in the form of a packed `CommitBatch`.
-
-    Attributes:
-        origin: for a worker's batch, the configuration that committed it and its audit.
-    """
+    """A batch that other configurations may reuse, in the form of a packed `CommitBatch`."""
 
     result: BatchResult
     counters: PackedCounters | None
-    origin: tuple[ConfigurationKey, Audit] | None = None
 
 
 class ReuseSources(msgspec.Struct, frozen=True):
@@ -336,11 +250,13 @@ class ReuseSources(msgspec.Struct, frozen=True):
         prefixes: by n, a configuration whose full-size batches are exactly the first n.
         is_disputed: two runs of a batch have differed, so nothing is reused.
         sole_key: the only configuration that has had the reuse key, which has nothing to reuse.
+        is_self_audited: whether any of its configurations is.
     """
 
     prefixes: dict[int, ConfigurationKey] = {}
     is_disputed: bool = False
     sole_key: ConfigurationKey | None = None
+    is_self_audited: bool = False
 
 
 class Totals(msgspec.Struct, frozen=True):

@@ -11,9 +11,20 @@ from msgspec.structs import replace
 from qpunet.ledger.entries import Entry
 from qpunet.ledger.errors import CorruptReplicaError
 from qpunet.ledger.model import Position
+from qpunet.ledger.released.entries import ReleasedEntry
 from qpunet.ledger.tables import encode_value
 
-_ENTRIES_DECODER = msgspec.json.Decoder(list[Entry])
+FORMAT_VERSION = 9
+"""Of the records and the rows. An earlier release would misread a later format."""
+
+
+class _Payload(msgspec.Struct, frozen=True):
+    format_version: int
+    entries: list[Entry]
+
+
+_PAYLOAD_DECODER = msgspec.json.Decoder(_Payload | list[ReleasedEntry])
+"""Up to format 8, a payload is a list."""
 
 
 class RecordId(msgspec.Struct, frozen=True, array_like=True):
@@ -29,7 +40,7 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
     Attributes:
         term: the position of the first record that this record's leader wrote.
         author: the leader's incarnation. It makes the records of two candidates differ.
-        payload: the entries in the form of `encode_value`.
+        payload: the format version and the entries, in the form of `encode_value`.
         digest: hash of all other fields.
     """
 
@@ -55,10 +66,11 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
         """
         position = Position(term.epoch, previous.position.index + 1)
         values = entries if entry_jsons is None else list(map(msgspec.Raw, entry_jsons))
-        record = cls(position, term, author, previous.digest, encode_value(values))
+        payload = encode_value({"format_version": FORMAT_VERSION, "entries": values})
+        record = cls(position, term, author, previous.digest, payload)
         record = replace(record, digest=record._compute_digest())
         if entry_jsons is not None:
-            vars(record)["entries"] = list(entries)
+            vars(record)["_decoded_payload"] = _Payload(FORMAT_VERSION, list(entries))
         return record
 
     @classmethod
@@ -92,9 +104,21 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return RecordId(self.position, self.digest)
 
     @cached_property
-    def entries(self) -> list[Entry]:
-        """The decoded payload."""
-        return _ENTRIES_DECODER.decode(zstandard.decompress(self.payload))
+    def _decoded_payload(self) -> _Payload | list[ReleasedEntry]:
+        payload: _Payload | list[ReleasedEntry]
+        payload = _PAYLOAD_DECODER.decode(zstandard.decompress(self.payload))
+        return payload
+
+    @property
+    def is_released(self) -> bool:
+        """Whether a release up to 0.4 wrote this record. See `qpunet.ledger.released`."""
+        return isinstance(self._decoded_payload, list)
+
+    @property
+    def entries(self) -> Sequence[Entry | ReleasedEntry]:
+        """The decoded entries."""
+        payload = self._decoded_payload
+        return payload if isinstance(payload, list) else payload.entries
 
     @property
     def blob_digests(self) -> set[str]:

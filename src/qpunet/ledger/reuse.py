@@ -15,10 +15,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from qpunet.ledger.audits import find_unaudited_origin
-from qpunet.ledger.entries import CommitBatch
 from qpunet.ledger.model import (
-    Audit,
     ConfigurationKey,
     ConfigurationStatus,
     Plan,
@@ -77,6 +74,17 @@ def mark_disputed(state: LedgerState, reuse_key: str | None) -> None:
         state.reuse_sources[reuse_key] = ReuseSources(is_disputed=True)
 
 
+def mark_self_audited(state: LedgerState, reuse_key: str | None) -> None:
+    """Record that the results under `reuse_key` include a self-audited one."""
+    if reuse_key and (sources := _get_sources(state, reuse_key)):
+        state.reuse_sources[reuse_key] = replace(sources, is_self_audited=True)
+
+
+def has_self_audited_results(state: LedgerState, reuse_key: str | None) -> bool:
+    """Return whether `mark_self_audited` applies to the results under `reuse_key`."""
+    return bool((sources := _get_sources(state, reuse_key)) and sources.is_self_audited)
+
+
 def renew_reuse_key(state: LedgerState, plan: Plan) -> Plan:
     """Return `plan` with the first undisputed successor of its reuse key, before its commit."""
     reuse_key = plan.reuse_key
@@ -91,9 +99,7 @@ def get_original_reuse_key(plan: Plan) -> str | None:
 
 
 def register_prefix(state: LedgerState, status: ConfigurationStatus, reuse_key: str | None) -> None:
-    """Offer the sums of a configuration that ends, unless they have a gap or an open audit."""
-    if state.get_audits(format_row_key(status.key)) or (status.max_errors and status.min_shots):
-        return  # With `min_shots`, it may have continued where a fresh run stops.
+    """Offer the sums of a configuration that ends, unless they have a gap."""
     length = status.committed_shots // status.batch_size
     sources = _get_sources(state, reuse_key)
     if reuse_key and sources and length and not status.later_batches:
@@ -101,26 +107,24 @@ def register_prefix(state: LedgerState, status: ConfigurationStatus, reuse_key: 
         own = {length: status.key}
         prefixes = sources.prefixes | own if status.max_errors else own | sources.prefixes
         longest = sorted(prefixes.items())[-_MAX_PREFIX_COUNT:]
-        state.reuse_sources[reuse_key] = ReuseSources(dict(longest))
+        state.reuse_sources[reuse_key] = replace(sources, prefixes=dict(longest), sole_key=None)
 
 
 def share_batch(
     state: LedgerState,
     status: ConfigurationStatus,
     reuse_key: str,
-    entry: CommitBatch,
-    audit: Audit | None,
+    batch_index: int,
+    batch: SharedBatch,
 ) -> None:
-    """Offer the new batch of `entry`, and evict the oldest batches beyond the limit."""
+    """Offer the new `batch`, and evict the oldest batches beyond the limit."""
     if _get_sources(state, reuse_key) is None:
         return
-    row_key = _format_batch_key(reuse_key, status, entry.batch_index)
-    origin = (entry.key, audit) if audit else None
-    result = entry.result.copy_for_reuse()
-    state.shared_batches[row_key] = SharedBatch(result, entry.counters, origin)
-    if entry.result.shot_count == status.batch_size:
-        size = _ROW_OVERHEAD_BYTES + _OUTCOME_BYTES * len(entry.result.tally.outcome_counts)
-        _queue_eviction(state, row_key, size + (len(entry.counters.data) if entry.counters else 0))
+    row_key = _format_batch_key(reuse_key, status, batch_index)
+    state.shared_batches[row_key] = replace(batch, result=batch.result.copy_for_reuse())
+    if batch.result.shot_count == status.batch_size:
+        size = _ROW_OVERHEAD_BYTES + _OUTCOME_BYTES * len(batch.result.tally.outcome_counts)
+        _queue_eviction(state, row_key, size + (len(batch.counters.data) if batch.counters else 0))
 
 
 def _queue_eviction(state: LedgerState, row_key: str, size_bytes: int) -> None:
@@ -161,7 +165,7 @@ def iterate_next_batches(
             yield index, batch
 
 
-def _find_prefix(
+def find_prefix(
     state: LedgerState, status: ConfigurationStatus, reuse_key: str | None
 ) -> _Prefix | None:
     """Return the longest stored prefix of which a fresh run of `status` would count every batch."""
@@ -185,7 +189,7 @@ def copy_prefix(
     state: LedgerState, status: ConfigurationStatus, reuse_key: str | None
 ) -> ConfigurationStatus:
     """Give a configuration without batches the longest stored prefix, and return its new status."""
-    if (prefix := _find_prefix(state, status, reuse_key)) is None:
+    if (prefix := find_prefix(state, status, reuse_key)) is None:
         return status
     totals, length = prefix.totals, prefix.totals.batch_count
     state.totals[format_row_key(status.key)] = replace(totals, costs=dict.fromkeys(totals.costs, 0))
@@ -201,11 +205,11 @@ def copy_prefix(
 def can_complete(state: LedgerState, status: ConfigurationStatus, plan: Plan) -> bool:
     """Return whether committing `plan` would complete the queued configuration of `status`."""
     status = replace(status, batch_size=plan.batch_size)
-    prefix = _find_prefix(state, status, plan.reuse_key)
+    prefix = find_prefix(state, status, plan.reuse_key)
     totals = prefix.totals if prefix else Totals()
     status, error_count = replace(status, prefix_length=totals.batch_count), totals.tally.errors
     for index, batch in iterate_next_batches(state, status, plan.reuse_key):
-        if status.is_complete(error_count) or find_unaudited_origin(state, batch):
+        if status.is_complete(error_count):
             break
         status = replace(status, prefix_length=index + 1)
         error_count += batch.result.tally.errors

@@ -4,7 +4,7 @@ from bisect import bisect_left
 
 from msgspec.structs import replace
 
-from qpunet.ledger import audits, estimates, reuse
+from qpunet.ledger import estimates, holders, reuse
 from qpunet.ledger.counters import PackedCounters
 from qpunet.ledger.entries import (
     APPLIED,
@@ -17,7 +17,6 @@ from qpunet.ledger.entries import (
 )
 from qpunet.ledger.errors import MismatchError, RejectionError
 from qpunet.ledger.model import (
-    Audit,
     BatchFormat,
     ConfigurationKey,
     ConfigurationState,
@@ -32,6 +31,7 @@ from qpunet.ledger.statuses import (
     update_status,
 )
 from qpunet.spec.batches import BatchResult
+from qpunet.spec.states import SELF_AUDIT_REASON
 
 
 def drop_held_batches(state: LedgerState, status: ConfigurationStatus) -> ConfigurationStatus:
@@ -46,14 +46,35 @@ def drop_held_batches(state: LedgerState, status: ConfigurationStatus) -> Config
 def finish_configuration(
     state: LedgerState, key: ConfigurationKey, final_state: ConfigurationState, reason: str | None
 ) -> None:
-    """End a configuration, and release its held batches and its decoder blob."""
+    """End a configuration, and offer its sums for reuse."""
+    offer_prefix(state, key)
+    end_sampling(state, key, final_state, reason or require_status(state, key).reason)
+
+
+def mark_self_audited(state: LedgerState, key: ConfigurationKey) -> None:
+    """Flag `key` and whatever reuses its results. Its `reason` says so, unless it has another."""
+    if not (status := require_status(state, key)).is_self_audited:
+        reason = status.reason or SELF_AUDIT_REASON
+        update_status(state, replace(status, reason=reason, is_self_audited=True))
+        reuse.mark_self_audited(state, state.get_reuse_key(key))
+
+
+def offer_prefix(state: LedgerState, key: ConfigurationKey) -> None:
+    """Offer the sums of a configuration that is about to end."""
+    status = require_status(state, key)
+    if status.state == "running":
+        counted = replace(status, later_batches=()) if status.max_errors is not None else status
+        reuse.register_prefix(state, counted, state.get_reuse_key(key))
+
+
+def end_sampling(
+    state: LedgerState, key: ConfigurationKey, final_state: ConfigurationState, reason: str | None
+) -> None:
+    """Store a configuration's final state, and release its held batches and its decoder blob."""
     status = drop_held_batches(state, require_status(state, key))
     if status.state == "running" and (plan := state.get_plan(key)):
         estimates.retain_decoder(state, key, plan.decoder_digest)
         add_blob_references(state, plan.decoder_digest, -1)
-        reuse.register_prefix(state, status, plan.reuse_key)
-        audits.register_holder(state, plan.reuse_key or format_row_key(key), key)
-        audits.register_unaudited(state, replace(status, state=final_state))
     if status.committed_shots:
         state.totals[format_row_key(key)] = state.get_totals(key)
     digest = state.get_outcome_digest(key)
@@ -65,9 +86,24 @@ def finish_configuration(
 
 def commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
     """Apply `entry`."""
+    if (status := store_plan(state, entry)) is None:
+        return DUPLICATE
+    holders.register_holder(state, entry.plan.reuse_key, entry.key)
+    for batch_index, batch in reuse.iterate_next_batches(state, status, entry.plan.reuse_key):
+        if _is_complete(state, status):
+            break
+        status = _add_batch(state, status, batch_index, batch.result, batch.counters)
+    _store_progress(state, status)
+    if entry.is_self_audited:
+        mark_self_audited(state, entry.key)
+    return APPLIED
+
+
+def store_plan(state: LedgerState, entry: CommitPlan) -> ConfigurationStatus | None:
+    """Store the plan with the longest reusable prefix, and return None if there is one already."""
     status, plan = require_status(state, entry.key), entry.plan
     if status.batch_size:
-        return DUPLICATE
+        return None
     require_active(status)
     if plan.batch_size < 1 or plan.qpu_count < 1:
         raise RejectionError(
@@ -79,14 +115,7 @@ def commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
     status = replace(status, state="running", batch_size=plan.batch_size)
     status = reuse.copy_prefix(state, status, plan.reuse_key)
     update_status(state, status)
-    if status.prefix_length and plan.needs_audit:
-        audits.open_batch_audit(state, status, audits.PLAN_AUDIT)
-    for batch_index, batch in reuse.iterate_next_batches(state, status, plan.reuse_key):
-        if _is_complete(state, status):
-            break
-        status = _reuse_batch(state, status, batch_index, batch)
-    store_progress(state, status)
-    return APPLIED
+    return status
 
 
 def discard_plan(
@@ -112,10 +141,8 @@ def reuse_configuration(state: LedgerState, entry: ReuseConfiguration) -> Outcom
     status, plan = require_status(state, entry.key), state.get_plan(entry.source)
     if status.state != "queued" or plan is None or not reuse.can_complete(state, status, plan):
         return DUPLICATE
-    if plan.needs_audit and audits.has_unaudited_plan(state, entry.source):
-        return DUPLICATE
     has_decoder = plan.decoder_digest in state.blob_references.rows
-    commit_plan(state, CommitPlan(entry.key, replace(plan, needs_audit=False)))
+    commit_plan(state, CommitPlan(entry.key, plan))
     if not has_decoder:
         estimates.retain_decoder(state, entry.key, None)
     return APPLIED
@@ -129,42 +156,27 @@ def reuse_batches(state: LedgerState, entry: ReuseBatches) -> Outcome:
             break
         batch = reuse.find_batch(state, entry.key, batch_index)
         if batch and not status.has_batch(batch_index):
-            status = _reuse_batch(state, status, batch_index, batch)
+            status = _add_batch(state, status, batch_index, batch.result, batch.counters)
     if status is previous:
         return DUPLICATE
-    store_progress(state, status)
+    _store_progress(state, status)
     return APPLIED
 
 
-def commit_batch(
-    state: LedgerState, entry: CommitBatch, is_trusted: bool = True, is_shared: bool = True
-) -> Outcome:
-    """Apply `entry`. A trusted repetition with other shots fails even a completed configuration."""
+def commit_batch(state: LedgerState, entry: CommitBatch, is_shared: bool = True) -> Outcome:
+    """Apply `entry`, or raise MismatchError if the ledger has other shots for its batch."""
     key, batch_index = entry.key, entry.batch_index
     status, batch_format = require_planned_batch(state, entry)
     if status.has_batch(batch_index):
-        digest = state.get_recorded_digest(key, batch_index)
-        _require_digest(state, entry, digest, batch_format, is_trusted)
+        require_digest(entry, state.get_recorded_digest(key, batch_index))
         return DUPLICATE
     require_active(status)
-    if _is_complete(state, status):  # It only awaits its audits.
-        return DUPLICATE
-    audit = None
-    if entry.attestation and entry.attestation.worker_id:
-        audit = Audit(batch_index, entry.attestation, revision=state.position.index)
-    elif batch_format.planner_id and batch_index == audits.PLAN_AUDIT.index:
-        audit = audits.PLAN_AUDIT
     if shared := reuse.find_batch(state, key, batch_index):
-        _require_digest(state, entry, shared.result.shot_digest, batch_format, is_trusted)
+        require_digest(entry, shared.result.shot_digest)
     elif batch_format.reuse_key and (is_shared or entry.result.shot_count < status.batch_size):
-        reuse.share_batch(state, status, batch_format.reuse_key, entry, audit)
-    if audit:
-        audits.mark_worker_results(state, batch_format.reuse_key or format_row_key(key))
-        audits.open_batch_audit(state, status, audit)
-        if audit.recorded.is_attributed and (worker_id := audit.recorded.worker_id):
-            digest = entry.result.shot_digest
-            audits.record_batch_worker(state, batch_format, batch_index, digest, worker_id)
-    store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
+        batch = SharedBatch(entry.result, entry.counters)
+        reuse.share_batch(state, status, batch_format.reuse_key, batch_index, batch)
+    _store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
     return APPLIED
 
 
@@ -173,7 +185,7 @@ def require_planned_batch(
 ) -> tuple[ConfigurationStatus, BatchFormat]:
     """Reject `entry` unless it is a whole batch of the current plan of its configuration."""
     status, batch_format = require_status(state, entry.key), state.get_batch_format(entry.key)
-    if batch_format is None or state.is_being_replaced(entry.key):
+    if batch_format is None:
         raise RejectionError(f"configuration {format_row_key(entry.key)} has no plan")
     require_complete_batch(entry, status, batch_format)
     return status, batch_format
@@ -201,35 +213,13 @@ def require_complete_batch(
             raise RejectionError(f"batch {batch_index} has {name} {actual}, expected {expected}")
 
 
-def _require_digest(
-    state: LedgerState,
-    entry: CommitBatch,
-    recorded_digest: str | None,
-    batch_format: BatchFormat,
-    is_trusted: bool,
-) -> None:
-    if recorded_digest == entry.result.shot_digest:
-        return
-    reason = (
-        f"batch {entry.batch_index} is not reproducible: two runs gave the shot digests "
-        f"{recorded_digest} and {entry.result.shot_digest}"
-    )
-    if is_trusted and require_status(state, entry.key).state != "failed":
-        finish_configuration(state, entry.key, "failed", reason)
-    reuse.mark_disputed(state, batch_format.reuse_key)
-    raise MismatchError(reason)
-
-
-def _reuse_batch(
-    state: LedgerState, status: ConfigurationStatus, batch_index: int, batch: SharedBatch
-) -> ConfigurationStatus:
-    if audit := audits.find_unaudited_origin(state, batch):
-        audits.open_batch_audit(state, status, audit)
-    elif batch_index == audits.PLAN_AUDIT.index:
-        batch_format = state.get_batch_format(status.key)
-        if batch_format and batch_format.needs_audit:
-            audits.open_batch_audit(state, status, audits.PLAN_AUDIT)
-    return _add_batch(state, status, batch_index, batch.result, batch.counters)
+def require_digest(entry: CommitBatch, recorded_digest: str | None) -> None:
+    """Raise MismatchError unless the shots of `entry` have `recorded_digest`."""
+    if recorded_digest != entry.result.shot_digest:
+        raise MismatchError(
+            f"batch {entry.batch_index} is not reproducible: two runs gave the shot digests "
+            f"{recorded_digest} and {entry.result.shot_digest}"
+        )
 
 
 def _add_batch(
@@ -240,10 +230,23 @@ def _add_batch(
     counters: PackedCounters | None,
 ) -> ConfigurationStatus:
     """Count or hold a new batch, and return the status that the caller must store."""
-    is_next = batch_index == status.prefix_length and not status.later_batches
-    if is_next and audits.can_extend_prefix(state, status):
+    if batch_index == status.prefix_length and not status.later_batches:
         status = _count_batch(state, status, batch_index, result, counters)
         return replace(status, prefix_length=batch_index + 1)
+    status = add_later_batch(state, status, batch_index, result, counters)
+    while status.later_batches[:1] == (status.prefix_length,) and not _is_complete(state, status):
+        status = extend_prefix(state, status)
+    return status
+
+
+def add_later_batch(
+    state: LedgerState,
+    status: ConfigurationStatus,
+    batch_index: int,
+    result: BatchResult,
+    counters: PackedCounters | None,
+) -> ConfigurationStatus:
+    """Add a batch to `later_batches`. With `max_errors` it is held, and otherwise counted."""
     later, offset = status.later_batches, bisect_left(status.later_batches, batch_index)
     status = replace(status, later_batches=(*later[:offset], batch_index, *later[offset:]))
     if status.max_errors is None:
@@ -251,7 +254,7 @@ def _add_batch(
     else:
         unpacked = counters.unpack_result(result) if counters else result
         state.held_results[format_row_key(status.key, batch_index)] = unpacked
-    return _extend_prefix(state, status)
+    return status
 
 
 def _count_batch(
@@ -262,12 +265,6 @@ def _count_batch(
     counters: PackedCounters | None = None,
 ) -> ConfigurationStatus:
     row_key, totals = format_row_key(status.key), state.get_packed_totals(status.key)
-    if status.max_errors and totals.tally.errors >= status.max_errors and not status.reason:
-        reason = (
-            f"a new run ends after {totals.shot_count} shots, at max_errors = {status.max_errors}; "
-            f"these counts cover more, because they replace those of {status.min_shots} shots"
-        )
-        status = replace(status, reason=reason)
     # Maxima cannot be subtracted, so a top-up needs separate sums without the short last batch.
     if result.shot_count < status.batch_size:
         state.prefix_totals[row_key] = totals if status.batch_count > 1 else None
@@ -284,19 +281,15 @@ def _count_batch(
     )
 
 
-def _extend_prefix(state: LedgerState, status: ConfigurationStatus) -> ConfigurationStatus:
-    """Move consecutive batches into the prefix, counting held ones until `max_errors`."""
-    while status.later_batches[:1] == (status.prefix_length,) and not _is_complete(state, status):
-        if not audits.can_extend_prefix(state, status):
-            break
-        if status.max_errors is not None:
-            row_key = format_row_key(status.key, status.prefix_length)
-            status = _count_batch(state, status, status.prefix_length, state.held_results[row_key])
-            del state.held_results[row_key]
-        status = replace(
-            status, prefix_length=status.prefix_length + 1, later_batches=status.later_batches[1:]
-        )
-    return status
+def extend_prefix(state: LedgerState, status: ConfigurationStatus) -> ConfigurationStatus:
+    """Move the first of `later_batches` into the prefix, and count it if it was held."""
+    if status.max_errors is not None:
+        row_key = format_row_key(status.key, status.prefix_length)
+        status = _count_batch(state, status, status.prefix_length, state.held_results[row_key])
+        del state.held_results[row_key]
+    return replace(
+        status, prefix_length=status.prefix_length + 1, later_batches=status.later_batches[1:]
+    )
 
 
 def _is_complete(state: LedgerState, status: ConfigurationStatus) -> bool:
@@ -304,13 +297,12 @@ def _is_complete(state: LedgerState, status: ConfigurationStatus) -> bool:
     return status.is_complete(state.get_packed_totals(status.key).tally.errors if is_limited else 0)
 
 
-def resume_after_audit(state: LedgerState, key: ConfigurationKey) -> None:
-    """Count the batches of `key` that only waited for an audit, and store its progress."""
-    store_progress(state, _extend_prefix(state, require_status(state, key)))
-
-
-def store_progress(state: LedgerState, status: ConfigurationStatus) -> None:
-    """Store `status`, and complete its configuration if it has all batches and no open audit."""
+def _store_progress(state: LedgerState, status: ConfigurationStatus) -> None:
+    """Store `status`, and complete its configuration if it has all batches."""
     update_status(state, status)
-    if _is_complete(state, status) and not state.get_audits(format_row_key(status.key)):
-        finish_configuration(state, status.key, "completed", status.reason)
+    if status.reused_shots and reuse.has_self_audited_results(
+        state, state.get_reuse_key(status.key)
+    ):
+        mark_self_audited(state, status.key)
+    if _is_complete(state, status):
+        finish_configuration(state, status.key, "completed", None)

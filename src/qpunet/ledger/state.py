@@ -2,7 +2,6 @@
 
 from typing import Any
 
-import cachetools
 from msgspec.structs import replace
 
 from qpunet.ledger.caches import BoundedCache
@@ -10,18 +9,15 @@ from qpunet.ledger.digest_pages import DIGEST_PAGE_SIZE as DIGEST_PAGE_SIZE
 from qpunet.ledger.digest_pages import DigestPageTable
 from qpunet.ledger.entries import Outcome
 from qpunet.ledger.model import (
-    Audit,
     BatchFormat,
     Certificate,
     ConfigurationKey,
     ConfigurationSpec,
     ConfigurationStatus,
     EstimateStatus,
-    PeerAudit,
     Phase,
     Plan,
     Position,
-    Replacement,
     ReuseSources,
     SharedBatch,
     StoredSweep,
@@ -36,8 +32,6 @@ from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.network.members import Member
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
-
-_MAX_VERIFIED_SWEEP_COUNT = 256
 
 
 def format_row_key(key: ConfigurationKey, index: int | None = None) -> str:
@@ -56,27 +50,19 @@ class LedgerState:
         active_estimates: the queued and running estimates.
         estimate_groups: their keys, by `runs_key`.
         plan_sources, reuse_sources, prefix_totals, shared_*: see `qpunet.ledger.reuse`.
-        audits: by audits key and worker ID. See `qpunet.ledger.audits`.
-        worker_results: the reuse keys, row keys and runs keys under which a worker has committed,
-            each with the configurations that have ended since.
-        batch_workers: by stream key and page index, the worker of each batch index and digest.
-        unaudited_keys: by worker ID, the configurations that have ended with its audit open.
-        peer_audits: by `format_worker_pair` of the two workers that agreed.
-        refuted_workers: by worker ID, why its results are no longer accepted.
-        replacements: by the row key of the configuration that is being computed again.
-        ended_keys: while there is a replacement, those whose sampling or estimate an entry ends.
+        source: the rows of the last checkpoint.
+        holder_pages: see `qpunet.ledger.holders`.
         epoch_ends: the last index of each earlier epoch that has a record.
         epoch_labels: by epoch, the number that clients see in its stead: see `LabelEpoch`.
-        versions: under `engine`, that of the last `SetEngineVersion`.
+        versions: under `engine`, that of the last `SetEngineVersion`. Under `ledger`, the format
+            of the rows, from format 9 on.
         request_outcomes: by `RequestEntry.request_id`. No row expires, as no delay is bounded.
         batch_formats: caches `get_batch_format` for running configurations.
-        verified_workers: by sweep ID, the IDs of its verified workers, the latest last. It is not
-            stored, and no row depends on it. See `qpunet.ledger.audits`.
         changed_keys: the configurations that changed since the owner last cleared this set.
     """
 
     def __init__(self, source: RowSource, position: Position) -> None:
-        self.position = position
+        self.source, self.position = source, position
         cache: RowCache = BoundedCache("table_rows")
         self.sweeps = SweepTable(source, cache)
         self.users = ResidentTable("users", User, source)
@@ -103,17 +89,9 @@ class LedgerState:
         self.shared_batches = Table("shared_batches", SharedBatch, source, cache)
         self.shared_pages = Table("shared_pages", dict[str, int], source, cache)
         self.shared_counts = ResidentTable("shared_counts", int, source)
-        self.audits = Table("audits", dict[str, Audit], source, cache)
-        self.worker_results = Table("worker_results", tuple[ConfigurationKey, ...], source, cache)
-        self.batch_workers = Table("batch_workers", dict[str, str], source, cache)
-        self.unaudited_keys = Table("unaudited_keys", tuple[ConfigurationKey, ...], source, cache)
-        self.peer_audits = Table("peer_audits", tuple[PeerAudit, ...], source, cache)
-        self.refuted_workers = ResidentTable("refuted_workers", str, source)
-        self.replacements = ResidentTable("replacements", Replacement, source)
-        self.ended_keys: list[ConfigurationKey] = []
+        self.holder_pages = Table("holder_pages", tuple[ConfigurationKey, ...], source, cache)
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
         self.batch_formats: dict[ConfigurationKey, BatchFormat] = {}
-        self.verified_workers = cachetools.LRUCache[str, dict[str, None]](_MAX_VERIFIED_SWEEP_COUNT)
         self.changed_keys: set[ConfigurationKey] = set()
         self.active_statuses: dict[ConfigurationKey, ConfigurationStatus] = {}
         self.active_estimates: dict[ConfigurationKey, EstimateStatus] = {}
@@ -123,10 +101,6 @@ class LedgerState:
             self.active_statuses.update((s.key, s) for s in statuses if s.is_active)
             for status in statuses if sweep.active_estimate_count else ():
                 self._load_estimate(status.key)
-        for replacement in self.replacements.rows.values():
-            if (status := self.statuses[format_row_key(replacement.key)]).is_active:
-                self.active_statuses[status.key] = status
-            self._load_estimate(status.key)
 
     def _load_estimate(self, key: ConfigurationKey) -> None:
         if (estimate := self.get_estimate(key)) and estimate.is_active:
@@ -203,17 +177,14 @@ class LedgerState:
         """Return the part of `get_plan` that each commit needs. Plans outgrow their cache."""
         batch_format = self.batch_formats.get(key)
         if batch_format is None and (plan := self.get_plan(key)):
-            batch_format = BatchFormat(
-                plan.program_digest,
-                plan.qpu_count,
-                plan.reuse_key,
-                plan.planner_id,
-                plan.needs_audit,
-                plan.stream_key,
-            )
+            batch_format = BatchFormat(plan.program_digest, plan.qpu_count, plan.reuse_key)
             if key in self.active_statuses:
                 self.batch_formats[key] = batch_format
         return batch_format
+
+    def get_reuse_key(self, key: ConfigurationKey) -> str | None:
+        """Return the `Plan.reuse_key` of a configuration, or None if it has no plan."""
+        return batch_format.reuse_key if (batch_format := self.get_batch_format(key)) else None
 
     def get_packed_totals(self, key: ConfigurationKey) -> Totals:
         """Return the stored form of `get_totals`, in which the lists may be incomplete."""
@@ -266,24 +237,9 @@ class LedgerState:
 
     def get_phase(self, key: ConfigurationKey) -> Phase | None:
         """Return the kind of work that a configuration needs now, or None if it needs none."""
-        if self.is_being_replaced(key):
-            return None
         if key in self.active_statuses:
             return "sample"
         return "estimate" if key in self.active_estimates else None
-
-    def is_being_replaced(self, key: ConfigurationKey) -> bool:
-        """Return whether a replacement runs for `key`, which takes no result meanwhile."""
-        return bool(self.replacements.rows) and format_row_key(key) in self.replacements.rows
-
-    def get_original_key(self, key: ConfigurationKey) -> ConfigurationKey:
-        """Return the configuration that `key` replaces, or `key` if it is no replacement."""
-        count = self.sweeps[key.sweep_id].configuration_count
-        return ConfigurationKey(key.sweep_id, key.configuration_index % count)
-
-    def get_audits(self, audits_key: str) -> dict[str, Audit]:
-        """Return the open audits of a configuration's row key or of a `runs_key`, by worker ID."""
-        return self.audits.get(audits_key) or {}
 
     def authenticate(self, token: str) -> User | None:
         """Return the user who holds `token`, or None if it is unknown or revoked."""

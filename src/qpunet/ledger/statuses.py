@@ -21,6 +21,14 @@ def require_active(status: ConfigurationStatus) -> None:
         raise RejectionError(f"configuration {format_row_key(status.key)} is {status.state}")
 
 
+def require_current_plan(
+    state: LedgerState, key: ConfigurationKey, discard_count: int | None
+) -> None:
+    """Reject a former plan's result. Its programs may be equal, but not its decoder or streams."""
+    if discard_count not in (None, require_status(state, key).discard_count):
+        raise RejectionError(f"configuration {format_row_key(key)} has a later plan")
+
+
 def store_status(state: LedgerState, status: ConfigurationStatus) -> None:
     """Write `status`, without changing its sweep."""
     state.statuses[format_row_key(status.key)] = status
@@ -30,19 +38,22 @@ def store_status(state: LedgerState, status: ConfigurationStatus) -> None:
     else:
         state.active_statuses.pop(status.key, None)
         state.batch_formats.pop(status.key, None)
-        if state.replacements.rows:
-            state.ended_keys.append(status.key)
 
 
 def _count_skipped_shots(status: ConfigurationStatus) -> int:
     return 0 if status.is_active else status.requested_shots - status.committed_shots
 
 
+def is_in_sweep(key: ConfigurationKey) -> bool:
+    """Return False for the hidden keys of `qpunet.ledger.released.replacements`."""
+    return key.configuration_index >= 0
+
+
 def update_status(state: LedgerState, status: ConfigurationStatus) -> None:
     """Replace a configuration's status, and keep its sweep's sums equal to the statuses."""
     previous = require_status(state, status.key)
     store_status(state, replace(status, revision=state.position.index))
-    if status.key.is_replacement:
+    if not is_in_sweep(status.key):
         return
     sweep = state.sweeps[status.key.sweep_id]
     state_counts = sweep.state_counts
@@ -60,6 +71,7 @@ def update_status(state: LedgerState, status: ConfigurationStatus) -> None:
         committed_shots=sweep.committed_shots + status.committed_shots - previous.committed_shots,
         reused_shots=sweep.reused_shots + status.reused_shots - previous.reused_shots,
         skipped_shots=sweep.skipped_shots + skipped_shots,
+        disputed_count=sweep.disputed_count + bool(status.dispute) - bool(previous.dispute),
     )
 
 

@@ -92,6 +92,12 @@ class Table(Generic[Value]):
         self._cache = cache
         self._expansion = expansion
 
+    def set_value_type(self, value_type: type[Value]) -> None:
+        """Decode the stored rows as `value_type` from now on."""
+        self._decoder = msgspec.json.Decoder(value_type)
+        if self._cache:
+            self._cache.clear()
+
     def _decode(self, data: bytes) -> tuple[Value, int]:
         text = _CONTEXTS.decompressor.decompress(data)
         return self._decoder.decode(text), len(text) * self._expansion
@@ -135,6 +141,6 @@ class ResidentTable(Table[Value]):
     def __setitem__(self, key: str, value: Value | None) -> None:
         super().__setitem__(key, value)
         if value is None:
-            del self.rows[key]
+            self.rows.pop(key, None)
         else:
             self.rows[key] = value

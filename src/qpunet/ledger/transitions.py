@@ -1,11 +1,12 @@
 """The state machine: a deterministic function of state and entry, with no clock and no network."""
 
-from typing import assert_never
+from collections.abc import Sequence
+from typing import assert_never, cast
 
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.ledger import disputes, estimates, replacements, sampling, upgrades
+from qpunet.ledger import disputes, estimates, holders, sampling, submissions, upgrades
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
@@ -20,14 +21,13 @@ from qpunet.ledger.entries import (
     CommitPlan,
     CommitResults,
     DiscardPlan,
+    DisputeBatch,
     EndConfiguration,
     EndEstimate,
     Entry,
     LabelEpoch,
     Outcome,
     PublishEstimate,
-    RecomputeConfiguration,
-    RefuteBatch,
     RegisterCertificate,
     RequestEntry,
     RequestEstimates,
@@ -38,20 +38,24 @@ from qpunet.ledger.entries import (
     SetEngineVersion,
     SetMembers,
     SubmitSweep,
+    SupersedePlan,
 )
 from qpunet.ledger.errors import MismatchError, RejectionError
 from qpunet.ledger.model import (
     Certificate,
-    ConfigurationKey,
-    ConfigurationStatus,
-    EstimateStatus,
-    StoredSweep,
     User,
 )
-from qpunet.ledger.records import Record
+from qpunet.ledger.records import FORMAT_VERSION, Record
+from qpunet.ledger.released import transitions as released_transitions
+from qpunet.ledger.released.conversion import convert_state
+from qpunet.ledger.released.entries import ReleasedEntry
+from qpunet.ledger.released.replacements import settle_replacements
+from qpunet.ledger.released.state import ReleasedState
 from qpunet.ledger.sampling import finish_configuration
 from qpunet.ledger.state import LedgerState, format_row_key
-from qpunet.ledger.statuses import add_blob_references, require_active, require_status, store_status
+from qpunet.ledger.statuses import require_active, require_status
+
+_AnyEntry = Entry | ReleasedEntry
 
 
 def apply_record(state: LedgerState, record: Record) -> list[Outcome]:
@@ -59,14 +63,23 @@ def apply_record(state: LedgerState, record: Record) -> list[Outcome]:
     if record.position.epoch != state.position.epoch:
         state.epoch_ends[str(state.position.epoch)] = state.position.index
     state.position = record.position
+    if record.is_released:
+        return _apply_released_entries(ReleasedState(state), record.entries)
+    if state.versions.get("ledger") is None:
+        convert_state(ReleasedState(state))
+        state.versions["ledger"] = FORMAT_VERSION
+    return [_apply_once(state, entry) for entry in record.entries]
+
+
+def _apply_released_entries(state: ReleasedState, entries: Sequence[_AnyEntry]) -> list[Outcome]:
     outcomes = []
-    for entry in record.entries:
+    for entry in entries:
         outcomes.append(_apply_once(state, entry))
-        replacements.settle_replacements(state)
+        settle_replacements(state)
     return outcomes
 
 
-def _apply_once(state: LedgerState, entry: Entry) -> Outcome:
+def _apply_once(state: LedgerState, entry: _AnyEntry) -> Outcome:
     if isinstance(entry, CallerEntry) and _is_unauthorized(state, entry):
         return Outcome("rejected", UNKNOWN_CALLER)
     if not isinstance(entry, RequestEntry) or entry.request_id is None:
@@ -87,59 +100,65 @@ def _is_unauthorized(state: LedgerState, entry: CallerEntry) -> bool:
     return caller is None or caller.is_revoked
 
 
-def _apply_entry(state: LedgerState, entry: Entry) -> Outcome:
+def _apply_entry(state: LedgerState, entry: _AnyEntry) -> Outcome:
     try:
-        match entry:
-            case CommitResults():
-                return _commit_results(state, entry)
-            case CommitBatch():
-                return sampling.commit_batch(state, entry)
-            case CommitPlan():
-                return sampling.commit_plan(state, entry)
-            case DiscardPlan():
-                return sampling.discard_plan(state, entry.key)
-            case RecomputeConfiguration():
-                return disputes.replace_plan(state, entry)
-            case RefuteBatch():
-                return disputes.refute_batch(state, entry)
-            case ReuseConfiguration():
-                return sampling.reuse_configuration(state, entry)
-            case ReuseBatches():
-                return sampling.reuse_batches(state, entry)
-            case RequestEstimates():
-                return estimates.request_estimates(state, entry)
-            case CommitEstimateRun():
-                return estimates.commit_run(state, entry)
-            case PublishEstimate():
-                return estimates.publish_estimate(state, entry)
-            case EndEstimate():
-                return estimates.stop_estimate(state, entry.key, entry.state, entry.reason)
-            case SubmitSweep():
-                return _submit_sweep(state, entry)
-            case CancelSweep():
-                return _cancel_sweep(state, entry)
-            case EndConfiguration():
-                return _end_configuration(state, entry)
-            case AddUser():
-                return _add_user(state, entry)
-            case RevokeUser():
-                return _revoke_user(state, entry)
-            case AddWorkerCredential():
-                return _add_worker_credential(state, entry)
-            case RevokeWorkerCredential():
-                return _revoke_worker_credential(state, entry)
-            case SetMembers():
-                return _set_members(state, entry)
-            case RegisterCertificate():
-                return _register_certificate(state, entry)
-            case LabelEpoch():
-                return _label_epoch(state, entry)
-            case SetEngineVersion():
-                return upgrades.set_engine_version(state, entry)
-            case _:
-                assert_never(entry)
+        if isinstance(state, ReleasedState) and (
+            outcome := released_transitions.apply_entry(state, entry)
+        ):
+            return outcome
+        return _dispatch_entry(state, cast(Entry, entry))
     except RejectionError as error:
         return Outcome("rejected", str(error))
+
+
+def _dispatch_entry(state: LedgerState, entry: Entry) -> Outcome:
+    match entry:
+        case CommitResults():
+            return _commit_results(state, entry)
+        case CommitBatch() | CommitEstimateRun():
+            return disputes.commit_result(state, entry)
+        case CommitPlan():
+            return sampling.commit_plan(state, entry)
+        case DiscardPlan():
+            return sampling.discard_plan(state, entry.key)
+        case SupersedePlan():
+            return upgrades.supersede_plan(state, entry)
+        case DisputeBatch():
+            return disputes.dispute_replayed_batch(state, entry)
+        case ReuseConfiguration():
+            return sampling.reuse_configuration(state, entry)
+        case ReuseBatches():
+            return sampling.reuse_batches(state, entry)
+        case RequestEstimates():
+            return estimates.request_estimates(state, entry)
+        case PublishEstimate():
+            return _publish_estimate(state, entry)
+        case EndEstimate():
+            return estimates.stop_estimate(state, entry.key, entry.state, entry.reason)
+        case SubmitSweep():
+            return submissions.submit_sweep(state, entry)
+        case CancelSweep():
+            return _cancel_sweep(state, entry)
+        case EndConfiguration():
+            return _end_configuration(state, entry)
+        case AddUser():
+            return _add_user(state, entry)
+        case RevokeUser():
+            return _revoke_user(state, entry)
+        case AddWorkerCredential():
+            return _add_worker_credential(state, entry)
+        case RevokeWorkerCredential():
+            return _revoke_worker_credential(state, entry)
+        case SetMembers():
+            return _set_members(state, entry)
+        case RegisterCertificate():
+            return _register_certificate(state, entry)
+        case LabelEpoch():
+            return _label_epoch(state, entry)
+        case SetEngineVersion():
+            return upgrades.set_engine_version(state, entry)
+        case _:
+            assert_never(entry)
 
 
 def _label_epoch(state: LedgerState, entry: LabelEpoch) -> Outcome:
@@ -154,84 +173,35 @@ def _label_epoch(state: LedgerState, entry: LabelEpoch) -> Outcome:
 def _commit_results(state: LedgerState, entry: CommitResults) -> Outcome:
     """The outcome has the reason of the last result that was not reproducible, if any."""
     reason = None
-    for results, is_trusted in ((entry.host_results, True), (entry.worker_results, False)):
-        for result in results:
-            try:
-                if isinstance(result, CommitBatch):
-                    disputes.commit_batch(state, result, is_trusted, entry.is_shared)
-                else:
-                    disputes.commit_run(state, result)
-            except MismatchError as error:
-                reason = f"configuration {format_row_key(result.key)}: {error}"
-            except RejectionError:  # The configuration has ended since its host checked it.
-                continue
-            replacements.settle_replacements(state)
+    for result in entry.results:
+        try:
+            disputes.commit_result(state, result, entry.is_shared)
+        except MismatchError as error:
+            reason = f"configuration {format_row_key(result.key)}: {error}"
+        except RejectionError:  # The configuration has ended since its host checked it.
+            continue
     return Outcome("applied", reason)
 
 
-def check_queue_limit(state: LedgerState, entry: SubmitSweep) -> None:
-    """Raise RejectionError if the new sweep of `entry` would overfill its owner's queue."""
-    queued_count = len(entry.configurations) + state.sweeps.queued_counts[entry.owner]
-    if entry.max_queued_count is not msgspec.UNSET and queued_count > entry.max_queued_count:
-        raise RejectionError(
-            f"{entry.owner} would have {queued_count:,} queued configurations, but the limit is "
-            f"{entry.max_queued_count:,}"
-        )
-
-
-def _submit_sweep(state: LedgerState, entry: SubmitSweep) -> Outcome:
-    sweep_id, fingerprint = entry.sweep_id, entry.fingerprint
-    if existing := state.get_sweep(sweep_id):
-        if existing.fingerprint == fingerprint:
-            return DUPLICATE
-        raise RejectionError(
-            f"idempotency key {entry.idempotency_key!r} belongs to sweep {sweep_id}, "
-            "which has different contents"
-        )
-    if min((spec.shots for spec in entry.configurations), default=0) < 1:
-        raise RejectionError("a sweep needs at least 1 configuration, each with shots >= 1")
-    check_queue_limit(state, entry)
-    for digest, text in (entry.shared_values or {}).items():
-        state.shared_values[digest] = text
-    revision = state.position.index
-    state.sweeps[sweep_id] = StoredSweep(
-        sweep_id=sweep_id,
-        name=entry.name,
-        owner=entry.owner,
-        swept_keys=entry.swept_keys,
-        submitted_at=entry.submitted_at,
-        fingerprint=fingerprint,
-        configuration_count=len(entry.configurations),
-        requested_shots=sum(spec.shots for spec in entry.configurations),
-        submission_index=revision,
-        revision=revision,
-        state_counts={"queued": len(entry.configurations)},
-    )
-    for index, spec in enumerate(entry.configurations):
-        key = ConfigurationKey(sweep_id, index)
-        state.specs[format_row_key(key)] = spec
-        store_status(state, ConfigurationStatus(key, spec.shots, spec.max_errors, revision))
-        if precision := (entry.requested_precisions or {}).get(index) or spec.estimate_precision:
-            estimate = EstimateStatus(precision, is_conditional=not spec.estimate_precision)
-            estimates.store_estimate(state, key, estimate)
-    for digest in entry.blob_digests:
-        add_blob_references(state, digest, 1)
-    return APPLIED
+def _publish_estimate(state: LedgerState, entry: PublishEstimate) -> Outcome:
+    previous = state.active_estimates.get(entry.key)
+    outcome = estimates.publish_estimate(state, entry)
+    if outcome == APPLIED and previous and not previous.runs_key:
+        holders.register_holder(state, entry.runs_key, entry.key)
+    return outcome
 
 
 def _cancel_sweep(state: LedgerState, entry: CancelSweep) -> Outcome:
-    sweep = state.get_sweep(entry.sweep_id)
-    if sweep is None:
-        raise RejectionError(f"sweep {entry.sweep_id} does not exist")
-    has_resumed = entry.revision is not None and entry.revision < sweep.resumption_index
-    if has_resumed or not sweep.is_active:
-        return DUPLICATE
-    for status in state.list_statuses(entry.sweep_id):
+    """The successors run the sweep's own work, so they are cancelled too."""
+    statuses = submissions.list_cancelled_statuses(state, entry)
+    for status in statuses:
         if status.is_active:
             finish_configuration(state, status.key, "cancelled", entry.reason)
         else:
             estimates.stop_estimate(state, status.key, "cancelled", entry.reason)
-    return APPLIED
+    successor_ids = state.sweeps[entry.sweep_id].successor_ids
+    outcomes = [_cancel_sweep(state, replace(entry, sweep_id=other)) for other in successor_ids]
+    return APPLIED if statuses or APPLIED in outcomes else DUPLICATE
 
 
 def _end_configuration(state: LedgerState, entry: EndConfiguration) -> Outcome:

@@ -8,13 +8,18 @@ _ID_LENGTH = 12
 
 
 class WorkerCredential(msgspec.Struct, frozen=True):
-    """Lets any number of workers open sessions. Times are Unix times, which hosts compare."""
+    """Lets any number of workers open sessions. Times are Unix times, which hosts compare.
+
+    Attributes:
+        audits_all: whether audits repeat every result of its workers, instead of a sample.
+    """
 
     token_hash: str
     created_by: str
     created_at: float
     expires_at: float
     is_revoked: bool = False
+    audits_all: bool = False
 
     @property
     def id(self) -> str:

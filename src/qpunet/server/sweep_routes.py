@@ -21,7 +21,7 @@ from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.estimates import can_estimate
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep, User
 from qpunet.ledger.state import LedgerState, format_row_key
-from qpunet.ledger.transitions import check_queue_limit
+from qpunet.ledger.submissions import check_queue_limit
 from qpunet.ledger.upgrades import describe_other_engine, has_other_engine
 from qpunet.server import models
 from qpunet.server.admission import suspend_request

@@ -66,12 +66,17 @@ class RunResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 @dataclass(frozen=True, kw_only=True)
 class EstimateInputs:
-    """What a configuration's runs are judged against. `kept_shots` excludes discarded shots."""
+    """What a configuration's runs are judged against. `kept_shots` excludes discarded shots.
+
+    Attributes:
+        min_run_count: the published `run_count`. No shorter prefix is final.
+    """
 
     precision: float
     errors: int = 0
     kept_shots: int = 0
     predicted_error_rate: float | None = None
+    min_run_count: int = 0
 
 
 class EstimateDecision(NamedTuple):
@@ -131,7 +136,7 @@ def decide_estimate(runs: Sequence[RunResult], inputs: EstimateInputs) -> Estima
         return EstimateDecision(False, MIN_RUN_COUNT, document)
     for run_count, interval in enumerate(_iterate_intervals(runs), 1):
         state, reason = _choose_state(interval, run_count, inputs.precision)
-        if state != RUNNING:
+        if state != RUNNING and run_count >= inputs.min_run_count:
             break
     has_interval = run_count >= MIN_RUN_COUNT
     if conflict := _find_conflict(interval, runs[:run_count], inputs) if has_interval else None:

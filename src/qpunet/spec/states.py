@@ -6,6 +6,10 @@ from enum import StrEnum
 ACTIVE_STATES = ("queued", "running")
 FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled", "superseded"})
 
+SELF_AUDIT_REASON = (
+    "no other machine could audit some of its results, so the worker's own machine repeated them"
+)
+
 
 class DisputeCause(StrEnum):
     """Why committed counts or figures may be wrong. The last three come from release 0.4."""
@@ -27,6 +31,7 @@ class SupersessionCause(StrEnum):
 
     ENGINE_CHANGED = "engine_changed"
     DECODER_CHANGED = "decoder_changed"
+    ESTIMATOR_CHANGED = "estimator_changed"
     PLAN_UNUSABLE = "plan_unusable"
 
     @property
@@ -45,16 +50,9 @@ _DISPUTE_DESCRIPTIONS = {
 _SUPERSESSION_DESCRIPTIONS = {
     SupersessionCause.ENGINE_CHANGED: "the engine's version has changed",
     SupersessionCause.DECODER_CHANGED: "the decoder's version has changed",
+    SupersessionCause.ESTIMATOR_CHANGED: "the estimator's version has changed",
     SupersessionCause.PLAN_UNUSABLE: "no machine can reproduce the plan or its decoder model",
 }
-
-REFUTED_BATCH_REASON = "another machine has refuted a worker's batch"
-REJECTED_PLAN_REASON = "a host cannot use a worker's plan"
-
-
-def has_refuted_counts(reason: str | None) -> bool:
-    """Return whether a configuration's `reason` says that its counts are wrong."""
-    return any(cause in (reason or "") for cause in (REFUTED_BATCH_REASON, REJECTED_PLAN_REASON))
 
 
 def get_sweep_state(configuration_states: Iterable[str], *, has_active_estimate: bool) -> str:

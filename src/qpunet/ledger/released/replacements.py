@@ -10,44 +10,45 @@ import itertools
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.ledger import estimates, reuse, sampling
-from qpunet.ledger.entries import APPLIED, DUPLICATE, Outcome, RecomputeConfiguration
-from qpunet.ledger.model import (
-    SKIPPED,
-    ConfigurationKey,
-    ConfigurationStatus,
-    EstimateStatus,
-    Plan,
-    Replacement,
+from qpunet.ledger import reuse
+from qpunet.ledger.entries import APPLIED, DUPLICATE, Outcome
+from qpunet.ledger.estimates import retain_decoder
+from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationStatus, EstimateStatus
+from qpunet.ledger.released import estimates, sampling
+from qpunet.ledger.released.entries import RecomputeConfiguration
+from qpunet.ledger.released.model import Plan, Replacement
+from qpunet.ledger.released.state import ReleasedState
+from qpunet.ledger.sampling import discard_plan, drop_held_batches
+from qpunet.ledger.state import DIGEST_PAGE_SIZE, format_row_key
+from qpunet.ledger.statuses import (
+    add_blob_references,
+    is_in_sweep,
+    require_status,
+    store_status,
+    update_status,
 )
-from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
-from qpunet.ledger.statuses import add_blob_references, require_status, store_status, update_status
 from qpunet.spec.batches import Tally
 from qpunet.spec.estimates import CONFLICT, find_count_conflict
-from qpunet.spec.states import has_refuted_counts
+
+REFUTED_BATCH_REASON = "another machine has refuted a worker's batch"
+_REJECTED_PLAN_REASON = "a host cannot use a worker's plan"
 
 
-def describe_recomputation(cause: str) -> str:
-    """Return the reason of a configuration whose counts await their replacement."""
-    return f"{cause}; all shots are running again, and will replace these counts"
+def has_refuted_reason(status: ConfigurationStatus) -> bool:
+    """Return whether the counts are refuted. Format 8 recorded that only as text."""
+    return any(
+        text in (status.reason or "") for text in (REFUTED_BATCH_REASON, _REJECTED_PLAN_REASON)
+    )
 
 
-def has_refuted_results(state: LedgerState, key: ConfigurationKey) -> bool:
-    """Return whether `key` still has a rejected plan or a refuted batch."""
-    replacement = state.replacements.get(format_row_key(key))
-    if replacement and replacement.is_refuted:
-        return True
-    return has_refuted_counts(require_status(state, key).reason)
-
-
-def _has_cut(state: LedgerState, key: ConfigurationKey, plan: Plan) -> bool:
+def _has_cut(state: ReleasedState, key: ConfigurationKey, plan: Plan) -> bool:
     """Return whether `key` has the planner and the cut of `plan`, with any seed or decoder."""
     if (other := state.get_plan(key)) is None:
         return False
     return other.planner_id == plan.planner_id and other.serialized_plan == plan.serialized_plan
 
 
-def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Outcome:
+def apply_recomputation(state: ReleasedState, entry: RecomputeConfiguration) -> Outcome:
     """Apply `entry`."""
     key, phase = entry.key, state.get_phase(entry.key)
     if phase is None or (plan := state.get_plan(key)) is None:
@@ -70,7 +71,7 @@ def apply_recomputation(state: LedgerState, entry: RecomputeConfiguration) -> Ou
 
 
 def recompute_configuration(
-    state: LedgerState,
+    state: ReleasedState,
     key: ConfigurationKey,
     reason: str,
     *,
@@ -79,7 +80,7 @@ def recompute_configuration(
 ) -> None:
     """Withdraw the plan and the batches of `key` from reuse, and plan and sample it again."""
     status, original_key = require_status(state, key), state.get_original_key(key)
-    if (plan := state.get_plan(key)) is None or (key.is_replacement and not status.is_active):
+    if (plan := state.get_plan(key)) is None or (not is_in_sweep(key) and not status.is_active):
         return
     previous = state.replacements.get(format_row_key(original_key))
     if previous and previous.key != key and not previous.keeps_counts:
@@ -91,14 +92,14 @@ def recompute_configuration(
     reuse.withdraw_plan(state, key, plan)
     reuse.mark_disputed(state, plan.reuse_key)
     # Counts that may outlast their replacement keep their audits, so that a refutation finds them.
-    if is_refuted or key.is_replacement or not status.committed_shots:
+    if is_refuted or not is_in_sweep(key) or not status.committed_shots:
         del state.audits[format_row_key(key)]
     if status.state in ("failed", "refused"):
-        if is_refuted and status.committed_shots and not has_refuted_counts(status.reason):
+        if is_refuted and status.committed_shots and not has_refuted_reason(status):
             update_status(state, replace(status, reason=f"{status.reason}; {reason}"))
         return
     if not status.committed_shots:
-        sampling.discard_plan(state, key)
+        discard_plan(state, key)
     elif previous and previous.key == key:
         needs_host_plan |= previous.needs_host_plan
         _start_replacement(state, replace(previous, needs_host_plan=needs_host_plan))
@@ -107,13 +108,13 @@ def recompute_configuration(
         _start_replacement(state, Replacement(key, reason, is_refuted, needs_host_plan))
 
 
-def recompute_estimate(state: LedgerState, key: ConfigurationKey, reason: str) -> None:
+def recompute_estimate(state: ReleasedState, key: ConfigurationKey, reason: str) -> None:
     """Run the active estimate of the ended configuration `key` on a new plan. Its counts stay."""
     estimates.store_estimate(state, key, replace(state.active_estimates[key], reason=reason))
     _start_replacement(state, Replacement(key, reason, keeps_counts=True))
 
 
-def _freeze_original(state: LedgerState, status: ConfigurationStatus, reason: str) -> None:
+def _freeze_original(state: ReleasedState, status: ConfigurationStatus, reason: str) -> None:
     """A completed configuration runs again, since its counts must not pass for final ones."""
     key, plan = status.key, state.plans[format_row_key(status.key)]
     if status.is_active:
@@ -121,7 +122,7 @@ def _freeze_original(state: LedgerState, status: ConfigurationStatus, reason: st
     state.plans[format_row_key(key)] = replace(plan, decoder_digest=None)
     if status.state != "cancelled":
         status = replace(status, state="running", outcome_digest=None)
-        status = replace(status, reason=describe_recomputation(reason))
+        status = replace(status, reason=f"{reason}; all shots are running again")
     update_status(state, status)
     estimate = state.get_estimate(key)
     if estimate and estimate.state not in ("queued", "cancelled", "failed", "refused"):
@@ -137,12 +138,12 @@ def _count_replacement_shots(status: ConfigurationStatus) -> int:
     return min(batch_count * status.batch_size, status.requested_shots)
 
 
-def _start_replacement(state: LedgerState, replacement: Replacement) -> None:
+def _start_replacement(state: ReleasedState, replacement: Replacement) -> None:
     """Each start takes a new hidden key, so that no delayed result of an earlier one counts."""
     key = state.get_original_key(replacement.key)
     status, step = require_status(state, key), state.sweeps[key.sweep_id].configuration_count
     if previous := state.replacements.get(format_row_key(key)):
-        _cancel_replacement(state, previous)
+        cancel_replacement(state, previous)
     for index in itertools.count(key.configuration_index - step, -step):
         if state.get_status(new_key := ConfigurationKey(key.sweep_id, index)) is None:
             break
@@ -151,30 +152,25 @@ def _start_replacement(state: LedgerState, replacement: Replacement) -> None:
     state.specs[format_row_key(new_key)] = state.specs[format_row_key(key)]
     shot_count = _count_replacement_shots(status)
     max_errors = None if status.state == "cancelled" else status.max_errors
-    min_shots = 0 if replacement.keeps_counts else status.committed_shots
     revision = state.position.index
-    store_status(
-        state, ConfigurationStatus(new_key, shot_count, max_errors, revision, min_shots=min_shots)
-    )
+    store_status(state, ConfigurationStatus(new_key, shot_count, max_errors, revision))
     if replacement.keeps_counts:
         precision = state.active_estimates[key].precision
         estimates.store_estimate(state, new_key, EstimateStatus(precision))
 
 
-def _cancel_replacement(state: LedgerState, replacement: Replacement) -> None:
+def cancel_replacement(state: ReleasedState, replacement: Replacement) -> None:
+    """End the hidden configuration of `replacement`, and its estimate."""
     if replacement.key in state.active_statuses:
         sampling.finish_configuration(state, replacement.key, "cancelled", None)
     estimates.stop_estimate(state, replacement.key, "cancelled", None)
 
 
-def settle_replacements(state: LedgerState) -> None:
+def settle_replacements(state: ReleasedState) -> None:
     """After an entry, end the originals of ended replacements, and the replacements not needed."""
-    while state.ended_keys:
-        key = state.get_original_key(state.ended_keys.pop())
-        if replacement := state.replacements.get(format_row_key(key)):
-            (_settle_estimate if replacement.keeps_counts else _settle_counts)(
-                state, key, replacement
-            )
+    for _, replacement in sorted(state.replacements.rows.items()):
+        settle = _settle_estimate if replacement.keeps_counts else _settle_counts
+        settle(state, state.get_original_key(replacement.key), replacement)
 
 
 def _mark_recomputed_estimate(estimate: EstimateStatus, tally: Tally) -> EstimateStatus:
@@ -209,11 +205,11 @@ def _retain_figures(estimate: EstimateStatus, original: EstimateStatus) -> Estim
     return replace(estimate, document_json=msgspec.json.encode(document).decode())
 
 
-def _settle_estimate(state: LedgerState, key: ConfigurationKey, replacement: Replacement) -> None:
+def _settle_estimate(state: ReleasedState, key: ConfigurationKey, replacement: Replacement) -> None:
     if key in state.active_estimates and replacement.key in state.active_estimates:
         return
     del state.replacements[format_row_key(key)]
-    _cancel_replacement(state, replacement)
+    cancel_replacement(state, replacement)
     if key in state.active_estimates:
         estimate = state.estimates[format_row_key(replacement.key)]
         if estimate.state in ("refused", "failed", "cancelled"):
@@ -226,7 +222,7 @@ def _settle_estimate(state: LedgerState, key: ConfigurationKey, replacement: Rep
         estimates.store_estimate(state, key, replace(estimate, reason=reason))
 
 
-def _settle_counts(state: LedgerState, key: ConfigurationKey, replacement: Replacement) -> None:
+def _settle_counts(state: ReleasedState, key: ConfigurationKey, replacement: Replacement) -> None:
     status, new_status = require_status(state, key), require_status(state, replacement.key)
     if new_status.is_active and status.is_active:
         return
@@ -236,7 +232,7 @@ def _settle_counts(state: LedgerState, key: ConfigurationKey, replacement: Repla
             _start_replacement(state, replacement)
         return
     del state.replacements[format_row_key(key)]
-    _cancel_replacement(state, replacement)
+    cancel_replacement(state, replacement)
     if new_status.state == "completed":
         _adopt_results(state, status, new_status)
     elif not new_status.is_active:
@@ -246,11 +242,11 @@ def _settle_counts(state: LedgerState, key: ConfigurationKey, replacement: Repla
 
 
 def _adopt_results(
-    state: LedgerState, status: ConfigurationStatus, source: ConfigurationStatus
+    state: ReleasedState, status: ConfigurationStatus, source: ConfigurationStatus
 ) -> None:
     key = status.key
     row_key, source_row_key = format_row_key(key), format_row_key(source.key)
-    sampling.drop_held_batches(state, status)
+    drop_held_batches(state, status)
     del state.audits[row_key]
     plan = state.plans[row_key] = state.plans[source_row_key]
     state.totals[row_key] = state.totals[source_row_key]
@@ -272,4 +268,4 @@ def _adopt_results(
         new_estimate = EstimateStatus(estimate.precision, estimate.state, estimate.reason)
         estimates.store_estimate(state, key, new_estimate)
     has_decoder = plan.decoder_digest in state.blob_references.rows
-    estimates.retain_decoder(state, key, plan.decoder_digest if has_decoder else None)
+    retain_decoder(state, key, plan.decoder_digest if has_decoder else None)

@@ -4,9 +4,6 @@ A configuration has one audit for each worker whose batches it holds, of that wo
 It does not complete, and offers no sums for reuse, before all have passed. An estimate's runs have
 audits in the same way, and no figure covers a worker's run before its audit has passed.
 
-A worker is *verified* in a sweep once a host, or a verified worker, has reproduced one of its
-results there. The scheduler prefers such auditors, since unverified workers may share a fault.
-
 An *audits key* is a configuration's row key, or a `runs_key`.
 """
 
@@ -14,17 +11,11 @@ from itertools import zip_longest
 
 from msgspec.structs import replace
 
-from qpunet.ledger.model import (
-    Attestation,
-    Audit,
-    BatchFormat,
-    ConfigurationKey,
-    ConfigurationStatus,
-    PeerAudit,
-    SharedBatch,
-)
-from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
-from qpunet.spec.estimates import RunResult
+from qpunet.ledger import model
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
+from qpunet.ledger.released.model import Attestation, Audit, PeerAudit, SharedBatch
+from qpunet.ledger.released.state import ReleasedState
+from qpunet.ledger.state import DIGEST_PAGE_SIZE, format_row_key
 
 _MAX_SQUARED_DEVIATION = 25
 """Two counts with a tolerance may differ by 5 standard deviations of independent samples."""
@@ -43,7 +34,7 @@ def _is_equivalent(first: Attestation, second: Attestation) -> bool:
     return first.digest == second.digest and is_close
 
 
-def _store_audit(state: LedgerState, audits_key: str, audit: Audit) -> None:
+def _store_audit(state: ReleasedState, audits_key: str, audit: Audit) -> None:
     assert audit.recorded.worker_id is not None
     state.audits[audits_key] = state.get_audits(audits_key) | {audit.recorded.worker_id: audit}
 
@@ -59,7 +50,7 @@ def _merge_batch_audits(status: ConfigurationStatus, previous: Audit | None, aud
     return replace(audit, next_audit=previous.next_audit)
 
 
-def open_batch_audit(state: LedgerState, status: ConfigurationStatus, audit: Audit) -> None:
+def open_batch_audit(state: ReleasedState, status: ConfigurationStatus, audit: Audit) -> None:
     """Let the latest full batch of a worker stand for all of its unaudited ones.
 
     A challenged batch keeps its own audit. So does a short last one, which may have too few shots
@@ -76,14 +67,16 @@ def open_batch_audit(state: LedgerState, status: ConfigurationStatus, audit: Aud
     _store_audit(state, row_key, merged)
 
 
-def can_extend_prefix(state: LedgerState, status: ConfigurationStatus) -> bool:
+def can_extend_prefix(state: ReleasedState, status: ConfigurationStatus) -> bool:
     """Return whether the open audits let the batch after the prefix of `status` count."""
     audits = state.get_audits(format_row_key(status.key)) if status.max_errors else {}
     lengths = filter(None, (audit.max_prefix_length for audit in audits.values()))
     return all(status.prefix_length < length for length in lengths)
 
 
-def open_run_audit(state: LedgerState, runs_key: str, index: int, attestation: Attestation) -> None:
+def open_run_audit(
+    state: ReleasedState, runs_key: str, index: int, attestation: Attestation
+) -> None:
     """Make the new run `index` the one that stands for all unaudited runs of its worker."""
     previous = state.get_audits(runs_key).get(attestation.worker_id or "")
     run_indices = (*previous.run_indices, index) if previous else (index,)
@@ -93,37 +86,30 @@ def open_run_audit(state: LedgerState, runs_key: str, index: int, attestation: A
     _store_audit(state, runs_key, audit)
 
 
-def close_audit(state: LedgerState, audits_key: str, worker_id: str) -> None:
+def close_audit(state: ReleasedState, audits_key: str, worker_id: str) -> None:
     """Delete the open audit of `worker_id`."""
     audits = state.get_audits(audits_key)
     state.audits[audits_key] = {key: audits[key] for key in audits if key != worker_id} or None
 
 
-def has_audit_passed(audit: Audit, open_audits: dict[str, Audit]) -> bool:
-    """Return whether `audit` has passed. Without `max_prefix_length`, another can replace it."""
-    current = open_audits.get(audit.recorded.worker_id or "")
-    return current is None or (bool(audit.max_prefix_length) and current.index != audit.index)
-
-
-def find_audited_worker(state: LedgerState, audits_key: str, index: int) -> str | None:
+def find_audited_worker(state: ReleasedState, audits_key: str, index: int) -> str | None:
     """Return the worker whose open audit is of the result `index`, if there is one."""
     audits = state.get_audits(audits_key)
     return next((worker_id for worker_id in audits if audits[worker_id].index == index), None)
 
 
-def get_planner_id(state: LedgerState, key: ConfigurationKey) -> str | None:
+def get_planner_id(state: ReleasedState, key: ConfigurationKey) -> str | None:
     """Return the worker that compiled the plan of `key`, if a worker did."""
-    batch_format = state.get_batch_format(key)
-    return batch_format.planner_id if batch_format else None
+    return plan.planner_id if (plan := state.get_plan(key)) else None
 
 
-def has_unaudited_plan(state: LedgerState, key: ConfigurationKey) -> bool:
+def has_unaudited_plan(state: ReleasedState, key: ConfigurationKey) -> bool:
     """Return whether a worker compiled the plan of `key`, which has not completed since."""
     status, plan = state.get_status(key), state.get_plan(key)
     return bool(status and status.state != "completed" and plan and plan.is_from_worker)
 
 
-def list_unaudited_workers(state: LedgerState, status: ConfigurationStatus) -> list[str]:
+def list_unaudited_workers(state: ReleasedState, status: ConfigurationStatus) -> list[str]:
     """Return the workers whose batches or plan have not passed an audit in a configuration."""
     worker_ids = set(state.get_audits(format_row_key(status.key)))
     if status.state != "completed" and (planner_id := get_planner_id(state, status.key)):
@@ -136,16 +122,8 @@ def format_worker_pair(first_id: str, second_id: str) -> str:
     return " ".join(sorted([first_id, second_id]))
 
 
-def _mark_verified(
-    state: LedgerState, sweep_id: str, worker_id: str, auditor_id: str | None
-) -> None:
-    if auditor_id is None or auditor_id in state.verified_workers.get(sweep_id, ()):
-        worker_ids = state.verified_workers.setdefault(sweep_id, {})
-        worker_ids[worker_id] = worker_ids.pop(worker_id, None)
-
-
 def compare_repetition(
-    state: LedgerState, subject: PeerAudit, worker_id: str, repetition: Attestation
+    state: ReleasedState, subject: PeerAudit, worker_id: str, repetition: Attestation
 ) -> list[str]:
     """Apply a repetition of the audited result of `worker_id`, and return the refuted workers.
 
@@ -171,7 +149,6 @@ def compare_repetition(
     has_worker_plan = not subject.runs_key and get_planner_id(state, subject.key)
     can_confirm = repetition.can_confirm and (repetition.is_audit or not has_worker_plan)
     if worker_id not in differing_ids and can_confirm:
-        _mark_verified(state, subject.key.sweep_id, worker_id, auditor_id)
         if audit.next_audit:
             _store_audit(state, audits_key, audit.next_audit)
         else:
@@ -183,11 +160,12 @@ def compare_repetition(
     return differing_ids
 
 
-def find_unaudited_origin(state: LedgerState, batch: SharedBatch) -> Audit | None:
+def find_unaudited_origin(state: ReleasedState, batch: model.SharedBatch) -> Audit | None:
     """Return the audit that a shared batch needs, unless its worker has passed one since.
 
     Any open audit of its source may be the one that verifies a worker's plan.
     """
+    assert isinstance(batch, SharedBatch)
     if batch.origin is None:
         return None
     source, audit = batch.origin
@@ -196,48 +174,42 @@ def find_unaudited_origin(state: LedgerState, batch: SharedBatch) -> Audit | Non
     return audit if is_open else None
 
 
-def get_audited_runs(state: LedgerState, runs_key: str) -> dict[int, RunResult]:
-    """Return the committed runs of `runs_key` that await no audit, by run index."""
-    excluded = {i for audit in state.get_audits(runs_key).values() for i in audit.run_indices}
-    return {i: run for i, run in state.get_estimate_runs(runs_key).items() if i not in excluded}
-
-
-def mark_worker_results(state: LedgerState, results_key: str) -> None:
+def mark_worker_results(state: ReleasedState, results_key: str) -> None:
     """Record that a worker has committed under a reuse key, a row key or a `runs_key`."""
     if state.worker_results.get(results_key) is None:
         state.worker_results[results_key] = ()
 
 
-def _format_worker_keys(batch_format: BatchFormat, index: int, digest: str) -> tuple[str, str]:
+def _format_worker_keys(plan: model.Plan, index: int, digest: str) -> tuple[str, str]:
     """Return the row of a batch in `batch_workers`, and its key there. Copies have the same."""
-    return f"{batch_format.stream_key}/{index // DIGEST_PAGE_SIZE}", f"{index}/{digest[:16]}"
+    return f"{plan.stream_key}/{index // DIGEST_PAGE_SIZE}", f"{index}/{digest[:16]}"
 
 
 def record_batch_worker(
-    state: LedgerState, batch_format: BatchFormat, index: int, digest: str, worker_id: str
+    state: ReleasedState, plan: model.Plan, index: int, digest: str, worker_id: str
 ) -> None:
     """Record that `worker_id` has computed batch `index` with the shot digest `digest`."""
-    page_key, batch_key = _format_worker_keys(batch_format, index, digest)
+    page_key, batch_key = _format_worker_keys(plan, index, digest)
     page = state.batch_workers.get(page_key) or {}
     state.batch_workers[page_key] = page | {batch_key: worker_id}
 
 
-def find_batch_worker(state: LedgerState, key: ConfigurationKey, index: int) -> str | None:
+def find_batch_worker(state: ReleasedState, key: ConfigurationKey, index: int) -> str | None:
     """Return the worker that has computed the recorded batch `index` of `key`, if one is known."""
-    batch_format, digest = state.get_batch_format(key), state.get_recorded_digest(key, index)
-    if batch_format is None or digest is None:
+    plan, digest = state.get_plan(key), state.get_recorded_digest(key, index)
+    if plan is None or digest is None:
         return None
-    page_key, batch_key = _format_worker_keys(batch_format, index, digest)
+    page_key, batch_key = _format_worker_keys(plan, index, digest)
     return (state.batch_workers.get(page_key) or {}).get(batch_key)
 
 
-def register_holder(state: LedgerState, results_key: str, key: ConfigurationKey) -> None:
+def register_holder(state: ReleasedState, results_key: str, key: ConfigurationKey) -> None:
     """List `key`, which ends, under `results_key`, if it may hold a worker's result."""
     if (keys := state.worker_results.get(results_key)) is not None:
         state.worker_results[results_key] = (*keys, key)
 
 
-def register_unaudited(state: LedgerState, status: ConfigurationStatus) -> None:
+def register_unaudited(state: ReleasedState, status: ConfigurationStatus) -> None:
     """List the ended configuration of `status` under each of its unaudited workers."""
     key = status.key
     for worker_id in list_unaudited_workers(state, status):
