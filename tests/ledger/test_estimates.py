@@ -5,10 +5,17 @@ import random
 
 import pytest
 
-from qpunet.ledger.entries import CancelSweep, CommitEstimateRun, EndConfiguration, RequestEstimates
+from qpunet.ledger.entries import (
+    CancelSweep,
+    CommitEstimateRun,
+    EndConfiguration,
+    EndEstimate,
+    RequestEstimates,
+)
 from qpunet.network.compression import compute_digest
 from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.spec.estimates import EstimateInputs, RunResult, decide_estimate
+from qpunet.spec.states import DisputeCause
 from tests.support.ledger_entries import create_batch
 
 
@@ -110,11 +117,28 @@ def test_an_estimate_ends_with_its_failed_configuration(ledger):
 def test_different_runs_and_mixed_versions_are_rejected(ledger):
     key = complete_sampling(ledger, estimate_precision=1.3)
     run_estimate(ledger, key, max_run_count=1)
-    runs_key = ledger.state.get_estimate(key).runs_key
+    published = ledger.state.get_estimate(key)
+    runs_key = published.runs_key
     assert "version" in ledger.apply(CommitEstimateRun(key, "other", 99, create_run(99))).reason
     assert (
         "not reproducible"
         in ledger.apply(CommitEstimateRun(key, runs_key, 0, create_run(1))).reason
     )
     estimate = ledger.state.get_estimate(key)
-    assert (estimate.state, estimate.document_json) == ("failed", "{}")
+    assert (estimate.state, estimate.document_json) == ("failed", published.document_json)
+    assert estimate.dispute is DisputeCause.DUPLICATE_MISMATCH
+
+
+@pytest.mark.parametrize("final_state", ["cancelled", "failed"])
+def test_a_looser_request_keeps_the_published_runs(ledger, final_state):
+    key = complete_sampling(ledger, estimate_precision=1.1)
+    run_estimate(ledger, key, max_run_count=40)
+    is_cancelled = final_state == "cancelled"
+    ledger.apply(CancelSweep(key.sweep_id) if is_cancelled else EndEstimate(key, "failed", "crash"))
+    published = ledger.state.get_estimate(key)
+    assert compute_expected_document(3)["run_count"] < published.run_count
+    assert request_estimate(ledger, key, 3)[1] == "applied"
+    assert ledger.state.get_estimate(key).document_json == published.document_json
+    ledger.apply(build_publication(ledger.state, key))
+    estimate = ledger.state.get_estimate(key)
+    assert (estimate.state, estimate.run_count) == ("completed", published.run_count)

@@ -16,6 +16,7 @@ from qpunet.ledger.entries import (
 from qpunet.ledger.model import ConfigurationKey, hash_token
 from qpunet.network.compression import compute_digest
 from qpunet.spec.batches import Tally, combine_digests
+from qpunet.spec.states import DisputeCause
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 
 
@@ -109,16 +110,19 @@ def test_batch_outside_the_plan_is_rejected(ledger, change):
 
 
 @pytest.mark.parametrize(
-    ("options", "index"), [({}, 3), ({"max_errors": 9}, 3), ({"shots": 100}, 0)]
+    ("options", "index", "expected_state"),
+    [({}, 3, "failed"), ({"max_errors": 9}, 3, "failed"), ({"shots": 100}, 0, "completed")],
 )
-def test_different_shots_fail_a_running_held_or_completed_batch(ledger, options, index):
+def test_different_shots_dispute_a_running_held_or_completed_batch(
+    ledger, options, index, expected_state
+):
     key = ledger.start_configuration(decoder=b"model", **options)
     ledger.apply(create_batch(key, index))
     shot_count = ledger.state.get_totals(key).shot_count
     assert ledger.apply(create_batch(key, index, errors=5)).status == "duplicate"
     assert "not reproducible" in ledger.apply(create_batch(key, index, seed=1)).reason
-    assert "not reproducible" in ledger.state.get_status(key).reason
-    assert ledger.state.get_sweep(key.sweep_id).state_counts == {"failed": 1}
+    assert ledger.state.get_status(key).dispute is DisputeCause.DUPLICATE_MISMATCH
+    assert ledger.state.get_sweep(key.sweep_id).state_counts == {expected_state: 1}
     assert ledger.state.get_totals(key).shot_count == shot_count
     assert ledger.state.blob_references.rows == {}
 

@@ -17,7 +17,7 @@ import shutil
 import sys
 import tarfile
 import tempfile
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import stim
@@ -27,6 +27,7 @@ from qpunet.deployment.administration import back_up_cluster
 from qpunet.ledger.database import Database
 from qpunet.ledger.replica import DATABASE_NAME
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
+from tests.support.workers import RunningWorker
 
 ADMINISTRATOR_TOKEN = "administrator-token-of-the-stored-data-test"
 SAMPLE_KINDS = ("detectors", "observables", "measurements")
@@ -48,8 +49,11 @@ def hash_samples(client, sweep_id):
     }
 
 
-def _run_sweeps(cluster):
-    """Return the expected replies, with one sweep half run and one planned without shots."""
+def _run_sweeps(cluster, workers):
+    """Return the expected replies, with one sweep half run and one planned without shots.
+
+    Only a worker, which joins the `ExitStack` `workers`, runs batches of a third sweep.
+    """
     client = cluster.client
     _, user = cluster.add_user("alice")
     _, revoked_user = cluster.add_user("bob")
@@ -78,9 +82,17 @@ def _run_sweeps(cluster):
     half_run["committed_shots"] = cluster.wait_for_shots(half_run["sweep_id"])["committed_shots"]
     for node in cluster.list_processes(role="decoder"):
         node.suspend()
+    worker_file = cluster.directory.client_file.with_name("worker.toml")
+    worker_file.write_text(client.request("POST", "/v1/worker-files", json={}).json()["content"])
+    worker = workers.enter_context(RunningWorker(worker_file))
+    worker.wait_until_connected(client)
+    on_worker = _submit_sweep(client, "on-worker", shots=8_000_001, batch_size=1 << 15, seed=7)
+    progress = cluster.wait_for_shots(on_worker["sweep_id"])
+    on_worker["committed_shots"] = progress["committed_shots"]
+    kill_processes(worker.list_process_tree())
     planned = _submit_sweep(user, "planned", sweep={"seed": [1, 2]}, estimate={"precision": 2})
     wait_until(lambda: "running" in user.get_progress(planned["sweep_id"])["state_counts"])
-    return expected | {"half_run": half_run, "planned": planned}
+    return expected | {"half_run": half_run, "planned": planned, "on_worker": on_worker}
 
 
 def _submit_sweep(client, idempotency_key, **keys):
@@ -114,11 +126,11 @@ def create_archive(archive_path, directory):
     live.mkdir()
     cluster = RunningCluster(live)
     cluster.directory.token_file.write_text(ADMINISTRATOR_TOKEN)
-    with cluster:
+    with cluster, ExitStack() as workers:
         [agent] = cluster.list_processes(host="host-2", role="agent")
         agent.parent().suspend()  # The watchdog would restart the agent.
         kill_processes(list_process_tree(agent))
-        expected = _run_sweeps(cluster)
+        expected = _run_sweeps(cluster, workers)
         asyncio.run(back_up_cluster(live, stored / "backup"))
         half_run, planned = (
             cluster.client.get_progress(expected[name]["sweep_id"])

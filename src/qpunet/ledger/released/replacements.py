@@ -121,8 +121,8 @@ def _freeze_original(state: ReleasedState, status: ConfigurationStatus, reason: 
         add_blob_references(state, plan.decoder_digest, -1)
     state.plans[format_row_key(key)] = replace(plan, decoder_digest=None)
     if status.state != "cancelled":
-        status = replace(status, state="running", outcome_digest=None)
-        status = replace(status, reason=f"{reason}; all shots are running again")
+        reason += "; all shots are running again, and will replace these counts"
+        status = replace(status, state="running", reason=reason, outcome_digest=None)
     update_status(state, status)
     estimate = state.get_estimate(key)
     if estimate and estimate.state not in ("queued", "cancelled", "failed", "refused"):

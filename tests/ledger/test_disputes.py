@@ -1,0 +1,168 @@
+"""A mismatch flags the results that hold the contradicted batch or run, and changes no count."""
+
+import pytest
+from msgspec.structs import replace
+
+from qpunet.ledger import holders
+from qpunet.ledger.entries import (
+    CancelSweep,
+    CommitEstimateRun,
+    CommitResults,
+    DiscardPlan,
+    DisputeBatch,
+    EndConfiguration,
+    PublishEstimate,
+    RequestEstimates,
+    ReuseBatches,
+    ReuseConfiguration,
+)
+from qpunet.ledger.reuse import renew_reuse_key
+from qpunet.spec.estimates import RunResult
+from qpunet.spec.states import SELF_AUDIT_REASON, DisputeCause
+from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
+
+
+def create_shared_batch(key, index, **options):
+    """Return a batch whose shots do not depend on `key`."""
+    return replace(create_batch(None, index, **options), key=key)
+
+
+def get_counts(ledger, key):
+    status = ledger.state.get_status(key)
+    return status.state, status.committed_shots, ledger.state.get_totals(key).tally.errors
+
+
+def get_disputes(ledger, *keys):
+    return [ledger.state.get_status(key).dispute for key in keys]
+
+
+@pytest.mark.parametrize("cause", [DisputeCause.DUPLICATE_MISMATCH, DisputeCause.REPLAY_MISMATCH])
+@pytest.mark.parametrize("reporter", ["source", "reusing", "cancelled"])
+def test_a_mismatch_disputes_every_holder_of_the_batch(ledger, monkeypatch, cause, reporter):
+    monkeypatch.setattr(holders, "_PAGE_LENGTH", 2)
+    keys = {}
+    shot_counts = {"source": 200, "shorter": 100, "reusing": 200}
+    for name, shots in (
+        shot_counts | dict.fromkeys(["cancelled", "failed", "running"], 900)
+    ).items():
+        keys[name] = ledger.start_configuration(name, b"model", "shared", shots=shots)
+        for index in range(2 if name == "source" else 0):
+            ledger.apply(create_shared_batch(keys[name], index))
+    keys["unrelated"] = ledger.start_configuration("unrelated", shots=900)
+    ledger.apply(create_shared_batch(keys["unrelated"], 1))
+    ledger.apply(CancelSweep(keys["cancelled"].sweep_id))
+    ledger.apply(EndConfiguration(keys["failed"], "failed", "a node has crashed"))
+    ledger.reload()
+    expected = {name: get_counts(ledger, key) for name, key in keys.items()}
+    batch = create_shared_batch(keys[reporter], 1, seed=1, errors=0)
+    entry = DisputeBatch(batch.key, 1, batch.result.shot_digest)
+    for _ in range(2):
+        ledger.apply(entry if cause is DisputeCause.REPLAY_MISMATCH else CommitResults([batch]))
+        ledger.reload()
+    expected["running"] = ("failed", 200, 2)
+    assert {name: get_counts(ledger, key) for name, key in keys.items()} == expected
+    for name, key in keys.items():
+        is_holder = name not in ("shorter", "unrelated")
+        assert get_disputes(ledger, key) == [cause if is_holder else None]
+        assert ledger.state.get_sweep(key.sweep_id).disputed_count == is_holder
+    reason = ledger.state.get_status(keys["failed"]).reason
+    assert reason == f"a node has crashed; {cause.description}"
+    assert not ledger.state.blob_references.rows
+
+
+def test_an_equal_replay_disputes_nothing(ledger):
+    ledger.apply(batch := create_batch(key := ledger.start_configuration(), 0))
+    for index, digest in [(0, batch.result.shot_digest), (1, "of an uncommitted batch")]:
+        assert ledger.apply(DisputeBatch(key, index, digest)).status == "duplicate"
+    assert (get_counts(ledger, key), get_disputes(ledger, key)) == (("running", 100, 1), [None])
+
+
+@pytest.mark.parametrize(("disputed_shots", "other_shots"), [(100, 30), (30, 100), (30, 40)])
+def test_a_replay_disputes_no_batch_of_another_length(ledger, disputed_shots, other_shots):
+    keys = []
+    for shots in (disputed_shots, other_shots):
+        keys.append(ledger.start_configuration(str(shots), shots=shots, reuse_key="shared"))
+        ledger.apply(create_batch(keys[-1], 0, shot_count=shots))
+    ledger.apply(DisputeBatch(keys[0], 0, "another digest"))
+    assert get_disputes(ledger, *keys) == [DisputeCause.REPLAY_MISMATCH, None]
+
+
+def test_a_batch_that_differs_from_a_shared_one_is_computed_again(ledger):
+    source, key = (ledger.start_configuration(x, shots=100, reuse_key="shared") for x in "ab")
+    ledger.apply(create_shared_batch(source, 0, seed=1, errors=0))
+    assert "not reproducible" in ledger.apply(CommitResults([create_shared_batch(key, 0)])).reason
+    ledger.apply(ReuseBatches(key, (0,)))
+    assert get_counts(ledger, key) == ("running", 0, 0)
+    ledger.apply(create_shared_batch(key, 0))
+    assert get_counts(ledger, key) == ("completed", 100, 1)
+    assert get_disputes(ledger, source, key) == [DisputeCause.DUPLICATE_MISMATCH, None]
+
+
+def test_nothing_of_a_disputed_configuration_is_reused_or_estimated(ledger):
+    key = ledger.start_configuration(shots=100, reuse_key="shared", estimate_precision=1.3)
+    ledger.apply(create_shared_batch(key, 0, errors=0))
+    ledger.apply(DisputeBatch(key, 0, "another digest"))
+    assert ledger.state.plan_sources.get("shared") is None
+    request = RequestEstimates(key.sweep_id, [0], 1.1, ledger.state.position.index)
+    assert ledger.apply(request).status == "duplicate"
+    assert ledger.state.get_estimate(key).state == "failed"
+    ledger.apply(sweep := create_sweep("copy", shots=100))
+    assert ledger.apply(ReuseConfiguration(get_key(sweep), key)).status == "duplicate"
+    reuse_key = renew_reuse_key(ledger.state, ledger.state.get_plan(key)).reuse_key
+    rerun = ledger.start_configuration("rerun", shots=100, reuse_key=reuse_key)
+    ledger.apply(create_shared_batch(rerun, 0, seed=1))
+    later = ledger.start_configuration("later", shots=100, reuse_key=reuse_key)
+    assert get_counts(ledger, rerun) == get_counts(ledger, later) == ("completed", 100, 1)
+
+
+def test_a_former_plan_neither_disputes_nor_is_disputed(ledger):
+    source, key = (ledger.start_configuration(name, reuse_key="shared") for name in "ab")
+    ledger.apply(DiscardPlan(key))
+    ledger.apply(create_plan(key, reuse_key="other"))
+    ledger.apply(replace(create_batch(key, 0), discard_count=1))
+    assert (
+        "later plan" in ledger.apply(replace(create_batch(key, 0, seed=1), discard_count=0)).reason
+    )
+    ledger.apply(create_batch(source, 0))
+    ledger.apply(DisputeBatch(source, 0, "another digest"))
+    assert get_disputes(ledger, source, key) == [DisputeCause.REPLAY_MISMATCH, None]
+
+
+def test_a_differing_run_disputes_the_estimates_that_cover_it(ledger):
+    def create_run(key, index, rate=1e-9):
+        return CommitEstimateRun(key, "runs", index, RunResult(rate, 0, 0, 1))
+
+    keys = []
+    for name, state, run_count in [
+        ("a", "completed", 3),
+        ("b", "completed", 1),
+        ("c", "running", 1),
+    ]:
+        key = ledger.start_configuration(name, shots=100, reuse_key="shared", estimate_precision=2)
+        keys.append(key)
+        ledger.apply(create_shared_batch(key, 0))
+        ledger.apply(PublishEstimate(key, 2, "runs", "queued", None, 0, 4, "{}"))
+        ledger.apply(CommitResults([create_run(key, index) for index in range(3)]))
+        ledger.apply(PublishEstimate(key, 2, "runs", state, None, run_count, 4, f'"{name}"'))
+    ledger.apply(CommitResults([create_run(keys[1], 2, rate=0.5)]))
+    ledger.reload()
+    for key in keys:
+        ledger.apply(RequestEstimates(key.sweep_id, [0], 1.1, ledger.state.position.index))
+    estimates = map(ledger.state.get_estimate, keys)
+    assert [(e.state, e.run_count, e.document_json, e.dispute) for e in estimates] == [
+        ("completed", 3, '"a"', DisputeCause.DUPLICATE_MISMATCH),
+        ("running", 1, '"b"', None),
+        ("failed", 1, '"c"', DisputeCause.DUPLICATE_MISMATCH),
+    ]
+    assert list(ledger.state.get_estimate_runs("runs")) == [0, 1]
+    assert get_disputes(ledger, *keys) == [None] * 3
+
+
+@pytest.mark.parametrize("self_audited_index", [0, 1])
+def test_a_self_audit_stays_in_the_reason_wherever_its_batch_counts(ledger, self_audited_index):
+    key = ledger.start_configuration(shots=200, reuse_key="shared")
+    for index in range(2):
+        ledger.apply(replace(create_batch(key, index), is_self_audited=index == self_audited_index))
+    for other in (key, ledger.start_configuration("reusing", shots=200, reuse_key="shared")):
+        status = ledger.state.get_status(other)
+        assert (status.state, status.reason) == ("completed", SELF_AUDIT_REASON)
