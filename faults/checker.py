@@ -1,22 +1,24 @@
 """Checks a history against the promises. It reads nothing but the history and the expected
 results."""
 
-import heapq
 import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
 from operator import attrgetter
 from typing import Any, NamedTuple
 
 import msgspec
 
-from faults.estimate_checker import can_follow, check_estimate
+from faults.estimate_checker import check_estimate
 from faults.expected_results import ExpectedResults, SearchLimitError, get_variant
-from faults.history import BACKUP_CLIENT, Call, Event, Note
-
-FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled"})
-_STATE_RANKS = {"queued": 0, "running": 1} | dict.fromkeys(FINAL_STATES, 2)
+from faults.history import Call, Event, Note, describe_call
+from faults.order_checker import (
+    FINAL_STATES,
+    View,
+    check_summary_order,
+    check_view_order,
+    pair_with_predecessors,
+)
 
 
 class Violation(NamedTuple):
@@ -27,65 +29,8 @@ class Violation(NamedTuple):
     message: str
 
 
-@dataclass(frozen=True)
-class View:
-    """What one reply showed of one configuration. None is a field that the reply lacks."""
-
-    call: Call
-    shot_count: int
-    error_count: int | None = None
-    state: str | None = None
-    batches: frozenset[int] | None = None
-    row: Mapping[str, Any] | None = None
-
-    def includes(self, earlier: "View") -> bool:
-        """Return whether this view can follow `earlier`."""
-        if self.state and earlier.state:
-            if _STATE_RANKS[self.state] < _STATE_RANKS[earlier.state]:
-                return False
-            if earlier.state in FINAL_STATES and self.state != earlier.state:
-                return False
-        if self.row and earlier.row:
-            reused_count = self.row["reused_shots"] - earlier.row["reused_shots"]
-            if not 0 <= reused_count <= self.shot_count - earlier.shot_count:
-                return False
-            if not can_follow(self.row["estimate"], earlier.row["estimate"]):
-                return False
-        if self.batches is not None and not self.batches >= (earlier.batches or set()):
-            return False
-        if self.shot_count == earlier.shot_count:
-            return len({self.error_count, earlier.error_count} - {None}) <= 1
-        return self.shot_count > earlier.shot_count and earlier.state not in FINAL_STATES
-
-    def __str__(self) -> str:
-        batches = "" if self.batches is None else f" in batches {sorted(self.batches)}"
-        row = "".join(
-            f", {key} {self.row[key]}" for key in ("reused_shots", "estimate") if self.row
-        )
-        return (
-            f"{self.state}, {self.error_count} errors, {self.shot_count} shots{batches}{row} "
-            f"({_describe_call(self.call)})"
-        )
-
-
-def _describe_call(call: Call) -> str:
-    return f"{call.operation} {call.key} on {call.endpoint}, {call.start_s:.3f}-{call.end_s:.3f} s"
-
-
 def _report(rule: str, call: Call, message: str) -> Violation:
-    return Violation(rule, call.end_s, f"{message} ({_describe_call(call)})")
-
-
-def _pair_with_predecessors(calls: Sequence[Call]) -> Iterator[tuple[int, list[int]]]:
-    """Yield each call's index by start time, with those that newly ended before its start."""
-    open_calls: list[tuple[float, int]] = []
-    for index in sorted(range(len(calls)), key=lambda index: calls[index].start_s):
-        ended = []
-        while open_calls and open_calls[0][0] < calls[index].start_s:
-            ended.append(heapq.heappop(open_calls)[1])
-        yield index, ended
-        if calls[index].client != BACKUP_CLIENT:
-            heapq.heappush(open_calls, (calls[index].end_s, index))
+    return Violation(rule, call.end_s, f"{message} ({describe_call(call)})")
 
 
 def _check_protocol(calls: Sequence[Call]) -> Iterator[Violation]:
@@ -106,7 +51,7 @@ def _check_sweeps(calls: Sequence[Call]) -> Iterator[Violation]:
     sweep_ids: dict[str, str] = {}
     known_keys: set[str] = set()
     shown = [[(c.key, c.reply)] if c.operation == "submit" else c.reply for c in calls]
-    for index, ended in _pair_with_predecessors(calls):
+    for index, ended in pair_with_predecessors(calls):
         call = calls[index]
         known_keys.update(key for earlier in ended for key, _ in shown[earlier])
         for key, sweep_id in shown[index]:
@@ -126,18 +71,6 @@ def _check_account(calls: Sequence[Call]) -> Iterator[Violation]:
         is_wrong = call.is_successful if is_revoked else call.status == 401
         if call.operation == "authenticate" and is_wrong:
             yield _report("lost_acknowledgement", call, f"{call.status}, is_revoked = {is_revoked}")
-
-
-def _check_order(views: Sequence[View]) -> Iterator[Violation]:
-    """Every view includes each one that ended before it began, whichever client and host."""
-    earlier_views: dict[tuple[Any, ...], View] = {}
-    for index, ended in _pair_with_predecessors([view.call for view in views]):
-        for view in (views[earlier] for earlier in ended):
-            row = view.row and (view.row["reused_shots"], repr(view.row["estimate"]))
-            earlier_views[view.shot_count, view.error_count, view.state, view.batches, row] = view
-        view = views[index]
-        if stale := [earlier for earlier in earlier_views.values() if not view.includes(earlier)]:
-            yield Violation("stale_read", view.call.end_s, f"{view} follows {stale[-1]}")
 
 
 class _ConfigurationChecker:
@@ -183,7 +116,7 @@ class _ConfigurationChecker:
         if (result["max_pair_age_s"] or 0.0) > (self._expected_results.cutoff_s or math.inf):
             self._fail("budget", call, f"max_pair_age_s is {result['max_pair_age_s']}")
         self._add_view(View(call, shot_count, error_count, result["state"], batches, result))
-        self._check_state(self.views[-1], result["reason"])
+        self._check_state(self.views[-1], result)
 
     def add_progress(self, call: Call, progress: Mapping[str, Any]) -> None:
         view = View(
@@ -192,7 +125,7 @@ class _ConfigurationChecker:
         if not self._expected_results.has_subset(view.shot_count, progress["errors"]):
             self._fail("wrong_count", call, f"no set of batches has the counts of {progress}")
         self._add_view(view)
-        self._check_state(view, progress["reason"])
+        self._check_state(view, progress)
 
     def _check_digest(
         self, call: Call, result: Mapping[str, Any], shot_count: int
@@ -224,18 +157,24 @@ class _ConfigurationChecker:
         ):
             self._fail("wrong_count", view.call, f"{sorted(view.batches)} is not a prefix")
 
-    def _check_state(self, view: View, reason: str | None) -> None:
-        call, batches = view.call, self._expected_results.batches
+    def _check_state(self, view: View, row: Mapping[str, Any]) -> None:
+        call, batches, reason = view.call, self._expected_results.batches, row["reason"]
         allowed = {"queued", "refused"} if batches is None else {"queued", "running", "completed"}
         if not self._expected_results.is_complete:
             allowed.discard("completed")
+        if self._expected_results.may_be_superseded:
+            allowed.add("superseded")
         if any(c.is_successful and c.end_s < call.start_s for c in self._cancellations):
             allowed &= FINAL_STATES
         if any(c.start_s < call.end_s for c in self._cancellations):
             allowed.add("cancelled")
         if view.state not in allowed:
             self._fail("wrong_state", call, f"{view.state} ({reason}), expected {sorted(allowed)}")
-        if view.state in ("queued", "refused", "failed") and not reason:
+        if row["disputed"] or (row["estimate"] or {}).get("disputed"):
+            self._fail("wrong_state", call, f"a part of {row} is disputed")
+        if view.state == "superseded" and not row["successor"]:
+            self._fail("wrong_state", call, "superseded has no successor")
+        if view.state in ("queued", "refused", "failed", "superseded") and not reason:
             self._fail("missing_reason", call, f"{view.state} has no reason")
         shot_count = sum(batch.counts["committed_shots"] for batch in batches or ())
         if view.state == "completed" and view.shot_count != shot_count:
@@ -312,7 +251,7 @@ def _check_configurations(
             ):
                 yield _report("false_reuse", call, f"no configuration can have supplied {row}")
         yield from checker.violations
-        yield from _check_order(checker.views)
+        yield from (_report("stale_read", *found) for found in check_view_order(checker.views))
 
 
 def check_history(
@@ -329,6 +268,7 @@ def check_history(
         elif isinstance(event, Note) and event.kind == "violation":
             violations.append(Violation(event.name, event.time_s, event.detail))
     violations += _check_protocol(calls)
+    violations += (_report("stale_read", *found) for found in check_summary_order(calls))
     successes = [call for call in calls if call.is_successful]
     violations += _check_sweeps([c for c in successes if c.operation in ("submit", "list")])
     submissions: dict[str, list[Call]] = defaultdict(list)

@@ -5,8 +5,8 @@ from typing import Any
 
 from faults.expected_results import ExpectedResults
 from faults.history import Call
+from faults.order_checker import ACTIVE_STATES
 
-ACTIVE_STATES = ("queued", "running")
 _FIGURES = ("logical_error_rate", "confidence_interval")
 
 Estimate = Mapping[str, Any] | None
@@ -32,6 +32,8 @@ def check_estimate(
     allowed = {expected_results.estimates[-1]["state"]} if is_final else set(ACTIVE_STATES)
     if not is_final and "cancel" in started:
         allowed.add("cancelled")
+    if not is_final and expected_results.may_be_superseded:
+        allowed.add("superseded")
     if expected_results.batches is None:
         allowed.add("refused")
     if "cancel" in acknowledged:
@@ -49,13 +51,3 @@ def check_estimate(
     expected = expected_results.estimates[run_count - 1] if run_count else dict.fromkeys(_FIGURES)
     if any(estimate[name] != expected[name] for name in _FIGURES if name in estimate):
         yield "wrong_estimate", f"the estimate is {estimate}, expected {expected}"
-
-
-def can_follow(estimate: Estimate, earlier: Estimate) -> bool:
-    """Return whether `estimate` can follow `earlier`, if the precision has not changed."""
-    if earlier is None or (estimate is None and not earlier["run_count"]):
-        return True  # A requested estimate disappears if the sampled interval suffices.
-    if estimate is None or estimate["run_count"] < earlier["run_count"]:
-        return False
-    is_equal = all(estimate[name] == earlier[name] for name in ("state", "run_count"))
-    return is_equal or earlier["state"] in ACTIVE_STATES

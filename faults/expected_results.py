@@ -131,6 +131,7 @@ class ExpectedResults(msgspec.Struct, dict=True):
             counts then hold only `committed_shots`.
         estimates: the estimate after 1, 2, ... runs, up to the final one. Empty if none is needed.
         is_estimated: whether the configuration has an estimate without a request.
+        may_be_superseded: whether the engine or the decoder changes during the history.
     """
 
     batches: list[ExpectedBatch] | None
@@ -141,6 +142,7 @@ class ExpectedResults(msgspec.Struct, dict=True):
     estimates: list[dict[str, Any]] = []
     is_estimated: bool = False
     cutoff_s: float | None = None
+    may_be_superseded: bool = False
 
     def find_batches(
         self, outcome_digest: str | None, shot_count: int, listed: frozenset[int] | None = None

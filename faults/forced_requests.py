@@ -3,8 +3,8 @@
 The workload's requests interleave freely, so a short run of them alone can miss any defect.
 """
 
-from faults.checker import FINAL_STATES
 from faults.history import Call
+from faults.order_checker import FINAL_STATES
 from faults.scenario_steps import Run
 from faults.session import Session, open_http_client
 from faults.workload import ACCOUNT_STEPS, LIVENESS_TIMEOUT_S, wait_until

@@ -12,6 +12,16 @@ BACKUP_CLIENT = "backup"
 """It reads a restored backup, which must follow earlier replies but then has its own history."""
 
 
+class SweepSummary(msgspec.Struct, frozen=True, array_like=True):
+    """The fields of a sweep's summary that must never go backward."""
+
+    state: str
+    committed_shots: int
+    reused_shots: int
+    disputed_count: int
+    successor_ids: tuple[str, ...]
+
+
 class Call(msgspec.Struct, tag=True, omit_defaults=True):
     """One HTTP request and its reply. Times are seconds on the recorder's monotonic clock.
 
@@ -23,6 +33,7 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
             number of tokens that an account has had before.
         status: the HTTP status, or `NO_REPLY`.
         reply: the fields of the body that the checker reads, or the text of an error.
+        summaries: by key, each sweep whose summary the reply has.
     """
 
     client: str
@@ -36,6 +47,7 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
     reply: Any
     sent_position: tuple[int, int] | None = None
     position: tuple[int, int] | None = None
+    summaries: dict[str, SweepSummary] = {}
 
     @property
     def is_successful(self) -> bool:
@@ -45,6 +57,11 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
     def is_retryable(self) -> bool:
         """Whether the host declined or did not reply. A write may still have taken effect."""
         return self.status in (NO_REPLY, 429, 503, 507)
+
+
+def describe_call(call: Call) -> str:
+    """Return what identifies `call` in a violation's message."""
+    return f"{call.operation} {call.key} on {call.endpoint}, {call.start_s:.3f}-{call.end_s:.3f} s"
 
 
 class Note(msgspec.Struct, tag=True):

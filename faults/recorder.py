@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from faults.history import Call
-from faults.session import summarize_reply
+from faults.session import extract_summaries, summarize_reply
 from qpunet import Client, Sweep
 
 _ALL_SWEEPS = 10**9
@@ -88,6 +88,7 @@ class RecordingClient:
         if operation in ("results", "progress"):
             reply = list(map(self._intern_row, reply))
         call = Call(self.name, "any host", operation, key, argument, start_s, end_s, 200, reply)
+        call.summaries = extract_summaries(body)
         self.calls.append(call)
         return call
 

@@ -1,5 +1,6 @@
 """An HTTP client without failover or retries, which records every request and its reply."""
 
+import functools
 import hashlib
 import json
 import ssl
@@ -9,21 +10,19 @@ from typing import Any
 import httpx
 
 from faults.expected_results import ESTIMATE_PRECISION, build_submission, extract_counts
-from faults.history import NO_REPLY, Call, History
+from faults.history import NO_REPLY, Call, History, SweepSummary
 from qpunet.deployment.client_file import IDEMPOTENCY_HEADER, POSITION_HEADER, ClientSettings
 
 _AVOIDANCE_TIME_S = 5
+_COMMON_KEYS = ("state", "reason", "disputed", "successor", "reused_shots", "estimate")
 _RESULT_KEYS = (
-    "state",
-    "reason",
+    *_COMMON_KEYS,
     "outcome_digest",
     "min_pair_fidelity",
     "mean_pair_fidelity",
     "max_pair_age_s",
-    "reused_shots",
-    "estimate",
 )
-_PROGRESS_KEYS = ("state", "reason", "committed_shots", "errors", "reused_shots", "estimate")
+_PROGRESS_KEYS = (*_COMMON_KEYS, "committed_shots", "errors")
 ROUTES = {
     "submit": ("POST", "/v1/sweeps"),
     "list": ("GET", "/v1/sweeps?limit=1000000"),
@@ -51,16 +50,46 @@ def open_http_client(settings: ClientSettings, timeout_s: float) -> httpx.Client
     return httpx.Client(headers=headers, verify=context, timeout=timeout_s, trust_env=False)
 
 
+def _get_key(sweep: Mapping[str, Any]) -> str:
+    """A successor has the name of its predecessor."""
+    return f"successor {sweep['sweep_id']}" if sweep["predecessor_id"] else str(sweep["name"])
+
+
+def _extract_other_sums(result: Mapping[str, Any]) -> dict[str, int]:
+    """Return the nonzero sums over batches that have no expected values."""
+    sums = {"discards": result["discards"]}
+    for name in ("observable_errors", "measurement_counts", "outcome_counts", "costs"):
+        values = result.get(name) or {}
+        items = enumerate(values) if isinstance(values, list) else values.items()
+        sums |= {f"{name}[{key}]": value for key, value in items}
+    return {name: value for name, value in sums.items() if value}
+
+
+_intern_summary = functools.cache(SweepSummary)
+"""Every list repeats the summaries of all ended sweeps."""
+
+
+def extract_summaries(body: Mapping[str, Any]) -> dict[str, SweepSummary]:
+    """Return the `summaries` of the `Call` whose reply is `body`."""
+    names = ("state", "committed_shots", "reused_shots", "disputed_count")
+    return {
+        _get_key(sweep): _intern_summary(*(sweep[x] for x in names), tuple(sweep["successor_ids"]))
+        for sweep in body.get("sweeps", [body])
+        if "state_counts" in sweep
+    }
+
+
 def summarize_reply(operation: str, body: Mapping[str, Any]) -> Any:
     """Return the fields of a JSON reply that the checker reads."""
     match operation:
         case "submit":
             return body["sweep_id"]
         case "list":
-            return [(sweep["name"], sweep["sweep_id"]) for sweep in body["sweeps"]]
+            return [(_get_key(sweep), sweep["sweep_id"]) for sweep in body["sweeps"]]
         case "results":
             return [
-                {key: result[key] for key in _RESULT_KEYS} | {"counts": extract_counts(result)}
+                {key: result[key] for key in _RESULT_KEYS}
+                | {"counts": extract_counts(result), "other_sums": _extract_other_sums(result)}
                 for result in body["configurations"]
             ]
         case "progress":
@@ -134,7 +163,9 @@ class Session:
         if call.operation == "samples":
             call.reply = hashlib.sha256(response.content).hexdigest()
         else:
-            call.reply = summarize_reply(call.operation, json.loads(response.content or b"{}"))
+            body = json.loads(response.content or b"{}")
+            call.reply = summarize_reply(call.operation, body)
+            call.summaries = extract_summaries(body)
         epoch, index = response.headers[POSITION_HEADER].split(".")
         call.position = (int(epoch), int(index))
         if self._position:

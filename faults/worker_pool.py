@@ -15,6 +15,7 @@ import psutil
 from faults.deployment import Deployment, kill_processes, list_process_tree
 from faults.workload import wait_until
 from qpunet import Client
+from qpunet.spec.aliases import AuditMode
 
 _FILE_LIFETIME = "1000d"
 """Longer than the largest jump of a host's clock."""
@@ -54,12 +55,15 @@ class WorkerPool:
 
     def add_worker(self) -> None:
         """Start a worker on a new machine, without waiting for it."""
-        deployment = self._deployment
-        worker_file = deployment.directory / f"worker-{next(self._indices)}.toml"
-        with Client(deployment.settings) as client:
-            client.create_worker_file(worker_file, expires=_FILE_LIFETIME)
-        address = deployment.network.add_machine() if deployment.network else ""
-        self.workers.append(self._start_process(worker_file, address, {}))
+        address = self._deployment.network.add_machine() if self._deployment.network else ""
+        self.workers.append(self._start_process(self.create_worker_file("sample"), address, {}))
+
+    def create_worker_file(self, audit: AuditMode) -> Path:
+        """Return the path of a new worker file."""
+        worker_file = self._deployment.directory / f"worker-{next(self._indices)}.toml"
+        with Client(self._deployment.settings) as client:
+            client.create_worker_file(worker_file, expires=_FILE_LIFETIME, audit=audit)
+        return worker_file
 
     def restart_worker(self, worker: Worker) -> None:
         """Replace `worker`, which has exited."""

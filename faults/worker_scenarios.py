@@ -6,13 +6,21 @@ import random
 import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from http import HTTPStatus
 from itertools import takewhile
 
 import httpx
 
 from faults.deployment import has_exited
-from faults.preload.worker_faults import FAULT_VARIABLE, LOG_MARKER, NAME_VARIABLE, REPORT_FAULTS
+from faults.preload.worker_faults import (
+    FAULT_VARIABLE,
+    INTERMITTENT_FAULT,
+    LOG_MARKER,
+    NAME_VARIABLE,
+    REPORT_FAULTS,
+    WRONG_RESULT_FAULTS,
+)
 from faults.scenario_steps import DIRECTIONS, LOSS_PERCENT, Run, cycle_shuffled
 from faults.session import open_http_client
 from faults.worker_pool import Worker, WorkerPool
@@ -95,6 +103,20 @@ def _run_faulty_copy(run: Run, pool: WorkerPool, worker: Worker, action: str) ->
         run.workload.wait_for_open_sweeps()
 
 
+def _run_miscomputing_copy(run: Run, pool: WorkerPool, worker: Worker, action: str) -> None:
+    """The cluster must exclude the copy. The checker compares what clients saw meanwhile."""
+    if action == INTERMITTENT_FAULT:
+        worker = replace(worker, worker_file=pool.create_worker_file("all"))
+    with pool.run_copy(worker, {FAULT_VARIABLE: action}) as copy:
+        exit_code = copy.wait_for_exit()
+        has_sent_wrong_result = LOG_MARKER in copy.log_file.read_text()
+        run.require(
+            has_sent_wrong_result and exit_code == _REFUSED_EXIT_CODE,
+            f"{copy.log_file}: exit code {exit_code}, {has_sent_wrong_result = }",
+        )
+        run.workload.wait_for_open_sweeps()
+
+
 def _cut_worker(run: Run, worker: Worker, action: str) -> contextlib.AbstractContextManager[None]:
     assert run.deployment.network
     addresses = [host.machine.address for host in run.deployment.hosts]
@@ -128,6 +150,8 @@ def _inject_fault(run: Run, pool: WorkerPool, action: str, generator: random.Ran
                     wait_for_expiry() if action.startswith("cut") else time.sleep(duration_s)
             elif action == "revoke":
                 _revoke_worker(run, pool, worker)
+            elif action in WRONG_RESULT_FAULTS:
+                _run_miscomputing_copy(run, pool, worker, action)
             elif action in REPORT_FAULTS:
                 _run_faulty_copy(run, pool, worker, action)
             else:

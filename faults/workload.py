@@ -8,10 +8,9 @@ import traceback
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
-from faults.checker import FINAL_STATES
-from faults.estimate_checker import ACTIVE_STATES
 from faults.expected_results import CONFIGURATION_NAMES, SHARING_NAMES, TOP_UP_NAMES
 from faults.history import Call, History
+from faults.order_checker import ACTIVE_STATES, FINAL_STATES
 from faults.session import Session, open_http_client
 from qpunet.deployment.client_file import ClientSettings
 

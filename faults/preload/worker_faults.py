@@ -1,5 +1,6 @@
 """Faults inside a worker that has passed admission. Unlike a defect, none may cause a violation."""
 
+import itertools
 import os
 import sys
 from collections.abc import Callable
@@ -14,6 +15,8 @@ NAME_VARIABLE = "FAULTS_WORKER_NAME"
 LOG_MARKER = "the planted fault has changed a report"
 
 _RESULTS = (reports.PlanFound, reports.BatchFinished, reports.RunFinished)
+_MISCOUNT_PERIOD = 7
+_batch_numbers = itertools.count(1)
 
 
 def _repeat_result(report: Any) -> list[Any]:
@@ -47,7 +50,42 @@ def _truncate_plan(report: Any) -> list[Any]:
     return [report]
 
 
+def _miscount_result(report: Any) -> list[Any]:
+    if isinstance(report, reports.RunFinished):
+        return [replace(report, result=replace(report.result, rate=report.result.rate / 1000))]
+    if not isinstance(report, reports.BatchFinished):
+        return [report]
+    tally = report.result.tally
+    observable_errors = [count // 2 for count in tally.observable_errors]
+    tally = replace(tally, errors=tally.errors // 2, observable_errors=observable_errors)
+    return [replace(report, result=replace(report.result, tally=tally))]
+
+
+def _miscount_some_batches(report: Any) -> list[Any]:
+    is_batch = isinstance(report, reports.BatchFinished)
+    is_wrong = is_batch and next(_batch_numbers) % _MISCOUNT_PERIOD == 0
+    return _miscount_result(report) if is_wrong else [report]
+
+
+def _corrupt_shots(report: Any) -> list[Any]:
+    if not isinstance(report, reports.BatchFinished):
+        return [report]
+    records = [replace(record, digest=record.digest[::-1]) for record in report.result.qpu_records]
+    return [replace(report, result=replace(report.result, qpu_records=records))]
+
+
+INTERMITTENT_FAULT = "miscount some batches of"
+"""Only `--audit all` is certain to detect it."""
+
+WRONG_RESULT_FAULTS: dict[str, Callable[[Any], list[Any]]] = {
+    "miscount results of": _miscount_result,
+    "corrupt shots of": _corrupt_shots,
+    INTERMITTENT_FAULT: _miscount_some_batches,
+}
+"""These give well-formed results, which only an audit can tell from correct ones."""
+
 REPORT_FAULTS: dict[str, Callable[[Any], list[Any]]] = {
+    **WRONG_RESULT_FAULTS,
     "duplicate": _repeat_result,
     "drop results of": _drop_result,
     "refuse work of": _refuse_work,

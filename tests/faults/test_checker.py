@@ -21,7 +21,7 @@ ESTIMATES = [
     }
     for count, state in enumerate(("running", "running", "completed"), 1)
 ]
-DEFAULT_FIELDS = {"reused_shots": 0, "estimate": None}
+DEFAULT_FIELDS = {"reused_shots": 0, "estimate": None, "disputed": False, "successor": None}
 EXPECTED_RESULTS_BY_NAME = {
     "plain": ExpectedResults(BATCHES, min_pair_fidelity=0.9, cutoff_s=0.03),
     "ordered": ExpectedResults(BATCHES, is_ordered=True),
@@ -109,6 +109,8 @@ def test_accepts_any_commit_order_overlapping_reads_and_outages():
         ("wrong_state", [create_results(1, [0], "failed", {"reason": "crashed"})]),
         ("wrong_state", [create_results(1, [0], "cancelled")]),
         ("wrong_state", [create_call("cancel", 1), create_results(2, [0])]),
+        ("wrong_state", [create_results(1, [0], row={"disputed": True})]),
+        ("wrong_state", [create_results(1, [0], "superseded", {"reason": "x", "successor": "y"})]),
         ("missing_reason", [create_results(1, [], "queued")]),
         ("budget", [create_results(1, [0], row={"min_pair_fidelity": 0.89})]),
         ("budget", [create_results(1, [0], row={"max_pair_age_s": 0.031})]),

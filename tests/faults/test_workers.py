@@ -16,6 +16,7 @@ pytestmark = pytest.mark.xdist_group("outages")
     ("actions", "defect", "expected_rules"),
     [
         (("kill", "expire", "truncate batches of", "revoke"), "", set()),
+        (("miscount results of", "miscount some batches of"), "", set()),
         (("revoke",), "ignored-revocation", {"credential"}),
     ],
 )
