@@ -1,4 +1,4 @@
-"""A replay holds the frames and samples of only a range of shots, since a batch may span machines."""
+"""A replay holds the frames and samples of only a range of shots."""
 
 import json
 import shutil

@@ -11,6 +11,7 @@ from typing import Any
 
 from qpunet.analysis.identity import Result, get_engine_version, identify_plan
 from qpunet.analysis.keys import DIGEST_KEYS, ENGINE_KEY, VARIANT_KEY
+from qpunet.analysis.results import flag_refuted_results
 from qpunet.analysis.rounding import create_value_unifier
 from qpunet.analysis.rows import (
     LABEL_SEPARATOR,
@@ -27,7 +28,7 @@ from qpunet.spec.aliases import Document
 from qpunet.spec.batches import Tally, combine_digests
 from qpunet.spec.estimates import CONFLICT
 from qpunet.spec.results import build_accuracy, build_sweep_results
-from qpunet.spec.states import FINAL_STATES, has_refuted_counts
+from qpunet.spec.states import FINAL_STATES
 
 _BATCH_SIZE_KEYS = ("batch_size", "stream_batch_size")
 _ESTIMATE_FIGURE_KEYS = tuple(
@@ -160,8 +161,9 @@ def _pool_states(runs: Sequence[Result], is_active: bool) -> Document:
     """Return the `state` and `reason` of the pool of `runs`. A failure is never hidden."""
     states = {run["state"] for run in runs} | ({"running"} if is_active else set())
     reasons = (f"seed {r['parameters']['seed']}: {r['reason']}" for r in runs if r["reason"])
+    incomplete_states = ("failed", "running", "cancelled", "superseded")
     return {
-        "state": next((s for s in ("failed", "running", "cancelled") if s in states), max(states)),
+        "state": next((s for s in incomplete_states if s in states), max(states)),
         "reason": ("; ".join(reasons) or None) if len(runs) > 1 else runs[0]["reason"],
     }
 
@@ -186,8 +188,8 @@ def _choose_estimate(runs: Sequence[Result], merged: Result) -> Document | None:
 
 
 def _merge_runs(runs: Sequence[Result], labels: Iterable[str]) -> Document:
-    """Pool the longest unrefuted run of each stream, and keep one estimate and every label."""
-    runs = [run for run in runs if not has_refuted_counts(run["reason"])] or runs
+    """Pool the longest undisputed run of each stream, and keep one estimate and every label."""
+    runs = [run for run in runs if not run.get("disputed")] or runs
     by_progress = sorted(runs, key=_measure_progress)
     longest = {_identify_stream(run): run for run in by_progress}
     counted = _list_independent_runs(longest)
@@ -286,6 +288,7 @@ def merge_results(documents: Sequence[Mapping[str, Any]], name: str | None = Non
             raise InvalidInputError(
                 f"merge got a {type(document).__name__}: expected one Results for each argument"
             )
+    documents = [*map(flag_refuted_results, documents)]
     runs = (
         {
             "source": {"sweep_id": document["sweep_id"], "index": result["index"]},

@@ -87,6 +87,8 @@ def _describe_progress(progress: Mapping[str, Any]) -> str:
     text = f"{progress['committed_shots']:,} shots committed"
     if decoded_count := progress.get("uncommitted_shots"):
         text += f", {decoded_count:,} more decoded"
+    if held_count := progress.get("held_shots"):
+        text += f", {held_count:,} awaiting an audit"
     text += f"; {', '.join(counts)}"
     if seconds := progress.get("remaining_seconds"):
         text += f"; about {datetime.timedelta(seconds=math.ceil(min(seconds, 1e10)))} left"

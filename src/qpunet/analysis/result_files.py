@@ -20,7 +20,7 @@ _Quantity = Annotated[float, msgspec.Meta(ge=0)]
 _Limit = _Quantity | Literal["inf"]
 _Rate = Annotated[float, msgspec.Meta(ge=0, le=1)]
 _Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]+$")]
-_State = Literal["queued", "running", "completed", "refused", "failed", "cancelled"]
+_State = Literal["queued", "running", "completed", "refused", "failed", "cancelled", "superseded"]
 
 _PARAMETER_TYPES: dict[str, Any] = {
     **{key: type(value) for key, value in DEFAULT_PARAMETERS.items() if value is not None},
@@ -61,6 +61,7 @@ _ADDED_PARAMETERS = {
 
 class _Rates(TypedDict):
     reason: str | None
+    disputed: NotRequired[bool]
     logical_error_rate: _Rate | None
     confidence_interval: tuple[_Rate, _Rate] | None
     logical_error_rate_per_round: _Rate | None

@@ -15,12 +15,30 @@ if TYPE_CHECKING:
     import pandas as pd
     import sinter
 
+_REFUTED_REASONS = (
+    "another machine has refuted a worker's batch",
+    "a host cannot use a worker's plan",
+)
+
+
+def _flag_refuted_result(result: dict[str, Any]) -> dict[str, Any]:
+    if "disputed" in result or not any(x in (result["reason"] or "") for x in _REFUTED_REASONS):
+        return result
+    if runs := result.get("pooled_from"):
+        result = result | {"pooled_from": [*map(_flag_refuted_result, runs)]}
+    return result | {"disputed": True}
+
+
+def flag_refuted_results(document: Mapping[str, Any]) -> dict[str, Any]:
+    """Return `document`, with `disputed` set where release 0.4 said so only in a `reason`."""
+    return {**document, "configurations": [*map(_flag_refuted_result, document["configurations"])]}
+
 
 class Results(Mapping[str, Any]):
     """The results document of a sweep, partial or final. It reads as the JSON does."""
 
     def __init__(self, document: Mapping[str, Any]) -> None:
-        self._document = dict(document)
+        self._document = flag_refuted_results(document)
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str]) -> Self:
@@ -61,7 +79,7 @@ class Results(Mapping[str, Any]):
 
     @property
     def state(self) -> str:
-        """queued, running, completed, refused, failed or cancelled."""
+        """queued, running, completed, refused, failed, cancelled or superseded."""
         return str(self["state"])
 
     @property

@@ -18,7 +18,6 @@ from qpunet.analysis.identity import (
 from qpunet.spec.aliases import Document
 from qpunet.spec.estimates import find_count_conflict
 from qpunet.spec.rates import compute_confidence_interval
-from qpunet.spec.states import has_refuted_counts
 
 COST_METRICS = ("ebits_per_shot", "mean_duration_s")
 LABEL_SEPARATOR = " | "
@@ -123,8 +122,10 @@ def read_rate(figures: Result | None, suffix: str = "") -> Point | None:
 
 
 def get_own_estimate(result: Result) -> Document | None:
-    """Return the estimate that the engine and the plan of `result` computed, if there is one."""
+    """Return the estimate that the plan of `result` computed, unless it is disputed."""
     estimate: Document | None = result.get("estimate")
+    if estimate and estimate.get("disputed"):
+        return None
     if estimate and estimate.get("has_other_plan"):
         return estimate.get("own_plan_estimate")
     return estimate
@@ -137,7 +138,7 @@ def find_estimate_conflict(result: Result, estimated: Point) -> str | None:
 
 
 def _read_points(result: Result) -> dict[str, Point]:
-    if has_refuted_counts(result["reason"]):
+    if result.get("disputed"):
         return {}
     sampled, estimated = read_rate(result), read_rate(get_own_estimate(result))
     if estimated and find_estimate_conflict(result, estimated):

@@ -11,7 +11,6 @@ import sinter
 from qpunet.analysis.identity import Result, get_engine_version
 from qpunet.analysis.keys import ENGINE_KEY
 from qpunet.analysis.rows import count_impossible_shots
-from qpunet.spec.states import has_refuted_counts
 
 _MAX_OUTCOME_COUNT = 1024
 _MAX_FIELD_LENGTH = 131_072
@@ -90,8 +89,8 @@ def build_task_stats(results: Mapping[str, Any]) -> list[sinter.TaskStats]:
     progress = [(result["committed_shots"], result["outcome_digest"]) for result in configurations]
     snapshot_digest = _hash_json([results["sweep_id"], results["name"], progress])
     rows: dict[str, sinter.TaskStats] = {}
-    unrefuted = (result for result in configurations if not has_refuted_counts(result["reason"]))
-    for row in (_build_row(result, snapshot_digest) for result in unrefuted):
+    undisputed = (result for result in configurations if not result.get("disputed"))
+    for row in (_build_row(result, snapshot_digest) for result in undisputed):
         rows[row.strong_id] = max(rows.get(row.strong_id, row), row, key=lambda stats: stats.shots)
     return list(rows.values())
 

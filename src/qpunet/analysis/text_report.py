@@ -17,7 +17,11 @@ from qpunet.analysis.tables import build_rankings, list_notes
 
 def _describe_origin(results: Mapping[str, Any]) -> str:
     if results["sweep_id"]:
-        return f"{results['state']} (sweep {results['sweep_id']})"
+        sweeps = [f"sweep {results['sweep_id']}"]
+        sweeps += [f"continued as sweep {x}" for x in results.get("successor_ids", ())]
+        if predecessor_id := results.get("predecessor_id"):
+            sweeps.append(f"the successor of sweep {predecessor_id}")
+        return f"{results['state']} ({', '.join(sweeps)})"
     return f"{results['state']} (merged)" if "merged_from" in results else "plans"
 
 

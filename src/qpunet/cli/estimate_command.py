@@ -34,9 +34,9 @@ def _find_sweep(source: str) -> tuple[str, contextlib.AbstractContextManager[qpu
     return sweep_id, connect_or_start(directory, {}) if directory.is_dir() else qpunet.Client()
 
 
-def _update_directory(directory: Path, results: qpunet.Results) -> None:
+def _update_directory(directory: Path, sweep_id: str, results: qpunet.Results) -> None:
     with lock_output(directory):
-        if qpunet.Results.from_file(directory).sweep_id == results.sweep_id:
+        if qpunet.Results.from_file(directory).sweep_id == sweep_id:
             results.write_files(directory)
             print_message(f"Updated results.json, results.csv and report.html in {directory}")
         else:
@@ -63,8 +63,10 @@ def estimate_sweep(
             results = client.wait_for_results(sweep_id, show_progress=True)
         else:
             results = client.get_results(sweep_id)
-    if Path(source).is_dir():
-        _update_directory(Path(source), results)
+    if not wait and results.get("successor_ids"):
+        print_message(f"Sweep {sweep_id} continues as {' and '.join(results['successor_ids'])}")
+    elif Path(source).is_dir():
+        _update_directory(Path(source), sweep_id, results)
     elif source != sweep_id:
         print_message(f"{source} is unchanged: estimate updates only a directory")
     print_results(results, output_format)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import enum
 import json
 import sys
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
 
@@ -91,13 +91,14 @@ def print_results(
 
 
 def exit_with_verdict(
-    configurations: Iterable[Mapping[str, Any]], failure_states: Iterable[str] = ("failed",)
+    configurations: Iterable[Mapping[str, Any]], failure_states: Collection[str] = ("failed",)
 ) -> None:
-    """Exit with an error code for a refusal, or a result or estimate in `failure_states`."""
+    """Exit with an error code for a refusal, a dispute, or a part in `failure_states`."""
     configurations = list(configurations)
     states = {configuration["state"] for configuration in configurations}
     estimates = filter(None, (configuration.get("estimate") for configuration in configurations))
-    if states.union(estimate["state"] for estimate in estimates).intersection(failure_states):
+    parts = [*configurations, *estimates]
+    if any(part["state"] in failure_states or part.get("disputed") for part in parts):
         raise typer.Exit(ExitCode.FAILURE)
     if "refused" in states:
         raise typer.Exit(ExitCode.REFUSED)

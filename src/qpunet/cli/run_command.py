@@ -64,6 +64,14 @@ def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[
             yield client
 
 
+def _has_ended(client: qpunet.Client, sweep_id: str) -> bool:
+    """Return whether a sweep and all of its successors have ended."""
+    progress = client.get_progress(sweep_id)
+    return progress["state"] in FINAL_STATES and all(
+        _has_ended(client, successor_id) for successor_id in progress.get("successor_ids", ())
+    )
+
+
 def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: str) -> None:
     """Cancel the sweep file's interrupted versions, and name the directory's other sweeps."""
     from qpunet.client.connection import find_client_file
@@ -71,7 +79,7 @@ def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: s
     other_ids = set()
     for other_id in set(records.list_sweep_ids()) - {sweep_id}:
         with contextlib.suppress(QpunetError):  # It may be another cluster's, or another user's.
-            if client.get_progress(other_id)["state"] in FINAL_STATES:
+            if _has_ended(client, other_id):
                 records.delete_record(other_id)
             elif records.is_interrupted_version(other_id):
                 client.cancel(other_id)
@@ -206,13 +214,13 @@ def _has_stopped_cluster(output: Path) -> bool:
 
 
 def _is_final(results: qpunet.Results) -> bool:
-    """The next `run` submits a sweep again if it has a plug-in, or a failed or cancelled part."""
+    """The next `run` submits a sweep again if it has a plug-in, or a part without valid results."""
     from qpunet.spec.optional_decoders import PLUGIN_PREFIX
 
     if any(row["decoder"].startswith(PLUGIN_PREFIX) for row in results.configurations):
         return False
     parts = (part for row in results.configurations for part in (row, row["estimate"]) if part)
-    return all(part["state"] not in ("failed", "cancelled") for part in parts)
+    return not any(x["state"] in ("failed", "cancelled") or x.get("disputed") for x in parts)
 
 
 def run_sweep(

@@ -50,13 +50,22 @@ class SampleFormat(enum.StrEnum):
     DETS = "dets"
 
 
+def _format_state(summary: dict[str, Any]) -> str:
+    notes = [f"continues as {sweep_id}" for sweep_id in summary.get("successor_ids", ())]
+    if predecessor_id := summary.get("predecessor_id"):
+        notes.append(f"successor of {predecessor_id}")
+    if disputed_count := summary.get("disputed_count"):
+        notes.append(f"{disputed_count:,} disputed")
+    return ", ".join([summary["state"], *notes])
+
+
 def _format_summary(summary: dict[str, Any]) -> list[str]:
     return [
         summary["sweep_id"],
         make_printable(summary["name"]),
         make_printable(summary["user"]),
         f"{datetime.fromtimestamp(summary['submitted_at']):%Y-%m-%d %H:%M}",
-        summary["state"],
+        _format_state(summary),
         f"{summary['state_counts'].get('completed', 0)} of {summary['configuration_count']}",
         f"{summary['committed_shots']:,}",
     ]
@@ -86,7 +95,7 @@ def list_sweeps(
 def watch_sweep(
     sweep_id: SweepIdArgument, output_format: ResultsFormatOption = ResultsFormat.TEXT
 ) -> None:
-    """Show a sweep's progress until it ends, then its results."""
+    """Show the progress of a sweep and its successors until they end, then the results."""
     with qpunet.Client() as client:
         results = client.wait_for_results(sweep_id, show_progress=True)
     print_results(results, output_format)
@@ -94,7 +103,7 @@ def watch_sweep(
 
 
 def cancel_sweep(sweep_id: SweepIdArgument, output_format: FormatOption = Format.TEXT) -> None:
-    """Stop a sweep. Its committed batches stay readable."""
+    """Stop a sweep and its successors. Committed batches stay readable."""
     with qpunet.Client() as client:
         summary = client.cancel(sweep_id)
     if output_format == Format.JSON:

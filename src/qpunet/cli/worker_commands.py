@@ -1,5 +1,6 @@
 """The `worker` command, and the `cluster` commands that manage worker files."""
 
+import enum
 import math
 import signal
 import sys
@@ -14,6 +15,13 @@ from qpunet.cli.cluster_options import CoresOption, MemoryLimitOption
 from qpunet.cli.output import Format, FormatOption, print_json, print_message, print_rich
 
 cluster_app = typer.Typer()
+
+
+class AuditMode(enum.StrEnum):
+    """Which results of a worker another machine repeats."""
+
+    SAMPLE = "sample"
+    ALL = "all"
 
 
 def run_worker(
@@ -66,11 +74,18 @@ def create_worker_file(
     expires: Annotated[
         str | None, typer.Option(metavar="DURATION", help="Such as 12h or 7d. Default: 30d.")
     ] = None,
+    audit: Annotated[
+        AuditMode,
+        typer.Option(
+            case_sensitive=False,
+            help="The results that another machine repeats. `all` halves the throughput.",
+        ),
+    ] = AuditMode.SAMPLE,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Write a secret file with which any number of workers can compute for the cluster."""
     with qpunet.Client() as client:
-        summary = client.create_worker_file(output, expires=expires)
+        summary = client.create_worker_file(output, expires=expires, audit=audit.value)
     expiry = _format_timestamp(summary["expires_at"])
     print_message(f"wrote {output}, which expires on {expiry}; to revoke it earlier, run:")
     print_message(f"  qpunet cluster revoke-worker-file {summary['id']}")
@@ -89,11 +104,11 @@ def list_worker_files(output_format: FormatOption = Format.TEXT) -> None:
         print_json({"worker_files": files})
         return
     rows = [
-        [file["id"], file["state"], file["created_by"]]
+        [file["id"], file["state"], file["audit"], file["created_by"]]
         + [_format_timestamp(file[name]) for name in ("created_at", "expires_at")]
         for file in files
     ]
-    print_rich(build_table(("ID", "state", "created by", "created", "expires"), rows))
+    print_rich(build_table(("ID", "state", "audit", "created by", "created", "expires"), rows))
 
 
 @cluster_app.command("revoke-worker-file")

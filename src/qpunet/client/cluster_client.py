@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import hashlib
 import itertools
+import logging
 import math
 import numbers
 import secrets
@@ -27,9 +28,10 @@ from qpunet.client.connection import (
     decode_document,
     find_client_file,
 )
+from qpunet.client.successors import select_latest_results
 from qpunet.deployment.client_file import OUTDATED_HEADER, ClientSettings, read_client_file
 from qpunet.errors import InvalidInputError
-from qpunet.spec.aliases import Document, SampleKind
+from qpunet.spec.aliases import AuditMode, Document, SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
 
@@ -41,6 +43,8 @@ if TYPE_CHECKING:
 
 _LONG_POLL_S = 3
 _MIN_POLL_INTERVAL_S = 0.1
+
+_logger = logging.getLogger(__name__)
 
 
 def _get_sweep_path(sweep_id: str) -> str:
@@ -146,9 +150,9 @@ class Client:
     def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:
         """Like `submit`, but return the user's earlier sweep with this content and `scope`.
 
-        An earlier sweep is submitted again if it or one of its estimates was cancelled or failed,
-        or if it has results of another version of the engine or of an optional decoder. So is a
-        finished one that used a decoder plug-in, or whose decoder was not installed.
+        An earlier sweep is submitted again if a part of it is cancelled, failed, disputed or
+        superseded, or if it has results of another version of the engine or of an optional decoder.
+        So is a finished one that used a decoder plug-in, or whose decoder was not installed.
         """
         _check_sweep(sweep)
         prefix = repr((scope, ENGINE_VERSION)).encode()
@@ -157,10 +161,12 @@ class Client:
         reply = self._post_sweep(sweep, next(keys))
         while True:
             progress = self.get_progress(sweep_id := str(reply.json()["sweep_id"]))
-            parts = [progress, *(row["estimate"] for row in progress["configurations"])]
-            if any(part and part["state"] in ("cancelled", "failed") for part in parts):
+            rows = progress["configurations"]
+            parts = [*rows, *filter(None, (row["estimate"] for row in rows))]
+            is_invalid = progress.get("successor_ids") or any(x.get("disputed") for x in parts)
+            if any(part["state"] in ("cancelled", "failed") for part in parts):
                 reply = self._post_sweep(sweep, next(keys))
-            elif OUTDATED_HEADER in reply.headers:
+            elif is_invalid or OUTDATED_HEADER in reply.headers:
                 reply = self._post_rerun(sweep_id, next(keys))  # It keeps requested estimates.
             else:
                 return sweep_id
@@ -188,7 +194,10 @@ class Client:
         return self._get_document(f"{_get_sweep_path(sweep_id)}/progress")
 
     def watch_progress(self, sweep_id: str) -> Iterator[Document]:
-        """Yield the value of `get_progress` now and whenever it changes, until the sweep ends."""
+        """Yield the value of `get_progress` now and whenever it changes, until the sweep ends.
+
+        Every value is of this one sweep. The last one names any successors in `successor_ids`.
+        """
         previous = None
         for progress in self._poll_progress(sweep_id):
             # A wait changes `reason` and `queue_position` without a new revision.
@@ -214,23 +223,39 @@ class Client:
         return Results(self._get_document(_get_sweep_path(sweep_id), {"detail": is_detailed}))
 
     def stream_results(self, sweep_id: str, *, is_detailed: bool = False) -> Iterator[Results]:
-        """Yield partial results as batches commit. The last value is final."""
+        """Yield this one sweep's partial results as batches commit. The last value is final."""
         for _ in itertools.groupby(self.watch_progress(sweep_id), itemgetter("revision")):
             yield (results := self.get_results(sweep_id, is_detailed=is_detailed))
             if results.state in FINAL_STATES:
                 return
 
     def wait_for_results(self, sweep_id: str, *, show_progress: bool = False) -> Results:
-        """Return the results once the sweep has ended. `show_progress` draws bars on stderr."""
+        """Return the results once the sweep has ended. `show_progress` draws bars on stderr.
+
+        It also waits for the successors of a superseded sweep. If one of them ran every
+        configuration again, the results are that sweep's. Otherwise each configuration is from the
+        last sweep that ran it, which its `source` names.
+        """
         from qpunet.analysis.progress import display_progress
 
-        with display_progress(is_enabled=show_progress) as update_display:
-            for progress in self._poll_progress(sweep_id):
-                update_display(progress)
-        return self.get_results(sweep_id)
+        sweep_ids, results_by_id = [sweep_id], {}
+        for current_id in sweep_ids:
+            with display_progress(is_enabled=show_progress) as update_display:
+                for progress in self._poll_progress(current_id):
+                    update_display(progress)
+            results = self.get_results(current_id)
+            results_by_id[str(results.sweep_id)] = results
+            for successor_id in results.get("successor_ids", ()):
+                _logger.warning(
+                    "Sweep %s has superseded work, which runs again as the separate sweep %s",
+                    current_id,
+                    successor_id,
+                )
+                sweep_ids.append(successor_id)
+        return select_latest_results(next(iter(results_by_id)), results_by_id)
 
     def cancel(self, sweep_id: str) -> Document:
-        """Stop the sweep and return its summary. Committed batches stay readable."""
+        """Stop the sweep and its successors, and return its summary. Results stay readable."""
         return dict(self.request("POST", f"{_get_sweep_path(sweep_id)}/cancel").json())
 
     def estimate(self, sweep_id: str, *, precision: float = 1.3) -> Document:
@@ -298,22 +323,27 @@ class Client:
         return self._get_document("/v1/cluster")
 
     def create_worker_file(
-        self, path: str | PathLike[str], *, expires: str | float | None = None
+        self,
+        path: str | PathLike[str],
+        *,
+        expires: str | float | None = None,
+        audit: AuditMode = "sample",
     ) -> Document:
         """Write a worker file to `path`, and return its summary. Only administrators may.
 
         Args:
             expires: seconds from now, or a duration such as "12h". The default is 30 days.
+            audit: "all" repeats every result of these workers, at half the throughput.
         """
         Path(path).parent.mkdir(parents=True, exist_ok=True)
         options: Document = {} if expires is None else {"expires": expires}
-        options["token"] = secrets.token_urlsafe(32)
+        options |= {"token": secrets.token_urlsafe(32), "audit": audit}
         summary = dict(self.request("POST", "/v1/worker-files", json=options).json())
         write_secret_file(Path(path), summary.pop("content"))
         return summary
 
     def list_worker_files(self) -> list[Document]:
-        """Return each worker file's `id`, `state`, `created_by`, `created_at` and `expires_at`."""
+        """Return each file's `id`, `state`, `audit`, `created_by`, `created_at`, `expires_at`."""
         return list(self._get_document("/v1/worker-files")["worker_files"])
 
     def revoke_worker_file(self, worker_file_id: str) -> None:

@@ -245,10 +245,15 @@ class Solver:
                 f"Measuring {len(probes)} values in sweep {' and '.join(groups)}", file=sys.stderr
             )
         for sweep_id, group in groups.items():
-            client.wait_for_results(sweep_id, show_progress=show_progress)
-            client.estimate(sweep_id, precision=group[0].precision)
+            if _wait_for_own_results(client, sweep_id, show_progress):
+                client.estimate(sweep_id, precision=group[0].precision)
+        results_by_id = {key: _wait_for_own_results(client, key, show_progress) for key in groups}
+        if not all(results_by_id.values()):
+            # Both bases of a point need one engine. The new sweeps reuse the successors' shots.
+            self._measure_probes(client, probes, show_progress)
+            return
         for sweep_id, group in groups.items():
-            results = client.wait_for_results(sweep_id, show_progress=show_progress).configurations
+            results = results_by_id[sweep_id]
             _check_results(results, sweep_id)
             remaining = iter(results)
             for probe in group:
@@ -271,6 +276,15 @@ class Solver:
                 "solutions": [problem.build_solution(requirement) for problem in self._problems],
             }
         )
+
+
+def _wait_for_own_results(client: Client, sweep_id: str, show_progress: bool) -> list[Document]:
+    """Return the sweep's final configurations, or none if a successor has completed some."""
+    results = client.wait_for_results(sweep_id, show_progress=show_progress)
+    if results.sweep_id == sweep_id and not results.get("successor_ids"):
+        return results.configurations
+    _check_results(results.configurations, sweep_id)
+    return []
 
 
 def _list_problems(
@@ -323,7 +337,7 @@ def _find_reason(results: Sequence[Document]) -> str | None:
 def _check_results(results: Sequence[Document], sweep_id: str) -> None:
     for result in results:
         for part in filter(None, (result, result["estimate"])):
-            if part["state"] in ("failed", "cancelled"):
+            if part["state"] in ("failed", "cancelled") or part.get("disputed"):
                 raise QpunetError(
                     f"configuration {result['index']} of sweep {sweep_id} is {part['state']}"
                     + (f": {part['reason']}" if part["reason"] else "")

@@ -4,12 +4,11 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import secrets
 from collections.abc import Iterator
 from typing import TYPE_CHECKING, BinaryIO
 
 from qpunet.errors import QpunetError, UnavailableError
-from qpunet.ledger.entries import RefuteBatch
+from qpunet.ledger.entries import DisputeBatch
 from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
 from qpunet.scheduler.lease_builder import build_programs
@@ -50,13 +49,10 @@ async def replay_batch(
     if samples.shot_digest == digest:
         return file, samples.bit_count
     await asyncio.to_thread(file.close)
-    request_id = secrets.token_hex(16)
-    await agent.host.append(
-        RefuteBatch(key, batch_index, samples.shot_digest, digest, request_id=request_id)
-    )
+    await agent.host.append(DisputeBatch(key, batch_index, samples.shot_digest))
     raise QpunetError(
         f"the replay of batch {batch_index} has digest {samples.shot_digest}, but {digest} was "
-        "committed; unless the configuration has failed, its shots are running again"
+        f"committed, so the result is now disputed; run `qpunet rerun {key.sweep_id}`"
     )
 
 

@@ -13,7 +13,7 @@ from qpunet.ledger.caches import BoundedCache
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus
 from qpunet.ledger.state import LedgerState
 from qpunet.replication.host import LedgerHost
-from qpunet.server.snapshots import ConfigurationRow, read_row
+from qpunet.server.snapshots import ConfigurationRow, describe_validity, read_row
 from qpunet.spec.aliases import Document
 from qpunet.spec.estimates import build_empty_estimate
 from qpunet.spec.results import CommittedTotals, build_configuration_result
@@ -40,7 +40,8 @@ def _build_estimate(estimate: EstimateStatus) -> Document:
     """A cancellation or a new request changes the state, and keeps the published figures."""
     empty = build_empty_estimate(estimate.state, estimate.reason, estimate.precision)
     published: Document = msgspec.json.decode(estimate.document_json)
-    return empty | published | {key: empty[key] for key in ("state", "reason", "precision")}
+    current = {key: empty[key] for key in ("state", "reason", "precision")}
+    return empty | published | current | {"disputed": estimate.dispute is not None}
 
 
 def _encode_result(
@@ -65,7 +66,7 @@ def _encode_result(
         is_detailed=is_detailed,
     )
     del result["reason"]
-    return msgspec.json.encode(result)
+    return msgspec.json.encode(result | describe_validity(status))
 
 
 class ResultCache:

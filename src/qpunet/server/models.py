@@ -35,6 +35,8 @@ class SweepSummary(BaseModel):
 
     `submitted_at` is Unix time. `shots_per_second` covers about the last minute.
     `remaining_seconds` forecasts the rest of the sampling from that minute's use of CPU time.
+    `successor_ids` are the sweeps that run its superseded work again, and name it in their
+    `predecessor_id`. `disputed_count` counts its disputed configurations.
     """
 
     sweep_id: str
@@ -51,6 +53,9 @@ class SweepSummary(BaseModel):
     shots_per_second: float | None
     remaining_seconds: float | None
     active_estimate_count: int
+    disputed_count: int
+    predecessor_id: str | None
+    successor_ids: list[str]
 
 
 class EstimateReply(SweepSummary):
@@ -71,18 +76,32 @@ class EstimateProgress(BaseModel):
     state: str
     run_count: int
     target_run_count: int
+    disputed: bool
+
+
+class ConfigurationReference(BaseModel):
+    """A configuration of another sweep."""
+
+    sweep_id: str
+    index: int
 
 
 class ConfigurationProgress(BaseModel):
-    """A configuration's state. `errors` covers exactly `committed_shots`."""
+    """A configuration's state. `errors` covers exactly `committed_shots`.
+
+    `held_shots` are computed and await an audit. No other figure covers them, and they may fall.
+    """
 
     index: int
     state: ConfigurationState
     reason: str | None
     queue_position: int | None
+    disputed: bool
+    successor: ConfigurationReference | None
     requested_shots: int
     committed_shots: int
     reused_shots: int
+    held_shots: int
     errors: int
     estimate: EstimateProgress | None
 
@@ -91,10 +110,12 @@ class SweepProgress(SweepSummary):
     """A sweep's state with that of its configurations. `revision` changes with any of them.
 
     `uncommitted_shots` estimates the decoded shots of unfinished batches. It is part of no result
-    and of no revision, and it falls when a batch commits or its host fails.
+    and of no revision, and it falls when a batch commits or its host fails. `held_shots` sums those
+    of the configurations, and is part of no revision either.
     """
 
     revision: str
+    held_shots: int
     uncommitted_shots: int
     configurations: list[ConfigurationProgress]
 
@@ -106,6 +127,8 @@ class SweepResults(BaseModel):
     sweep_id: str
     name: str
     state: ConfigurationState
+    predecessor_id: str | None
+    successor_ids: list[str]
     swept_keys: list[str]
     configurations: list[dict[str, object]]
 

@@ -6,10 +6,10 @@ import msgspec
 
 from qpunet.ledger.caches import BoundedCache
 from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationStatus, EstimateStatus
-from qpunet.ledger.replacements import describe_recomputation
-from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.ledger.state import LedgerState
 from qpunet.replication.host import LedgerHost
 from qpunet.server.cooperation import iterate_cooperatively
+from qpunet.spec.aliases import Document
 
 
 class ConfigurationRow(NamedTuple):
@@ -20,21 +20,19 @@ class ConfigurationRow(NamedTuple):
     estimate: EstimateStatus | None
 
 
-def _add_replacement_reason(state: LedgerState, status: ConfigurationStatus) -> ConfigurationStatus:
-    """The stored reason of a cancelled configuration names only the cancellation."""
-    replacement = state.replacements[format_row_key(status.key)]
-    if replacement.keeps_counts:
-        return status
-    reasons = status.reason, describe_recomputation(replacement.reason)
-    return msgspec.structs.replace(status, reason="; ".join(filter(None, reasons)))
+def describe_validity(status: ConfigurationStatus) -> Document:
+    """Return the fields `disputed` and `successor` of a configuration's progress or result."""
+    key = status.successor
+    return {
+        "disputed": status.dispute is not None,
+        "successor": key and {"sweep_id": key.sweep_id, "index": key.configuration_index},
+    }
 
 
 def read_row(state: LedgerState, key: ConfigurationKey) -> ConfigurationRow:
     """Return the current row of an existing configuration."""
     status, estimate = state.get_status(key), None
     assert status is not None
-    if status.state == "cancelled" and state.is_being_replaced(key):
-        status = _add_replacement_reason(state, status)
     if not status.is_active or key in state.active_estimates:
         estimate = state.get_estimate(key)
     error_count = state.get_packed_totals(key).tally.errors if status.committed_shots else 0
@@ -43,7 +41,7 @@ def read_row(state: LedgerState, key: ConfigurationKey) -> ConfigurationRow:
 
 
 def has_plan_changed(state: LedgerState, status: ConfigurationStatus) -> bool:
-    """Return whether the plan and the batches that `status` describes have since been replaced."""
+    """Return whether the plan of `status` has since been discarded, before its first shot."""
     current = state.get_status(status.key)
     return current is not None and current.discard_count != status.discard_count
 

@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
-import itertools
 import secrets
+from collections import defaultdict
 from collections.abc import Sequence
 from typing import Annotated
 
@@ -239,6 +239,13 @@ async def get_progress(
     wait: Annotated[float, Query(ge=0, le=_MAX_WAIT_S)] = 0,
 ) -> Response:
     """Return the progress, after waiting up to `wait` seconds for it to differ from `revision`."""
+    if wait and sweep.state == "superseded" and revision == str(sweep.revision):
+        # A client that does not know this final state would poll for ever.
+        raise HTTPException(
+            status.HTTP_409_CONFLICT,
+            f"sweep {sweep.sweep_id} has ended as superseded, and continues as sweep "
+            f"{' and '.join(sweep.successor_ids)}; upgrade the client",
+        )
     if revision:
         async with suspend_request(request):
             await views.wait_for_change(sweep.sweep_id, revision, wait)
@@ -254,7 +261,7 @@ async def cancel_sweep(
     sweep: SweepDependency,
     changes: ChangesDependency,
 ) -> Response:
-    """Cancel the unfinished configurations and estimates. What is committed stays readable."""
+    """Cancel the unfinished work of a sweep and its successors. Committed results stay readable."""
     _require_owner(user, sweep, "cancel")
     # Even for an ended sweep, so that the ledger recognizes a delayed copy of the request.
     await changes.append(CancelSweep(sweep.sweep_id, f"cancelled by {user.name}", sweep.revision))
@@ -265,6 +272,13 @@ class EstimateRequest(EstimateOptions):
     """With `indices`, only those configurations are considered."""
 
     indices: Annotated[list[StrictInt], Field(fail_fast=True)] | None = None
+
+
+def _find_latest_status(state: LedgerState, key: ConfigurationKey) -> ConfigurationStatus:
+    """Return the status of the last successor of `key`, or its own if it has none."""
+    found = state.get_status(key)
+    assert found is not None
+    return _find_latest_status(state, found.successor) if found.successor else found
 
 
 @router.post(
@@ -282,7 +296,8 @@ async def request_estimates(
 ) -> Response:
     """Add an estimate to each configuration whose final sampled interval exceeds `precision`.
 
-    The estimate of an `[estimate]` table is continued whatever that interval.
+    The estimate of an `[estimate]` table is continued whatever that interval. The successor of a
+    superseded configuration gets the estimate in its place.
     """
     body = await read_body(request, _MAX_ESTIMATE_REQUEST_BYTES)
     options = await asyncio.to_thread(parse_json, EstimateRequest, body or b"{}")
@@ -292,23 +307,27 @@ async def request_estimates(
         raise InvalidInputError(f"indices has {invalid[0]}: expected 0 to {count - 1}")
     candidates = range(count) if options.indices is None else sorted(set(options.indices))
     state, indices, other_plan = agent.host.state, [], None
+    parts = defaultdict[tuple[str, int], list[int]](list)
+    revisions: dict[str, int] = {sweep.sweep_id: sweep.revision}
     async for index in iterate_cooperatively(candidates):
-        key = ConfigurationKey(sweep.sweep_id, index)
-        found, tally = state.get_status(key), state.get_packed_totals(key).tally
+        found = _find_latest_status(state, ConfigurationKey(sweep.sweep_id, index))
+        key, tally = found.key, state.get_packed_totals(found.key).tally
         is_wide = needs_estimate(tally.errors, tally.shot_count - tally.discards, precision)
         estimate = state.get_estimate(key)
         is_needed = is_wide or (estimate is not None and not estimate.is_conditional)
-        if found and can_estimate(found) and (found.is_active or is_needed):
+        if can_estimate(found) and (found.is_active or is_needed):
             if has_other_engine(state, key, ENGINE_VERSION):
                 other_plan = state.get_plan(key)
             else:
                 indices.append(index)
+                parts[key.sweep_id, index // _ESTIMATES_PER_ENTRY].append(key.configuration_index)
+                revisions.setdefault(key.sweep_id, state.sweeps[key.sweep_id].revision)
     if other_plan and not indices:
         reason = describe_other_engine(sweep.sweep_id, other_plan.engine_version, ENGINE_VERSION)
         raise HTTPException(status.HTTP_409_CONFLICT, reason)
-    for part_index, part in itertools.groupby(indices, lambda index: index // _ESTIMATES_PER_ENTRY):
-        entry = RequestEstimates(sweep.sweep_id, list(part), precision, sweep.revision)
-        await changes.append(entry, precision, part_index, *options.indices or ())
+    for (sweep_id, part_index), part in parts.items():
+        entry = RequestEstimates(sweep_id, part, precision, revisions[sweep_id])
+        await changes.append(entry, precision, sweep_id, part_index, *options.indices or ())
     summary = views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id])
     return JsonResponse(summary | {"estimate_indices": indices})
 

@@ -5,19 +5,24 @@ import contextlib
 import math
 import time
 import weakref
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from qpunet.errors import UnavailableError
-from qpunet.ledger.model import ConfigurationKey, EstimateStatus, StoredSweep
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus, StoredSweep
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.protocol import Empty
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
 from qpunet.server.cooperation import iterate_cooperatively
 from qpunet.server.encoded_results import ResultCache, read_totals
 from qpunet.server.queue_positions import explain_queue
-from qpunet.server.snapshots import ConfigurationRow, SnapshotReader, has_plan_changed
+from qpunet.server.snapshots import (
+    ConfigurationRow,
+    SnapshotReader,
+    describe_validity,
+    has_plan_changed,
+)
 from qpunet.server.sweep_forecasts import SweepForecasts
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import build_sweep_results
@@ -32,7 +37,20 @@ _MIN_POLL_S_PER_CONFIGURATION = 1e-4
 
 
 def _summarize_estimate(estimate: EstimateStatus) -> Document:
-    return {name: getattr(estimate, name) for name in ("state", "run_count", "target_run_count")}
+    fields = {name: getattr(estimate, name) for name in ("state", "run_count", "target_run_count")}
+    return fields | {"disputed": estimate.dispute is not None}
+
+
+def _describe_succession(sweep: StoredSweep) -> Document:
+    return {"predecessor_id": sweep.predecessor_id, "successor_ids": list(sweep.successor_ids)}
+
+
+def _limit_pending_shots(
+    status: ConfigurationStatus, counts: Mapping[ConfigurationKey, int]
+) -> int:
+    """The scheduler's `counts` may be older than `status`."""
+    remaining_shots = status.requested_shots - status.committed_shots if status.is_active else 0
+    return min(counts.get(status.key, 0), remaining_shots)
 
 
 class SweepViews:
@@ -66,6 +84,8 @@ class SweepViews:
             "remaining_shots": remaining_shots if sweep.is_sampling else 0,
             **self._forecasts.summarize_speed(sweep),
             "active_estimate_count": sweep.active_estimate_count,
+            "disputed_count": sweep.disputed_count,
+            **_describe_succession(sweep),
         }
 
     async def _refresh_scheduler_status(self, max_age_s: float = _SCHEDULER_STATUS_AGE_S) -> None:
@@ -128,30 +148,28 @@ class SweepViews:
     async def build_progress(self, sweep_id: str) -> Document:
         """Return the fields of a `SweepProgress`."""
         sweep, rows, explanations = await self._read_sweep(sweep_id)
-        configurations = [
+        pending = self._scheduler_status
+        configurations: list[Document] = [
             {
                 "index": index,
                 "state": status.state,
                 **explanations[index],
+                **describe_validity(status),
                 "requested_shots": status.requested_shots,
                 "committed_shots": status.committed_shots,
                 "reused_shots": status.reused_shots,
+                "held_shots": _limit_pending_shots(status, pending.held_shots),
                 "errors": error_count,
                 "estimate": estimate and _summarize_estimate(estimate),
             }
             for index, (status, error_count, estimate) in enumerate(rows)
         ]
-        decoded_shots = self._scheduler_status.uncommitted_shots
         return self.summarize_sweep(sweep) | {
             "revision": str(sweep.revision),
             "configurations": configurations,
+            "held_shots": sum(row["held_shots"] for row in configurations),
             "uncommitted_shots": sum(
-                min(
-                    decoded_shots.get(status.key, 0),
-                    status.requested_shots - status.committed_shots,
-                )
-                for status, *_ in rows
-                if status.state == "running"
+                _limit_pending_shots(row.status, pending.uncommitted_shots) for row in rows
             ),
         }
 
@@ -159,6 +177,7 @@ class SweepViews:
         """Return the results document."""
         sweep, results = await self._read_results(sweep_id, slice(None), is_detailed)
         document = build_sweep_results(sweep_id, sweep.name, sweep.swept_keys, [])
+        document |= _describe_succession(sweep)
         return document | {"state": sweep.state, "configurations": results}
 
     async def build_result(self, key: ConfigurationKey) -> msgspec.Raw:

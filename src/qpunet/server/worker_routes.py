@@ -17,6 +17,7 @@ from qpunet.server.bodies import describe_body, read_body
 from qpunet.server.changes import ChangesDependency
 from qpunet.server.context import AgentDependency, CurrentUser, require_administrator
 from qpunet.server.models import Token
+from qpunet.spec.aliases import AuditMode
 from qpunet.spec.units import parse_duration
 from qpunet.spec.validation import FrozenModel, format_value, parse_json
 from qpunet.worker.worker_file import DEFAULT_LIFETIME, WorkerFile
@@ -29,10 +30,14 @@ router = APIRouter(
 
 
 class WorkerFileRequest(FrozenModel):
-    """`expires` is a duration, such as "12h". A client that chooses `token` can retry safely."""
+    """`expires` is a duration, such as "12h". A client that chooses `token` can retry safely.
+
+    With `audit = "all"`, another machine repeats every result of the file's workers.
+    """
 
     expires: StrictFloat | Annotated[str, Field(max_length=64)] = DEFAULT_LIFETIME
     token: Token | None = None
+    audit: AuditMode = "sample"
 
 
 class WorkerFileSummary(BaseModel):
@@ -40,6 +45,7 @@ class WorkerFileSummary(BaseModel):
 
     id: str
     state: str
+    audit: AuditMode
     created_by: str
     created_at: float
     expires_at: float
@@ -61,6 +67,7 @@ def _summarize_credential(credential: WorkerCredential) -> WorkerFileSummary:
     return WorkerFileSummary(
         id=credential.id,
         state=credential.get_state(time.time()),
+        audit="all" if credential.audits_all else "sample",
         created_by=credential.created_by,
         created_at=credential.created_at,
         expires_at=credential.expires_at,
@@ -97,7 +104,10 @@ async def create_worker_file(
     token, now = options.token or secrets.token_urlsafe(32), time.time()
     expires_at = now + parse_duration("expires", options.expires)
     endpoints = await _list_endpoints(agent)
-    entry = AddWorkerCredential(WorkerCredential(hash_token(token), user.name, now, expires_at))
+    audits_all = options.audit == "all"
+    entry = AddWorkerCredential(
+        WorkerCredential(hash_token(token), user.name, now, expires_at, audits_all=audits_all)
+    )
     outcome = await changes.append(entry, options.model_dump())
     credential = agent.host.state.worker_credentials.get(hash_token(token))
     if outcome.status == "rejected" or credential is None:

@@ -6,3 +6,5 @@ Document = dict[str, Any]
 """A JSON object."""
 
 SampleKind = Literal["detectors", "observables", "measurements"]
+AuditMode = Literal["sample", "all"]
+"""Which results of a worker another machine repeats."""

@@ -230,6 +230,8 @@ def build_configuration_result(
         "parameters": parameters,
         "state": state,
         "reason": reason,
+        "disputed": False,
+        "successor": None,
         "requested_shots": parameters["shots"],
         "committed_shots": totals.tally.shot_count,
         "reused_shots": totals.reused_shots,
@@ -281,6 +283,8 @@ def build_sweep_results(
         "sweep_id": sweep_id,
         "name": name,
         "state": state,
+        "predecessor_id": None,
+        "successor_ids": [],
         "swept_keys": list(swept_keys),
         "configurations": configurations,
     }

@@ -64,6 +64,16 @@ async function downloadResults({ sweep_id: sweepId }, format) {
   URL.revokeObjectURL(href);
 }
 
+function listValidityRows({ successor_ids: successorIds, predecessor_id: predecessorId, disputed_count: disputedCount }) {
+  const createRow = (title, id) => [title, createElement("a", { href: `#sweep=${encodeURIComponent(id)}` }, id)];
+  const rows = [
+    ...successorIds.map((id) => createRow("Superseded work continues as", id)),
+    predecessorId && createRow("Successor of", predecessorId),
+    disputedCount && ["Disputed configurations", formatNumber(disputedCount)],
+  ];
+  return rows.filter(Boolean);
+}
+
 function createSweepActions(progress) {
   const downloads = Object.entries(FILE_NAMES).map(([format, name]) =>
     createButton(`Download ${name}`, () => runAction(`download ${name}`, () => downloadResults(progress, format))),
@@ -74,6 +84,8 @@ function createSweepActions(progress) {
     ["Time left", formatTimeLeft(progress)],
     ["Estimates", describeEstimates(progress)],
     ["Shots in unfinished batches", formatNumber(progress.uncommitted_shots || null)],
+    ["Shots awaiting an audit", formatNumber(progress.held_shots || null)],
+    ...listValidityRows(progress),
   ]);
   return createCard("progress", "Progress", figures, createBlock("controls", downloads, createCancelButton(progress)));
 }
