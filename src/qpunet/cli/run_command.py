@@ -64,22 +64,16 @@ def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[
             yield client
 
 
-def _has_ended(client: qpunet.Client, sweep_id: str) -> bool:
-    """Return whether a sweep and all of its successors have ended."""
-    progress = client.get_progress(sweep_id)
-    return progress["state"] in FINAL_STATES and all(
-        _has_ended(client, successor_id) for successor_id in progress.get("successor_ids", ())
-    )
-
-
 def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: str) -> None:
     """Cancel the sweep file's interrupted versions, and name the directory's other sweeps."""
     from qpunet.client.connection import find_client_file
+    from qpunet.client.successors import iterate_with_successors
 
     other_ids = set()
     for other_id in set(records.list_sweep_ids()) - {sweep_id}:
         with contextlib.suppress(QpunetError):  # It may be another cluster's, or another user's.
-            if _has_ended(client, other_id):
+            sweeps = iterate_with_successors(other_id, client.get_progress)
+            if all(progress["state"] in FINAL_STATES for progress in sweeps):
                 records.delete_record(other_id)
             elif records.is_interrupted_version(other_id):
                 client.cancel(other_id)

@@ -28,7 +28,7 @@ from qpunet.client.connection import (
     decode_document,
     find_client_file,
 )
-from qpunet.client.successors import select_latest_results
+from qpunet.client.successors import iterate_with_successors, select_latest_results
 from qpunet.deployment.client_file import OUTDATED_HEADER, ClientSettings, read_client_file
 from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import AuditMode, Document, SampleKind
@@ -150,9 +150,9 @@ class Client:
     def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:
         """Like `submit`, but return the user's earlier sweep with this content and `scope`.
 
-        An earlier sweep is submitted again if a part of it is cancelled, failed, disputed or
-        superseded, or if it has results of another version of the engine or of an optional decoder.
-        So is a finished one that used a decoder plug-in, or whose decoder was not installed.
+        An earlier sweep is submitted again if a part of it or of a successor is cancelled, failed
+        or disputed, or has results of another version of the engine or of an optional decoder. So
+        is a finished one that used a decoder plug-in, or whose decoder was not installed.
         """
         _check_sweep(sweep)
         prefix = repr((scope, ENGINE_VERSION)).encode()
@@ -160,13 +160,13 @@ class Client:
         keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
         reply = self._post_sweep(sweep, next(keys))
         while True:
-            progress = self.get_progress(sweep_id := str(reply.json()["sweep_id"]))
-            rows = progress["configurations"]
-            parts = [*rows, *filter(None, (row["estimate"] for row in rows))]
-            is_invalid = progress.get("successor_ids") or any(x.get("disputed") for x in parts)
-            if any(part["state"] in ("cancelled", "failed") for part in parts):
+            sweep_id = str(reply.json()["sweep_id"])
+            sweeps = iterate_with_successors(sweep_id, self.get_progress)
+            rows = (row for progress in sweeps for row in progress["configurations"])
+            states = {part["state"] for row in rows for part in (row, row["estimate"]) if part}
+            if states & {"cancelled", "failed"}:
                 reply = self._post_sweep(sweep, next(keys))
-            elif is_invalid or OUTDATED_HEADER in reply.headers:
+            elif OUTDATED_HEADER in reply.headers:
                 reply = self._post_rerun(sweep_id, next(keys))  # It keeps requested estimates.
             else:
                 return sweep_id
@@ -238,21 +238,16 @@ class Client:
         """
         from qpunet.analysis.progress import display_progress
 
-        sweep_ids, results_by_id = [sweep_id], {}
-        for current_id in sweep_ids:
+        def wait_for_sweep(current_id: str) -> Results:
+            if current_id != sweep_id:
+                message = "Sweep %s has superseded work, which runs again as the separate sweep %s"
+                _logger.warning(message, sweep_id, current_id)
             with display_progress(is_enabled=show_progress) as update_display:
                 for progress in self._poll_progress(current_id):
                     update_display(progress)
-            results = self.get_results(current_id)
-            results_by_id[str(results.sweep_id)] = results
-            for successor_id in results.get("successor_ids", ()):
-                _logger.warning(
-                    "Sweep %s has superseded work, which runs again as the separate sweep %s",
-                    current_id,
-                    successor_id,
-                )
-                sweep_ids.append(successor_id)
-        return select_latest_results(next(iter(results_by_id)), results_by_id)
+            return self.get_results(current_id)
+
+        return select_latest_results([*iterate_with_successors(sweep_id, wait_for_sweep)])
 
     def cancel(self, sweep_id: str) -> Document:
         """Stop the sweep and its successors, and return its summary. Results stay readable."""

@@ -235,9 +235,13 @@ class Solver:
         )
         return sweep
 
-    def _measure_probes(self, client: Client, probes: list[_Probe], show_progress: bool) -> None:
+    def _measure_probes(
+        self, client: Client, probes: list[_Probe], show_progress: bool, scope: str = ""
+    ) -> None:
         groups = {
-            client.submit_or_resume(self._build_sweep(group), scope=str(group[0].precision)): group
+            client.submit_or_resume(
+                self._build_sweep(group), scope=f"{group[0].precision}{scope}"
+            ): group
             for group in group_by(probes, lambda probe: probe.precision)
         }
         if show_progress:
@@ -250,7 +254,7 @@ class Solver:
         results_by_id = {key: _wait_for_own_results(client, key, show_progress) for key in groups}
         if not all(results_by_id.values()):
             # Both bases of a point need one engine. The new sweeps reuse the successors' shots.
-            self._measure_probes(client, probes, show_progress)
+            self._measure_probes(client, probes, show_progress, f" after {' '.join(groups)}")
             return
         for sweep_id, group in groups.items():
             results = results_by_id[sweep_id]

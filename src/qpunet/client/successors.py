@@ -1,10 +1,20 @@
 """Joins the final results of a sweep with those of the sweeps that ran its superseded work."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import Any, TypeVar
 
 from qpunet.analysis.results import Results
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import build_sweep_results
+
+_Sweep = TypeVar("_Sweep", bound=Mapping[str, Any])
+
+
+def iterate_with_successors(sweep_id: str, read_sweep: Callable[[str], _Sweep]) -> Iterator[_Sweep]:
+    """Yield `read_sweep` of `sweep_id`, and then of each direct and indirect successor."""
+    yield (sweep := read_sweep(sweep_id))
+    for successor_id in sweep.get("successor_ids", ()):
+        yield from iterate_with_successors(successor_id, read_sweep)
 
 
 def _find_latest_result(results_by_id: Mapping[str, Results], source: Document) -> Document:
@@ -14,18 +24,19 @@ def _find_latest_result(results_by_id: Mapping[str, Results], source: Document) 
     return result | {"source": source}
 
 
-def select_latest_results(sweep_id: str, results_by_id: Mapping[str, Results]) -> Results:
-    """Return each configuration of `sweep_id` from the last sweep that ran it. Nothing is pooled.
+def select_latest_results(sweeps: Sequence[Results]) -> Results:
+    """Return each configuration of `sweeps[0]` from the last sweep that ran it. Nothing is pooled.
 
     If that is the same sweep for all, the results are that sweep's own. Otherwise each
     configuration keeps its `index`, and names the sweep of its counts in `source`.
 
     Args:
-        results_by_id: of the sweep, and of its direct and indirect successors.
+        sweeps: in the order of `iterate_with_successors`.
     """
-    first = results_by_id[sweep_id]
-    if len(results_by_id) == 1:
+    first, *successors = sweeps
+    if not successors:
         return first
+    sweep_id, results_by_id = first["sweep_id"], {sweep["sweep_id"]: sweep for sweep in sweeps}
     configurations: list[Document] = [
         _find_latest_result(results_by_id, {"sweep_id": sweep_id, "index": index})
         | {"index": index}
