@@ -224,8 +224,8 @@ class WorkerEndpoint:
             task = self._known_batch = self._tasks.start(compute_expected_digest(self._runtime))
         return task
 
-    def _describe_refutation(self, worker_id: str) -> str | None:
-        if reason := self._host.state.refuted_workers.get(worker_id):
+    def _describe_exclusion(self, worker_id: str) -> str | None:
+        if reason := self._gateway.exclusions.get(worker_id):
             return f"the worker computes wrongly: {reason}; check its hardware and installation"
         return None
 
@@ -234,7 +234,7 @@ class WorkerEndpoint:
     ) -> None:
         expected = await asyncio.shield(self._start_known_batch())
         worker_id = request.info.machine[:_MAX_NAME_LENGTH]
-        reason = self._describe_refutation(worker_id)
+        reason = self._describe_exclusion(worker_id)
         if (digest := request.known_batch_digest[:_MAX_NAME_LENGTH]) != expected:
             reason = (
                 f"the worker does not reproduce the known batch: its digest is {digest}, and that "
@@ -246,16 +246,19 @@ class WorkerEndpoint:
             return
         decoders = sorted(name for name in request.info.decoders if len(name) <= _MAX_NAME_LENGTH)
         del decoders[_MAX_DECODER_COUNT:]
+        nondeterministic_decoders = request.info.nondeterministic_decoders.intersection(decoders)
         versions = request.info.decoder_versions
         info = replace(
             request.info,
             name=request.info.name[:_MAX_NAME_LENGTH],
             is_computing=True,
             machine=worker_id,
-            decoders=frozenset(decoders),
+            decoders=frozenset(decoders) - nondeterministic_decoders,  # No audit could check them.
+            nondeterministic_decoders=nondeterministic_decoders,
             decoder_versions={x: versions.get(x, "unknown")[:_MAX_NAME_LENGTH] for x in decoders},
         )
-        secret, session = secrets.token_hex(16), self._gateway.open_session(info, is_worker=True)
+        secret = secrets.token_hex(16)
+        session = self._gateway.open_session(info, is_worker=True, audits_all=credential.audits_all)
         worker = self._workers[secret] = _Worker(info, credential, session, stream)
         fields = {"worker": info.name, "worker_file": credential.id}
         self.event_counts["connected"] += 1
@@ -275,8 +278,6 @@ class WorkerEndpoint:
             reports = await worker.messages.receive(_REPORTS)
             await self._limiter.wait_for_turn()
             self._require_credential(worker.credential.token_hash)
-            if reason := self._describe_refutation(worker.info.machine):
-                raise RefusalError(reason)
             worker.session.send_reports(reports)
 
     async def _forward_orders(self, worker: _Worker) -> NoReturn:

@@ -4,24 +4,9 @@ A lease holds all that its work needs, or the digests of files for `LeaseChannel
 only avoids duplicate work: the ledger drops a second commit of any result.
 """
 
-from typing import Self
-
 import msgspec
-import xxhash
 
-from qpunet.spec.decoder_options import DECODER_NAMES
 from qpunet.spec.plans import ConfigurationKey, Phase, Plan
-
-_INTEGER_BIT_COUNT = 64
-_Scalar = bool | int | float | str | None
-_PREDICTION_KEYS = (
-    "predicted_error_rate",
-    "predicted",
-    "expected_faults",
-    "cpu_s_per_shot",
-    "bottleneck",
-    "timeline",
-)
 
 
 class _Order(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -52,53 +37,6 @@ class Programs(msgspec.Struct, frozen=True, array_like=True):
     has_decoder_file: bool
 
 
-def _is_scalar(value: object) -> bool:
-    """MessagePack cannot encode an integer of more than 64 bits."""
-    return (
-        value.bit_length() < _INTEGER_BIT_COUNT
-        if isinstance(value, int)
-        else isinstance(value, _Scalar)
-    )
-
-
-def _reduce_to_scalar(value: object) -> _Scalar:
-    """Return `value`, or the digest of a list or a table, which may be large."""
-    if isinstance(value, _Scalar) and _is_scalar(value):
-        return value
-    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(value))
-
-
-class AuditedSummary(msgspec.Struct, frozen=True):
-    """A plan's summary without `alternatives`, which only a search computes.
-
-    Attributes:
-        values: what every machine reproduces exactly.
-        predictions: the results of floating-point arithmetic, by dotted key.
-    """
-
-    values: dict[str, _Scalar]
-    predictions: dict[str, _Scalar]
-
-    @classmethod
-    def from_json(cls, summary_json: str | bytes) -> Self:
-        """Extract the values of `Plan.summary_json`."""
-        values, predictions = dict[str, _Scalar](), dict[str, _Scalar]()
-        for key, value in msgspec.json.decode(summary_json).items():
-            if key in _PREDICTION_KEYS and isinstance(value, dict):
-                predictions |= {f"{key}.{x}": _reduce_to_scalar(value[x]) for x in value}
-            elif key in _PREDICTION_KEYS:
-                predictions[key] = _reduce_to_scalar(value)
-            elif key != "alternatives":
-                values[key] = _reduce_to_scalar(value)
-        return cls(values, predictions)
-
-    @property
-    def has_portable_model(self) -> bool:
-        """Whether every machine builds the same decoder model. Stim's may depend on its build."""
-        decoder = self.values.get("decoder")
-        return decoder in DECODER_NAMES and decoder != "chromobius"
-
-
 class _Lease(_Order, frozen=True):
     """`lease_id` is unique within a session. Nodes share their time equally by `user`."""
 
@@ -114,6 +52,7 @@ class PlanLease(_Lease, frozen=True):
         thread_count: the cores that the search may use.
         search_result: the `SearchFinished.content` of a configuration with the same search.
         serialized_plan: the decisions of a configuration with the same plan. It replaces a search.
+        is_audit: the host only compares the plan, so it needs no decoder model.
     """
 
     source: Source
@@ -121,6 +60,7 @@ class PlanLease(_Lease, frozen=True):
     thread_count: int = 1
     search_result: bytes | None = None
     serialized_plan: bytes | None = None
+    is_audit: bool = False
 
 
 class PrepareLease(_Lease, frozen=True):
@@ -139,14 +79,12 @@ class RunLease(_Lease, frozen=True):
 
     Attributes:
         shot_count: of each batch, for every member; 0 for an estimate.
-        audited_summary: if set, the only member's plan is first built again and compared.
     """
 
     members: tuple[Programs, ...]
     phase: Phase
     indices: tuple[int, ...]
     shot_count: int
-    audited_summary: AuditedSummary | None = None
 
 
 class CancelLease(_Order, frozen=True):

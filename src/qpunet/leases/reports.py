@@ -24,7 +24,7 @@ class ExecutorInfo(msgspec.Struct, frozen=True):
         compile_slot_count: how many compilations this executor runs at once.
         memory_bytes: the most that one compilation or batch may use.
         decoders: the installed ones among the values of `decoder` that need another package.
-        is_computing: if false, the host only audits, and compiles what workers have failed.
+        is_computing: if false, the host only audits, and checks what workers have failed.
         decoder_versions: of the package of each of `decoders`.
         nondeterministic_decoders: the plug-ins among `decoders` that declare that their
             predictions may differ between runs.
@@ -128,9 +128,7 @@ class MemberFailed(_Report, frozen=True):
         cause: `refused` or `failed` if any machine should give the same outcome, `unsupported` if
             this machine lacks memory or a decoder, and `transient` for any other local fault.
         required_memory_bytes: a lower bound, if memory was the cause.
-        has_programs: the executor had built the plan's programs, so the plan is not the cause.
         has_other_model: the executor builds another decoder model than the plan's.
-        refutes_planner: it computes another value than the plan's, and every machine must agree.
     """
 
     lease_id: int
@@ -138,9 +136,7 @@ class MemberFailed(_Report, frozen=True):
     cause: Literal["refused", "failed", "unsupported", "transient"]
     reason: str
     required_memory_bytes: _Count = 0
-    has_programs: bool = False
     has_other_model: bool = False
-    refutes_planner: bool = False
 
 
 class LeaseEnded(_Report, frozen=True):

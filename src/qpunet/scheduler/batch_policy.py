@@ -32,7 +32,7 @@ def _list_members(machine: Machine, lead: Work) -> dict[Work, int]:
             if (
                 work.timeline == lead.timeline
                 and work.group not in groups
-                and work in machine.held
+                and machine.can_sample(work)
                 and work.is_long == is_long
                 and (index := work.find_pending_batch()) is not None
             ):

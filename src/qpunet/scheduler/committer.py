@@ -3,13 +3,10 @@
 import asyncio
 import contextlib
 import logging
-import secrets
 import time
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from typing import NamedTuple
-
-from msgspec.structs import replace
 
 from qpunet.errors import StorageFullError, UnavailableError
 from qpunet.ledger.entries import (
@@ -19,9 +16,7 @@ from qpunet.ledger.entries import (
     CommitResults,
     Entry,
     Outcome,
-    RefuteBatch,
 )
-from qpunet.ledger.statuses import require_status
 from qpunet.network.concurrency import Notifier, TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.spec.plans import ConfigurationKey
@@ -44,16 +39,11 @@ _MAX_ENTRY_COUNT = 4
 _RESULT_BYTES, _ITEM_BYTES = 800, 48
 """About the JSON of a result without lists, and that of each QPU record or outcome count."""
 
-
-VerifyBatch = Callable[[ConfigurationKey, int, str], Awaitable[bool]]
-"""Returns whether a replay of a configuration's batch on this host gives a shot digest."""
-
 _HandleCommit = Callable[[ConfigurationKey, str | None], None]
 
 
 class _Result(NamedTuple):
     entry: CommitBatch | CommitEstimateRun
-    is_from_worker: bool
     handle_commit: _HandleCommit
 
 
@@ -69,8 +59,7 @@ def estimate_result_bytes(entry: CommitBatch | CommitEstimateRun) -> int:
 class Committer:
     """The results that arrive while an entry is in flight form the next one."""
 
-    def __init__(self, host: LedgerHost, verify_batch: VerifyBatch) -> None:
-        self._verify = verify_batch
+    def __init__(self, host: LedgerHost) -> None:
         self._host = host
         self._results: dict[str, deque[_Result]] = {}
         """By user, in the order of their turns."""
@@ -86,12 +75,11 @@ class Committer:
     def add_result(
         self,
         entry: CommitBatch | CommitEstimateRun,
-        is_from_worker: bool,
         handle_commit: _HandleCommit,
     ) -> None:
-        """Queue a checked result. `handle_commit` later gets its key and any rejection."""
+        """Queue a confirmed result. `handle_commit` later gets its key and any rejection."""
         queue = self._results.setdefault(self._host.state.sweeps[entry.key.sweep_id].owner, deque())
-        queue.append(_Result(entry, is_from_worker, handle_commit))
+        queue.append(_Result(entry, handle_commit))
         self._result_count += 1
         if self._is_entry_due():
             self._changed.notify()
@@ -130,12 +118,10 @@ class Committer:
         return self._result_count >= min_count and self._entry_count < _MAX_ENTRY_COUNT
 
     async def _commit_results(self, results: list[_Result], is_shared: bool) -> None:
-        host_results = [result.entry for result in results if not result.is_from_worker]
-        worker_results = [result.entry for result in results if result.is_from_worker]
         rejection = None
         try:
             outcome = await self.append_entry(
-                CommitResults(host_results, worker_results, is_shared)
+                CommitResults([result.entry for result in results], is_shared)
             )
             rejection = outcome.reason if outcome.status == "rejected" else None
         finally:
@@ -143,29 +129,8 @@ class Committer:
             self._changed.notify()
             for result in results:
                 result.handle_commit(result.entry.key, rejection)
-        if outcome.reason and not rejection:
+        if outcome.reason:
             _logger.error("the ledger dropped a result: %s", outcome.reason)
-            for entry in worker_results:
-                if isinstance(entry, CommitBatch):
-                    await self._settle_mismatch(entry)
-
-    async def _settle_mismatch(self, entry: CommitBatch) -> None:
-        """Let a replay decide between the recorded batch and a worker's differing one."""
-        state, key, index = self._host.state, entry.key, entry.batch_index
-        digest, new_digest = state.get_recorded_digest(key, index), entry.result.shot_digest
-        if digest is None or digest == new_digest or state.is_being_replaced(key):
-            return
-        if entry.discard_count not in (None, require_status(state, key).discard_count):
-            return  # The batch is of a former plan.
-        refutation = RefuteBatch(key, index, new_digest, digest, request_id=secrets.token_hex(16))
-        if await self._verify(key, index, digest):
-            fields = {"configuration": key}
-            _logger.warning("a replay confirms the committed batch %d", index, extra=fields)
-            if worker_id := entry.attestation and entry.attestation.worker_id:
-                refutation = replace(refutation, shot_digest=digest, refuted_worker_id=worker_id)
-                await self.append_entry(refutation)
-        elif await self._verify(key, index, new_digest):
-            await self.append_entry(refutation)
 
     def _take_shared_bytes(self, size: int) -> bool:
         """Return whether results of `size` bytes are within the rate at which they are shared."""
@@ -182,24 +147,24 @@ class Committer:
                 return await self._host.append(entry)
             await asyncio.sleep(_RETRY_DELAY_S)
 
+    def count_model_bytes(self, change: int) -> None:
+        """Add `change` to the size of the decoder models that await their audits or commits."""
+        self._model_bytes += change
+        self._model_freed.notify()
+
     async def wait_for_model_space(self) -> None:
         """Wait until the host can hold another decoder model for `commit_plan`."""
         await self._model_freed.wait_until(lambda: self._model_bytes < _MAX_MODEL_BYTES)
 
     async def commit_plan(self, entry: CommitPlan, model: bytes, is_urgent: bool) -> Outcome:
         """Commit a plan with its compressed decoder model, or raise `UnavailableError`."""
-        self._model_bytes += len(model)
-        try:
-            async with self._plan_limits[is_urgent]:
-                while True:
-                    # An outage may outlast the retention of an unreferenced blob.
-                    await self._host.put_compressed_blob(entry.plan.decoder_digest or "", model)
-                    try:
-                        return await self._host.append(entry)
-                    except StorageFullError:  # Another host may have space.
-                        raise
-                    except UnavailableError:
-                        await asyncio.sleep(_RETRY_DELAY_S)
-        finally:
-            self._model_bytes -= len(model)
-            self._model_freed.notify()
+        async with self._plan_limits[is_urgent]:
+            while True:
+                # An outage may outlast the retention of an unreferenced blob.
+                await self._host.put_compressed_blob(entry.plan.decoder_digest or "", model)
+                try:
+                    return await self._host.append(entry)
+                except StorageFullError:  # Another host may have space.
+                    raise
+                except UnavailableError:
+                    await asyncio.sleep(_RETRY_DELAY_S)

@@ -8,17 +8,14 @@ import time
 from dataclasses import dataclass, field
 from functools import partial
 
-from msgspec.structs import replace
-
 from qpunet.errors import UnavailableError
 from qpunet.leases.reports import Prepared
-from qpunet.ledger.audits import get_planner_id, has_unaudited_plan
-from qpunet.ledger.entries import EndConfiguration, EndEstimate, Entry, RecomputeConfiguration
+from qpunet.ledger.entries import EndConfiguration, EndEstimate, SupersedePlan
 from qpunet.ledger.reuse import find_batch
 from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.estimate_publisher import EstimatePublisher
-from qpunet.scheduler.failures import Restriction, Verdict
+from qpunet.scheduler.failures import Verdict
 from qpunet.scheduler.ledger_feed import LedgerFeed
 from qpunet.scheduler.protocol import (
     HOST_TIMEOUT_S,
@@ -28,12 +25,11 @@ from qpunet.scheduler.protocol import (
     Empty,
     Grant,
     HostUpdate,
+    ResultsHeld,
 )
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
-from qpunet.scheduler.work import Work
 from qpunet.spec.plans import ConfigurationKey, Phase
-from qpunet.spec.states import REJECTED_PLAN_REASON
 
 _logger = logging.getLogger(__name__)
 
@@ -49,9 +45,6 @@ _ADOPTION_TIMEOUT_S = 0.3
 
 _MAX_STREAM_COUNT = 1 << 32
 """Of one process. Its stream IDs count up from a random number."""
-
-_SEARCH_COPY_COUNT = 5
-"""This many hosts keep every search result, for the next leader."""
 
 _TIME_SLICE_S = 0.005
 """After this long, background work lets the event loop serve heartbeats and requests."""
@@ -157,38 +150,21 @@ class Dispatcher:
             if name != caller:
                 call = partial(self._host.call, name, WAKE, Empty())
                 self._tasks.start_once(f"wake {name}", call)
-        while scheduler.verdicts:
+        while scheduler.verdicts:  # If an entry fails, the scheduler's next review repeats it.
             work, verdict = scheduler.verdicts.popitem()
-            self._tasks.start_once(f"end {work.key}", partial(self._end_work, work, verdict))
+            if not work.has_ended:
+                end_key = partial(self._end_key, work.key, work.phase, verdict)
+                self._tasks.start_once(f"end {work.key}", end_key)
+        while scheduler.supersessions:
+            work, cause = scheduler.supersessions.popitem()
+            entry = SupersedePlan(work.key, cause, work.discard_count)
+            self._tasks.start_once(f"end {work.key}", partial(self._host.append, entry))
 
-    async def _end_work(self, work: Work, verdict: Verdict) -> None:
-        """If this fails, the scheduler's next review repeats the verdict."""
-        if not work.has_ended:
-            await self._end_key(work.key, work.phase, verdict, work.restriction)
-
-    async def _end_key(
-        self,
-        key: ConfigurationKey,
-        phase: Phase,
-        verdict: Verdict,
-        restriction: Restriction | None = None,
-    ) -> None:
-        (state, reason), request_id = verdict, secrets.token_hex(16)
-        is_host_verdict = restriction and restriction.verdict
-        may_blame_plan = phase == "sample" or (is_host_verdict and state == "failed")
-        entry: Entry
-        if state == "obsolete":
-            entry = RecomputeConfiguration(key, reason, request_id=request_id)
-        elif may_blame_plan and has_unaudited_plan(self._host.state, key):
-            reason = REJECTED_PLAN_REASON
-            entry = RecomputeConfiguration(key, reason, needs_host_plan=True, request_id=request_id)
-            if restriction and restriction.refutes_planner:
-                entry = replace(entry, refuted_worker_id=get_planner_id(self._host.state, key))
-        elif phase == "sample":
-            entry = EndConfiguration(key, state, reason)
+    async def _end_key(self, key: ConfigurationKey, phase: Phase, verdict: Verdict) -> None:
+        if phase == "sample":
+            await self._host.append(EndConfiguration(key, *verdict))
         else:
-            entry = EndEstimate(key, state, reason, request_id=request_id)
-        await self._host.append(entry)
+            await self._host.append(EndEstimate(key, *verdict, request_id=secrets.token_hex(16)))
 
     def _get_term(self) -> _Term:
         if not self._host.is_leader:
@@ -216,9 +192,9 @@ class Dispatcher:
         """Load the configurations that `update` names, if the feed has not reached them yet."""
         deadline = time.monotonic() + _TIME_SLICE_S
         for _, event in update.events:
-            if isinstance(event, Prepared | Assignment):
+            if isinstance(event, Prepared | Assignment | ResultsHeld):
                 term = self._get_term()
-                for key in (event.key,) if isinstance(event, Prepared) else event.keys:
+                for key in event.keys if isinstance(event, Assignment) else (event.key,):
                     if key not in term.scheduler.queue.works:
                         term.feed.update_key(key)
                 if time.monotonic() > deadline:
@@ -240,10 +216,7 @@ class Dispatcher:
             raise UnavailableError(f"the leader does not have the previous update of {host}")
         stream.next_number, stream.updated_at = stream.next_number + 1, now
         for search_key, content in update.search_results.items():
-            if scheduler.searches.needs_result(search_key, content):
-                scheduler.add_search_result(search_key, content)
-                for name in set(sorted(term.streams)[:_SEARCH_COPY_COUNT]) - {host}:
-                    scheduler.grants[name].search_results[search_key] = content
+            scheduler.add_search_result(search_key, content, host)
         try:
             for session_id, event in update.events:
                 scheduler.handle_event(host, session_id, event, now)
@@ -256,7 +229,4 @@ class Dispatcher:
         return grant
 
     async def _get_status(self, _: Empty) -> SchedulerStatus:
-        status = self._get_term().scheduler.get_status(time.monotonic())
-        get_original_key = self._host.state.get_original_key
-        reasons = {get_original_key(key): reason for key, reason in status.wait_reasons.items()}
-        return replace(status, wait_reasons=reasons)
+        return self._get_term().scheduler.get_status(time.monotonic())

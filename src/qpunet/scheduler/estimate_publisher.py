@@ -10,8 +10,7 @@ from collections.abc import Iterator
 import msgspec
 
 from qpunet.errors import UnavailableError
-from qpunet.ledger.audits import get_audited_runs
-from qpunet.ledger.entries import EndEstimate, PublishEstimate, RecomputeConfiguration
+from qpunet.ledger.entries import EndEstimate, PublishEstimate
 from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.ledger.state import LedgerState
 from qpunet.replication.host import LedgerHost
@@ -61,7 +60,7 @@ def build_publication(state: LedgerState, key: ConfigurationKey) -> PublishEstim
         predicted_error_rate=prediction,
     )
     runs_key = estimate.runs_key or format_runs_key(key, plan)
-    runs = get_audited_runs(state, runs_key)
+    runs = state.get_estimate_runs(runs_key)
     prefix = [runs[index] for index in itertools.takewhile(runs.__contains__, itertools.count())]
     _, target_run_count, document = decide_estimate(prefix, inputs)
     judgement = document["state"], document["reason"], document["run_count"], target_run_count
@@ -77,22 +76,11 @@ def build_publication(state: LedgerState, key: ConfigurationKey) -> PublishEstim
     )
 
 
-def _needs_new_plan(state: LedgerState, key: ConfigurationKey) -> bool:
-    """Whether a resumed estimate has a replacement's runs, which its own plan cannot extend."""
-    if state.get_phase(key) != "estimate" or (plan := state.get_plan(key)) is None:
-        return False
-    estimate = state.active_estimates[key]
-    return estimate.runs_key != format_runs_key(key, plan) and estimate.has_other_plan
-
-
 def build_judgement(
     state: LedgerState, key: ConfigurationKey
-) -> PublishEstimate | RecomputeConfiguration | EndEstimate | None:
+) -> PublishEstimate | EndEstimate | None:
     """Return an estimate's next entry. An error fails this estimate, and not each leader."""
     try:
-        if _needs_new_plan(state, key):
-            reason = "the first plan could not be continued"
-            return RecomputeConfiguration(key, reason, request_id=secrets.token_hex(16))
         return build_publication(state, key)
     except UnavailableError:
         raise

@@ -3,20 +3,22 @@
 import asyncio
 import contextlib
 import itertools
+import logging
 import secrets
 import time
 from dataclasses import dataclass, field
 
 from qpunet.errors import UnavailableError
 from qpunet.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
-from qpunet.leases.orders import CancelLease, Programs
+from qpunet.leases.orders import Programs
 from qpunet.leases.reports import ExecutorInfo
 from qpunet.ledger.model import Position
 from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.ledger.statuses import require_status
 from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.committer import Committer, VerifyBatch
+from qpunet.scheduler.committer import Committer
+from qpunet.scheduler.held_results import HeldResults
 from qpunet.scheduler.lease_builder import build_programs
 from qpunet.scheduler.protocol import UPDATE, WAKE, Empty, Event, Grant, HostUpdate, SessionClosed
 from qpunet.scheduler.result_checks import list_expected_lengths
@@ -24,6 +26,8 @@ from qpunet.scheduler.searches import create_search_cache
 from qpunet.scheduler.session import Session
 from qpunet.scheduler.session_lease import SessionLease
 from qpunet.spec.plans import ConfigurationKey, Phase
+
+_logger = logging.getLogger(__name__)
 
 _RETRY_DELAY_S = 0.05
 _UPDATE_TIMEOUT_S = 10.0
@@ -56,14 +60,16 @@ class Gateway:
 
     Attributes:
         tasks, committer: they belong to one replica's history, and are replaced with it.
+        exclusions: by worker ID, why that worker may not compute any more.
         changed_leases: those whose usage the next update must carry.
         is_in_service: whether the host is a member and is not draining.
     """
 
-    def __init__(self, host: LedgerHost, verify_batch: VerifyBatch) -> None:
+    def __init__(self, host: LedgerHost) -> None:
         self.host = host
-        self._verify_batch = verify_batch
-        self.tasks, self.committer = TaskSet(), Committer(host, verify_batch)
+        self.tasks, self.committer = TaskSet(), Committer(host)
+        self.held_results = HeldResults(self)
+        self.exclusions: dict[str, str] = {}
         self.search_results = create_search_cache()
         self.changed_leases: set[SessionLease] = set()
         self.is_in_service = False
@@ -83,9 +89,9 @@ class Gateway:
         """The least time between two events on the progress of one lease."""
         return _USAGE_INTERVAL_S_PER_SESSION * len(self._sessions)
 
-    def open_session(self, info: ExecutorInfo, *, is_worker: bool) -> Session:
+    def open_session(self, info: ExecutorInfo, *, is_worker: bool, audits_all: bool = False) -> Session:
         """Return a new session. The caller has authenticated its executor."""
-        session = Session(self, next(self._session_ids), info, is_worker)
+        session = Session(self, next(self._session_ids), info, is_worker, audits_all)
         self._sessions[session.session_id] = session
         session.queue_state()
         return session
@@ -120,7 +126,7 @@ class Gateway:
         self._update_due.set()
 
     def share_search_result(self, search_key: str, content: bytes) -> None:
-        """Keep a new search result, and send it to the leader."""
+        """Keep this host's new search result, and send it to the leader."""
         self.search_results[search_key] = content
         self._unsent_search_keys.append(search_key)
         self._update_due.set()
@@ -165,6 +171,7 @@ class Gateway:
         self._events, self._unsent_search_keys = [], list(self.search_results)
         for session in self._sessions.values():
             session.queue_state()
+        self.held_results.queue_state()
         stream_id = next(self._stream_ids)
         for sequence_number in itertools.count():
             # Without updates, the leader gives this host's work away.
@@ -199,8 +206,17 @@ class Gateway:
                 )
                 lease.start(grant.position)
         for session_id, lease_id in grant.revocations:
-            if (session := self._sessions.get(session_id)) and session.leases.pop(lease_id, None):
-                session.queue_order(CancelLease(lease_id))
+            if (session := self._sessions.get(session_id)) and lease_id in session.leases:
+                session.leases.pop(lease_id).abandon()
+        for hold_id in grant.discards:
+            self.held_results.discard_hold(hold_id)
+        for release in grant.releases:
+            self.held_results.release_hold(release)
+        for worker_id, reason in grant.exclusions.items():
+            _logger.warning("a worker is excluded", extra={"worker": worker_id, "reason": reason})
+            self.exclusions[worker_id] = reason
+            for session in [x for x in self._sessions.values() if x.worker_id == worker_id]:
+                session.close()
 
     async def _handle_wake(self, _: Empty) -> Empty:
         self._update_due.set()
@@ -232,6 +248,7 @@ class Gateway:
                 del self._tracked[key]
                 for session_id in tracked.session_ids & self._sessions.keys():
                     self._sessions[session_id].end_phase(key, tracked.phase)
+                self.held_results.discard_configuration(key)
 
     def _replace_history(self) -> None:
         """A replaced replica may have had another history, whose results must not be committed."""
@@ -239,10 +256,7 @@ class Gateway:
             for session in list(self._sessions.values()):
                 session.close()
         self._tracked.clear()
-        previous_tasks, self.tasks, self.committer = (
-            self.tasks,
-            TaskSet(),
-            Committer(self.host, self._verify_batch),
-        )
+        self.held_results.discard_all()
+        previous_tasks, self.tasks, self.committer = self.tasks, TaskSet(), Committer(self.host)
         self.tasks.start(previous_tasks.cancel())
         self.tasks.start(self.committer.serve())

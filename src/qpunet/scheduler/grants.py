@@ -3,7 +3,6 @@
 import itertools
 from collections import defaultdict
 
-from qpunet.scheduler.audit_queue import AuditQueue
 from qpunet.scheduler.lease_table import PRIORITY_SECONDS, LeaseTable
 from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
 from qpunet.scheduler.placement import Placement
@@ -39,7 +38,6 @@ class Granter:
 
     Attributes:
         grants: by host, what it has not been sent yet. The owner removes entries.
-        audits: those that are due. The owner keeps them equal to the ledger.
     """
 
     def __init__(
@@ -52,7 +50,6 @@ class Granter:
         first_lease_id: int,
     ) -> None:
         self.grants: dict[str, Grant] = defaultdict(Grant)
-        self.audits = AuditQueue(machines)
         self._queue = queue
         self._machines = machines
         self._searches = searches
@@ -60,14 +57,11 @@ class Granter:
         self._placement = placement
         self._lease_ids = itertools.count(first_lease_id)
 
-    def grant_leases(self, now: float) -> None:
-        """Serve the audits, the priority sweeps, the changed machines, and then others in turn."""
+    def grant_leases(self) -> None:
+        """Serve the priority sweeps, the changed machines, and then others in turn."""
         machines, placement = self._machines, self._placement
-        placement.now = now
         placement.core_count, placement.machine_count = machines.core_count, len(machines.by_name)
         placement.invalidate_order()
-        for machine, task in self.audits.iterate_tasks(now):
-            self._assign_task(machine, task)
         users = [user for user in self._queue.users.values() if user.priority_sweeps]
         for user in sorted(users, key=self._queue.get_virtual_time):
             user.update_indices()
@@ -104,11 +98,17 @@ class Granter:
             thread_count,
             search_key,
             plan_source,
-            work.traits.is_fresh,
             task.is_audit,
         )
         grant.assignments.append((executor.session_id, assignment))
         return self._leases.add_lease(executor, assignment, task.works, self._placement.now)
+
+    def revoke_lease(self, lease: ActiveLease) -> None:
+        """End `lease` here, and let its host cancel it."""
+        executor = lease.executor
+        self.grants[executor.host].revocations.append((executor.session_id, lease.assignment.lease_id))
+        self._leases.remove_lease(lease)
+        self._machines.changed[executor.machine] = None
 
     def _count_threads(self, machine: Machine, sweep: SweepQueue, is_urgent: bool) -> int:
         """A search gets the cores of its user's share that no other family can use."""
@@ -167,15 +167,15 @@ class Granter:
         while machine.used_bytes > max(max_bytes, 0):
             leases = defaultdict[UserQueue, list[ActiveLease]](list)
             for lease in machine.list_leases():
-                if lease.running_count and lease.member_bytes:
+                if lease.running_count and lease.member_bytes and not lease.assignment.is_audit:
                     leases[lease.sweep.user].append(lease)
             own_count, victims = len(leases[user]), max(leases.values(), key=len)
-            victim = min(victims, key=lambda lease: (lease.cpu_seconds, -lease.started_at))
-            if len(victims) < own_count + 2 or not victim.is_long or victim.started_at == now:
+            if len(victims) < own_count + 2:
                 return False
-            revocation = victim.executor.session_id, victim.assignment.lease_id
-            self.grants[victim.executor.host].revocations.append(revocation)
-            self._leases.remove_lease(victim)
+            victim = min(victims, key=lambda lease: (lease.cpu_seconds, -lease.started_at))
+            if not victim.is_long or victim.started_at == now:
+                return False
+            self.revoke_lease(victim)
         return True
 
     def _admit_priority(self, machine: Machine, task: Task) -> bool:

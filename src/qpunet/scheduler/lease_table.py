@@ -82,6 +82,9 @@ class LeaseTable:
                 seconds += work.batch_seconds - work.link_seconds
             seconds *= len(assignment.indices)
             load = _get_member_load(machine, works, seconds)
+            if assignment.is_audit:  # Its machine may first have to build the programs.
+                missing_count = sum(work not in executor.prepared for work in works)
+                seconds += missing_count * sweep.estimate_compile_seconds()
             memory_bytes = machine.held[works[0]].memory_bytes if works[0] in machine.held else 0
         elif assignment.kind != "reuse":
             seconds = sweep.estimate_compile_seconds(has_search)
@@ -92,7 +95,8 @@ class LeaseTable:
         lease = ActiveLease(
             assignment, executor, sweep, works, load, memory_bytes, seconds, user_count, now, now
         )
-        lease.slot_fraction = fraction
+        lease.slot_fraction, lease.has_search = fraction, has_search
+        lease.is_claiming = not assignment.is_audit
         if memory_bytes:
             lease.max_resident_count = machine.held[works[0]].target_count * machine.runner_count
         executor.leases[assignment.lease_id] = lease
@@ -100,11 +104,12 @@ class LeaseTable:
         if lease.is_compilation:
             machine.compilations[lease] = None
             self.compilations.add(lease)
+        if lease.is_claiming and lease.is_compilation:
             machine.attach_work(works[0], 1)
             if has_search and assignment.search_key:
-                lease.has_search, sweep.searched_at = True, now
+                sweep.searched_at = now
                 self._searches.begin_search(assignment.search_key, lease)
-        else:
+        elif lease.is_claiming:
             machine.has_run = True
             for work in works:
                 work.claim_batches(assignment.indices)

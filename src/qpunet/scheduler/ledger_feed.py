@@ -6,9 +6,9 @@ from collections import deque
 from collections.abc import Iterator
 
 from qpunet.errors import UnavailableError
-from qpunet.ledger.audits import has_audit_passed, has_unaudited_plan
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Phase
-from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.ledger.state import LedgerState
+from qpunet.ledger.statuses import require_status
 from qpunet.scheduler.protocol import SHOTS_PER_RUN
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.traits import derive_traits, predict_shot_seconds
@@ -29,7 +29,7 @@ def get_batch_limit(status: ConfigurationStatus, error_count: int) -> int:
     limit = max(_MAX_PREFIX_GROWTH // 2, _MAX_PREFIX_GROWTH * status.prefix_length)
     if error_count:
         limit = min(limit, math.ceil(status.prefix_length * status.max_errors / error_count) + 1)
-    return min(max(limit, -(-status.min_shots // status.batch_size)), status.batch_count)
+    return min(limit, status.batch_count)
 
 
 class LedgerFeed:
@@ -44,9 +44,7 @@ class LedgerFeed:
         self._scheduler = scheduler
         self._queue = scheduler.queue
         self._state = state
-        scheduler.set_verified_workers(state.verified_workers)
         self._backlogs = deque(map(self._iterate_keys, state.sweeps.queued_counts))
-        self._backlogs.append(iter([row.key for row in state.replacements.rows.values()]))
 
     def handle_change(self, keys: set[ConfigurationKey]) -> None:
         """Update the configurations `keys`. Of many, only those with a plan are updated now."""
@@ -91,11 +89,8 @@ class LedgerFeed:
             return
         if work is None or work.phase != phase:
             work = self._add_work(key, phase)
-        elif (
-            phase == "sample"
-            and work.discard_count != self._state.active_statuses[key].discard_count
-        ):
-            work = self._restart_work(work)
+        elif work.batch_size and work.discard_count != require_status(self._state, key).discard_count:
+            work = self._add_work(key, phase)
         previous_limit = work.batch_limit
         if phase == "estimate":
             self._update_estimate(work)
@@ -103,11 +98,6 @@ class LedgerFeed:
             self._update_sampling(work, status)
         if work.batch_limit > previous_limit:
             self._scheduler.wake_holders(work)
-
-    def _restart_work(self, work: Work) -> Work:
-        """Replace `work` if it has a plan, which the ledger has discarded."""
-        needs_host = work.has_worker_plan and bool(work.restriction and work.restriction.verdict)
-        return self._scheduler.restart_work(work, needs_host) if work.batch_size else work
 
     def _iterate_keys(self, owner: str) -> Iterator[ConfigurationKey]:
         for sweep in self._state.sweeps.iterate_newest_active(owner):
@@ -130,27 +120,19 @@ class LedgerFeed:
         work.request_index = sweep.submission_index if phase == "sample" else request_index
         if work.sweep.shot_count == shot_count:  # Sorting many new sweeps at once would take long.
             work.sweep.user.update_indices()
-        if key.is_replacement and status and not status.batch_size:
-            replacement = self._state.replacements[
-                format_row_key(self._state.get_original_key(key))
-            ]
-            if replacement.needs_host_plan or replacement.is_refuted:
-                return self._scheduler.restart_work(work, replacement.needs_host_plan)
         return work
 
     def _set_plan(self, work: Work) -> None:
         plan = self._state.get_plan(work.key)
         assert plan is not None
         seconds = predict_shot_seconds(plan)
+        work.discard_count = require_status(self._state, work.key).discard_count
         if work.phase == "sample":
-            work.has_worker_plan, work.planner_id = plan.is_from_worker, plan.planner_id
             timeline = plan.timeline_digest and f"{plan.timeline_digest}/{plan.batch_size}"
             self._scheduler.set_plan(
                 work, plan.batch_size, seconds, timeline, plan.reuse_key, plan.decoder_version
             )
         else:
-            work.has_worker_plan = has_unaudited_plan(self._state, work.key)
-            work.planner_id = plan.planner_id if work.has_worker_plan else None
             seconds += _MIN_RUN_SECONDS / SHOTS_PER_RUN
             runs_key = self._state.active_estimates[work.key].runs_key
             self._scheduler.set_plan(
@@ -159,20 +141,10 @@ class LedgerFeed:
 
     def _update_sampling(self, work: Work, status: ConfigurationStatus) -> None:
         if not work.batch_size:
-            work.discard_count = status.discard_count
             self._set_plan(work)
         totals = self._state.get_packed_totals(work.key) if status.max_errors else None
         error_count = totals.tally.errors if totals else 0
         work.batch_limit = get_batch_limit(status, error_count)
-        audits = self._state.get_audits(format_row_key(work.key))
-        work.first_audit = work.first_audit or next(iter(audits.values()), None)
-        if work.first_audit and has_audit_passed(work.first_audit, audits):
-            work.planner_id = None
-        if status.is_complete(error_count):
-            work.batch_limit = status.prefix_length
-            self._scheduler.set_audits(work, list(audits.values()))
-        elif status.max_errors:
-            self._scheduler.set_audits(work, [x for x in audits.values() if x.max_prefix_length])
         work.set_committed(status.prefix_length, status.later_batches)
 
     def _update_estimate(self, work: Work) -> None:
@@ -182,7 +154,3 @@ class LedgerFeed:
         work.batch_limit, run_count = estimate.target_run_count, estimate.run_count
         runs = self._state.get_estimate_runs(estimate.runs_key)
         work.set_committed(run_count, (index for index in runs if index >= run_count))
-        work.reset_cursor()
-        is_due = all(index in runs for index in range(run_count, work.batch_limit))
-        audits = self._state.get_audits(estimate.runs_key) if is_due else {}
-        self._scheduler.set_audits(work, list(audits.values()))

@@ -3,16 +3,19 @@
 from __future__ import annotations
 
 import math
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from dataclasses import dataclass, field
 from itertools import islice
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
 from qpunet.leases.reports import ExecutorInfo, Prepared
 from qpunet.scheduler.protocol import Assignment, LeaseKind, SessionOpened
 from qpunet.scheduler.user_queue import SweepQueue, UserQueue
 from qpunet.scheduler.work import LONG_BATCH_SECONDS, Family, Work, add_count
 from qpunet.spec.plans import ConfigurationKey
+
+if TYPE_CHECKING:
+    from qpunet.scheduler.windows import Window
 
 FULL_LOAD = 0.999
 """A load of 1, less any rounding error."""
@@ -22,6 +25,9 @@ _LEASES_PER_SLOT = 2
 
 _UNCOMMITTED_LEASES_PER_CORE = 2
 """Bounds the results that a host holds for a machine while the ledger is slow."""
+
+_MAX_HELD_BATCH_COUNT = 256
+"""Bounds the results that a host holds for one worker and configuration while audits are slow."""
 
 
 class Task(NamedTuple):
@@ -39,6 +45,7 @@ class Executor:
 
     Attributes:
         prepared: its open programs. Its machine holds them only while it `accepts_runs`.
+        next_audit_time: when a host next takes an audit that a worker could run.
     """
 
     host: str
@@ -50,6 +57,12 @@ class Executor:
     leases: dict[int, ActiveLease] = field(default_factory=dict)
     prepared: dict[Work, Prepared] = field(default_factory=dict)
     compile_count: float = 0
+    next_audit_time: float = -math.inf
+
+    @property
+    def identity(self) -> str:
+        """The ID of its worker or the name of its host, which outlives a session."""
+        return self.machine.worker_id or f"host {self.host}"
 
 
 @dataclass(eq=False, slots=True)
@@ -70,6 +83,8 @@ class ActiveLease:
         decoding_start: when its current batches first had `decoded_shots`, and their sum then.
         projected_end: when they will end, at their rate of decoding since then.
         decoded_at: when `decoded_shots` last changed.
+        windows: those that an audit repeats, or the one with a worker's plan.
+        has_timed_out: it is an audit that another machine may now run too.
     """
 
     assignment: Assignment
@@ -96,6 +111,8 @@ class ActiveLease:
     decoding_start: tuple[float, int] = (0.0, 0)
     projected_end: float = -math.inf
     decoded_at: float = -math.inf
+    windows: dict[ConfigurationKey, Window] = field(default_factory=dict)
+    has_timed_out: bool = False
 
     @property
     def load(self) -> float:
@@ -150,7 +167,6 @@ class Machine:
     has_run: bool = False
     failure_counts: dict[str, int] = field(default_factory=dict)
     suspended_until: dict[str, float] = field(default_factory=dict)
-    next_audit_time: float = -math.inf
     next_priority_time: float = -math.inf
     next_overload_time: float = -math.inf
     overloaded_at: float = -math.inf
@@ -182,6 +198,11 @@ class Machine:
         if now < self.suspended_until.get(work.key.sweep_id, now):
             return False
         return work.restriction is None or work.restriction.allows(self, now)
+
+    def can_sample(self, work: Work) -> bool:
+        """Return whether it holds `work`, and not too many of its results await audits."""
+        held_count = work.held_counts.get(self.worker_id or "", 0)
+        return work in self.held and held_count < _MAX_HELD_BATCH_COUNT
 
     def get_batch_load(self, work: Work) -> float:
         """Return what one batch of the held `work` adds to `load`."""
@@ -238,6 +259,7 @@ class MachineTable:
     """The connected machines, and the order in which they are offered work.
 
     Attributes:
+        sessions: by host name and session ID.
         by_worker_id: the latest session of each worker.
         hosts: the machines that are no workers.
         standby_hosts: the hosts that do no computing. They are in no other index.
@@ -246,6 +268,7 @@ class MachineTable:
     """
 
     def __init__(self) -> None:
+        self.sessions: dict[str, dict[int, Executor]] = defaultdict(dict)
         self.by_name: OrderedDict[str, Machine] = OrderedDict()
         self.by_worker_id: dict[str, Machine] = {}
         self.hosts: dict[Machine, None] = {}

@@ -191,7 +191,7 @@ class Placement:
         """Return batches of the first of `works` that `machine` can run, short ones if possible."""
         lead = None
         for work in works:
-            if work in machine.held and work.find_pending_batch() is not None:
+            if machine.can_sample(work) and work.find_pending_batch() is not None:
                 if not work.is_long:
                     lead = work
                     break

@@ -4,7 +4,7 @@ A gateway numbers its updates. After any failed call it starts a new stream with
 so a lost message, a restarted host and a new leader need no code of their own.
 """
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
@@ -15,6 +15,7 @@ from qpunet.leases.reports import (
     MemberFailed,
     Prepared,
     Released,
+    SearchFinished,
 )
 from qpunet.ledger.model import Position
 from qpunet.network.methods import Method
@@ -27,6 +28,24 @@ SHOTS_PER_RUN = 32_768
 """An estimate's run is scheduled as a batch of this size, which has about its cost."""
 
 LeaseKind = Literal["plan", "prepare", "run", "reuse"]
+
+PLAN_INDEX = -1
+"""Stands for a plan among the indices of batches."""
+
+HoldId = tuple[int, ConfigurationKey]
+"""The ID of a worker's lease, and the member whose results its host holds."""
+
+
+class Fingerprint(NamedTuple):
+    """What an audit compares.
+
+    Attributes:
+        exact_digest: of the values that every correct machine reproduces.
+        prediction_digest: of a plan's values that may depend on the processor or on Stim's build.
+    """
+
+    exact_digest: str
+    prediction_digest: str = ""
 
 
 class Empty(msgspec.Struct):
@@ -46,8 +65,7 @@ class Assignment(_Event, frozen=True):
         indices: the batches to sample or to reuse, or the runs of an estimate.
         search_key: names the search of a plan lease.
         plan_source: a configuration whose serialized plan replaces that search.
-        is_fresh: no earlier plan may be used, because one has caused a failure.
-        is_audit: `indices` repeat a worker's committed result.
+        is_audit: it repeats results that a host holds, and commits nothing.
     """
 
     lease_id: int
@@ -59,7 +77,6 @@ class Assignment(_Event, frozen=True):
     thread_count: int = 1
     search_key: str | None = None
     plan_source: ConfigurationKey | None = None
-    is_fresh: bool = False
     is_audit: bool = False
 
 
@@ -103,6 +120,64 @@ class LeaseUsage(_Event, frozen=True):
     decoded_shots: tuple[tuple[ConfigurationKey, int], ...] = ()
 
 
+class SearchStarted(_Event, frozen=True):
+    """A worker's plan lease begins with a search, which an audit can repeat at the same time."""
+
+    lease_id: int
+
+
+class AuditFinished(_Event, frozen=True):
+    """The results of one member of an audit, by index. `discard_count` identifies its plan."""
+
+    lease_id: int
+    key: ConfigurationKey
+    discard_count: int
+    fingerprints: dict[int, Fingerprint]
+
+
+class ResultsHeld(_Event, frozen=True):
+    """The host holds a worker's results. It belongs to no session, and a new stream repeats it.
+
+    Attributes:
+        discard_count: identifies the plan of batches or runs.
+        fingerprints: by index, in the order of their computation.
+        audits_all: the worker's file asks for an audit of every result.
+        conflicting_indices: the results that differ from committed ones.
+        is_released: the host is committing them.
+    """
+
+    hold_id: HoldId
+    worker_id: str
+    phase: Phase
+    discard_count: int
+    fingerprints: dict[int, Fingerprint]
+    audits_all: bool = False
+    conflicting_indices: tuple[int, ...] = ()
+    is_released: bool = False
+
+    @property
+    def key(self) -> ConfigurationKey:
+        return self.hold_id[1]
+
+    @property
+    def is_plan(self) -> bool:
+        return PLAN_INDEX in self.fingerprints
+
+
+class HoldEnded(_Event, frozen=True):
+    """The host has committed or dropped the results of a `ResultsHeld`."""
+
+    hold_id: HoldId
+
+
+class Release(NamedTuple):
+    """Lets a host commit a hold. With `is_self_audited`, only the worker's machine repeated it."""
+
+    hold_id: HoldId
+    is_self_audited: bool = False
+
+
+LeaseEvent = LeaseUsage | MemberFailed | SearchStarted | SearchFinished | AuditFinished | LeaseEnded
 Event = (
     SessionOpened
     | SessionClosed
@@ -110,9 +185,9 @@ Event = (
     | Prepared
     | Released
     | Assignment
-    | LeaseUsage
-    | MemberFailed
-    | LeaseEnded
+    | LeaseEvent
+    | ResultsHeld
+    | HoldEnded
 )
 
 
@@ -122,7 +197,7 @@ class HostUpdate(msgspec.Struct, frozen=True, array_like=True):
     Attributes:
         sequence_number: 0 starts the stream `stream_id`, which replaces the host's previous one.
         events: each with the ID of its session.
-        search_results: by search key.
+        search_results: the confirmed ones, by search key.
     """
 
     host: str
@@ -140,12 +215,17 @@ class Grant(msgspec.Struct, array_like=True):
         revocations: the IDs of sessions, and of their leases to cancel.
         search_results: by search key. They include those that `assignments` can use.
         position: the ledger position that the host needs for `assignments`.
+        releases, discards: the decisions on the host's holds.
+        exclusions: by worker ID, why that worker may not compute any more.
     """
 
     assignments: list[tuple[int, Assignment]] = []
     revocations: list[tuple[int, int]] = []
     search_results: dict[str, bytes] = {}
     position: Position = Position()
+    releases: list[Release] = []
+    discards: list[HoldId] = []
+    exclusions: dict[str, str] = {}
 
 
 UPDATE = Method("update_sessions", HostUpdate, Grant, relay_interval_s=0.075)

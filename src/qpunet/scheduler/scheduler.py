@@ -1,28 +1,29 @@
 """The leader's scheduler: events in, leases out. It has no I/O and reads no clock."""
 
 import math
-from collections import defaultdict
 
-from msgspec.structs import replace
-
-from qpunet.leases.reports import Availability, LeaseEnded, MemberFailed, Prepared, Released
+from qpunet.leases.reports import Availability, LeaseEnded, MemberFailed, Prepared, Released, SearchFinished
+from qpunet.scheduler.audits import AuditTable
 from qpunet.scheduler.batch_policy import IsReusable
-from qpunet.scheduler.failures import WORKER_ATTEMPT_COUNT, Restriction, Verdict, get_retry_delay
+from qpunet.scheduler.failures import Restriction, Verdict, get_retry_delay
 from qpunet.scheduler.grants import Granter
 from qpunet.scheduler.lease_table import LeaseTable
 from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
 from qpunet.scheduler.placement import Placement
-from qpunet.scheduler.protocol import Assignment, Event, LeaseUsage, SessionOpened
+from qpunet.scheduler.protocol import Assignment, AuditFinished, Event, HoldEnded, LeaseEvent, LeaseUsage, ResultsHeld, SearchStarted, SessionOpened
 from qpunet.scheduler.searches import SearchTable
 from qpunet.scheduler.status import SchedulerStatus
 from qpunet.scheduler.stragglers import get_first_index, has_stalled, is_straggler
 from qpunet.scheduler.work import Work, WorkTraits, add_count
 from qpunet.scheduler.work_queue import WorkQueue
 from qpunet.spec.plans import ConfigurationKey, Phase
+from qpunet.spec.states import SupersessionCause
 
 _RECENT_USAGE_DECAY_S = 60.0
 _STRAGGLER_EXCLUSION_S = 10.0
-_MIN_SHOWN_RETRY_COUNT = 2
+_SEARCH_COPY_COUNT = 5
+"""This many hosts keep every search result, for the next leader."""
+
 _DECODER_VERSION_TIMEOUT_S = 30.0
 """How long a plan waits for its decoder's version while machines have another one."""
 
@@ -40,11 +41,12 @@ class Scheduler:
 
     Args:
         is_reusable: returns whether the ledger already has the result of a configuration's batch.
-        first_lease_id: far from the IDs of any other leader.
+        first_lease_id: far from the IDs of any other leader, and unknown to workers.
 
     Attributes:
         grants: by host, what `grant_leases` has decided. The caller sends and removes them.
         verdicts: the works that must end. The caller commits and removes them.
+        supersessions: the same for works whose plan no machine can continue.
     """
 
     def __init__(
@@ -57,12 +59,12 @@ class Scheduler:
         placement = self._placement = Placement(queue, searches, is_reusable)
         self._lifetime = placement.lifetime
         self._granter = Granter(queue, machines, searches, self._leases, placement, first_lease_id)
-        self.grant_leases, self.grants = self._granter.grant_leases, self._granter.grants
-        self.set_audits = self._granter.audits.set_audits
-        self.set_verified_workers = self._granter.audits.set_verified_workers
+        self._audits = AuditTable(machines, self._granter, self._reject_result, first_lease_id)
+        self.grants = self._granter.grants
         self.wake_holders = machines.wake_holders
         self.verdicts: dict[Work, Verdict] = {}
-        self._sessions: dict[str, dict[int, Executor]] = defaultdict(dict)
+        self.supersessions: dict[Work, SupersessionCause] = {}
+        self._sessions = machines.sessions
         self._restrictions: dict[Work, Restriction] = {}
         self._wait_reasons: dict[ConfigurationKey, str] = {}
         self._decayed_at = self._queue_summed_at = -math.inf
@@ -72,6 +74,12 @@ class Scheduler:
     def has_changes(self) -> bool:
         """Whether a grant is unsent, or a machine may get one because of a change."""
         return bool(self.grants or self._machines.changed)
+
+    def grant_leases(self, now: float) -> None:
+        """Add to `grants`. Audits come first, since results wait for them."""
+        self._placement.now = now
+        self._audits.lease_audits(now)
+        self._granter.grant_leases()
 
     def add_work(
         self, key: ConfigurationKey, shot_count: int, phase: Phase, traits: WorkTraits
@@ -85,26 +93,14 @@ class Scheduler:
             self._restrict_work(work).decoder = traits.decoder
         return work
 
-    def restart_work(self, work: Work, needs_host: bool = True) -> Work:
-        """Replace `work` with one that is planned from its input alone, by default by a host."""
-        new_work = self.add_work(work.key, work.shot_count, "sample", work.traits.stop_sharing())
-        new_work.request_index = work.request_index
-        self.queue.isolate_work(new_work)
-        if not needs_host:
-            return new_work
-        restriction = self._restrict_work(new_work)
-        restriction.unchecked_count = WORKER_ATTEMPT_COUNT
-        self._review_failures(new_work, restriction)
-        return new_work
-
     def remove_work(self, work: Work) -> None:
         """Remove a work that has ended. The hosts cancel its leases."""
+        self._audits.remove_work(work)
         machines = dict(work.machines)
         for machine, count in machines.items():
             machine.attach_work(work, -count)
         self.queue.remove_work(work)
         self._restrictions.pop(work, None)
-        self.set_audits(work, [])
         for machine in machines:
             machine.update_held(work)
 
@@ -118,6 +114,7 @@ class Scheduler:
         decoder_version: str | None = None,
     ) -> None:
         """Record the committed plan of `work`, and open its programs where it was compiled."""
+        self._audits.remove_work(work)  # Any other plan comes too late.
         self.queue.set_plan(work, batch_size, shot_seconds, reuse_key)
         work.timeline = timeline
         if work.restriction:
@@ -125,32 +122,48 @@ class Scheduler:
         if work.traits.plan_key:
             self.searches.plan_sources[work.traits.plan_key] = work.key
         for lease in [x for machine in work.machines for x in machine.compilations]:
-            if lease.works[0] is work and lease.executor.machine.can_run(work, math.inf):
+            is_planner = lease.works[0] is work and not lease.assignment.is_audit
+            if is_planner and lease.executor.machine.can_run(work, math.inf):
                 task, is_urgent = Task("prepare", (work,)), lease.assignment.is_urgent
                 self._granter.add_lease(lease.executor, task, is_urgent).is_cached = True
 
-    def add_search_result(self, search_key: str, content: bytes) -> None:
-        """Let the configurations that have the search `search_key` go on."""
-        self.searches.results[search_key] = content
-        self._leases.end_search(search_key)
+    def add_search_result(self, search_key: str, content: bytes, host: str | None = None) -> None:
+        """Let the configurations that have a confirmed search go on. `host` has `content`."""
+        if search_key not in self.searches.results:
+            self.searches.results[search_key] = content
+            self._leases.end_search(search_key)
+            for name in set(sorted(self._sessions)[:_SEARCH_COPY_COUNT]) - {host}:
+                self.grants[name].search_results[search_key] = content
 
     def remove_host(self, host: str) -> None:
-        """Close the sessions of `host`."""
+        """Close the sessions of `host`, and forget the results that it holds."""
         for executor in self._sessions.pop(host, {}).values():
             self._close_session(executor)
+        self._audits.remove_host(host)
         self.grants.pop(host, None)
 
     def handle_event(self, host: str, session_id: int, event: Event, now: float) -> None:
-        """Apply an event of a session of `host`."""
-        sessions = self._sessions[host]
-        if isinstance(event, SessionOpened):
-            sessions[session_id] = self._machines.add_executor(host, session_id, event)
-            self._lifetime.record_arrival(sessions[session_id].machine, now)
-            return
+        """Apply an event of `host`, or of one of its sessions."""
+        if isinstance(event, ResultsHeld):
+            self._audits.add_hold(host, event, self.queue.works.get(event.key), now)
+        elif isinstance(event, HoldEnded):
+            self._audits.end_hold(event.hold_id)
+        elif isinstance(event, SessionOpened):
+            executor = self._machines.add_executor(host, session_id, event)
+            self._sessions[host][session_id] = executor
+            self._lifetime.record_arrival(executor.machine, now)
+            if reason := self._audits.auditors.exclusions.get(executor.identity):
+                self.grants[host].exclusions[executor.identity] = reason
+        else:
+            self._handle_session_event(self._sessions[host], session_id, event, now)
+
+    def _handle_session_event(
+        self, sessions: dict[int, Executor], session_id: int, event: Event, now: float
+    ) -> None:
         executor = sessions[session_id]
         machine = executor.machine
         self._machines.changed[machine] = None
-        if isinstance(event, LeaseUsage | LeaseEnded | MemberFailed):
+        if isinstance(event, LeaseEvent):
             if lease := executor.leases.get(event.lease_id):
                 self._handle_lease_event(lease, event, now)
         elif isinstance(event, Prepared | Released):
@@ -179,10 +192,10 @@ class Scheduler:
         Those that were requested by `membership_index` wait for a former host's successor instead.
         """
         machines, hosts = self._machines.by_name.values(), self._machines.hosts
-        self._wait_reasons = self._granter.audits.describe_waits()
+        self._wait_reasons = self._audits.describe_waits()
         runnable: dict[object, bool] = {}
         for work, restriction in self._restrictions.items():
-            if restriction.retry_count >= _MIN_SHOWN_RETRY_COUNT:
+            if restriction.is_retrying:
                 self._wait_reasons[work.key] = f"retrying after failures: {restriction.reason}"
             has_failures = restriction.failures or restriction.unchecked_count
             if hosts and not (has_failures or restriction.decoder_version):
@@ -201,14 +214,14 @@ class Scheduler:
                 active_machines = (machine for machine in machines if machine.runner_count)
                 if restriction.host_reason and not restriction.has_machine(active_machines):
                     remedy = "; a drained or starting host has not tried it"
-                    self._wait_reasons[work.key] = restriction.describe_wait() + remedy
+                    self._wait_reasons[work.key] = restriction.describe_wait(machines) + remedy
                 continue
-            self._wait_reasons[work.key] = restriction.describe_wait()
+            reason = restriction.describe_wait((*machines, *self._machines.standby_hosts))
+            self._wait_reasons[work.key] = reason
             if any(map(restriction.has_replacement_version, machines)):
-                name = f'decoder "{restriction.decoder}" {restriction.decoder_version}'
-                self._review_decoder_version(work, restriction, name)
+                self._await_plan_machine(work, restriction, SupersessionCause.DECODER_CHANGED)
             elif work.phase == "estimate" and restriction.has_other_model():
-                self._review_decoder_version(work, restriction, "the plan's decoder model")
+                self._await_plan_machine(work, restriction, SupersessionCause.PLAN_UNUSABLE)
             elif hosts and not may_gain_machines and restriction.host_reason:
                 if work.request_index <= membership_index:
                     continue
@@ -219,11 +232,11 @@ class Scheduler:
                     "refused" if is_refused else "failed", restriction.host_reason
                 )
 
-    def _review_decoder_version(self, work: Work, restriction: Restriction, decoder: str) -> None:
+    def _await_plan_machine(self, work: Work, restriction: Restriction, cause: SupersessionCause) -> None:
         if restriction.version_missing_since is None:
             restriction.version_missing_since = self._placement.now
         if self._placement.now > restriction.version_missing_since + _DECODER_VERSION_TIMEOUT_S:
-            self.verdicts[work] = Verdict("obsolete", f"no machine can run {decoder} any more")
+            self.supersessions[work] = cause
 
     def decay_recent_usage(self, now: float) -> None:
         """Age the status's `recent_cpu_seconds`. Call it at least every few seconds."""
@@ -252,15 +265,23 @@ class Scheduler:
             self._wait_reasons,
             bool(self._machines.by_name),
             frozenset(self.queue.list_waiting_sweep_ids()),
+            dict(self._audits.windows.held_shots),
         )
 
     def _close_session(self, executor: Executor) -> None:
-        for lease in list(executor.leases.values()):
-            self._leases.remove_lease(lease)
+        while executor.leases:  # The end of a plan lease may revoke an audit of this executor.
+            self._remove_lease(next(iter(executor.leases.values())))
         self._machines.remove_executor(executor)
         self._lifetime.record_departure(executor.machine)
 
+    def _remove_lease(self, lease: ActiveLease) -> None:
+        self._audits.remove_lease(lease)
+        self._leases.remove_lease(lease)
+
     def _adopt_lease(self, executor: Executor, assignment: Assignment, now: float) -> None:
+        if assignment.is_audit:  # Its windows have ended with the previous stream.
+            self.grants[executor.host].revocations.append((executor.session_id, assignment.lease_id))
+            return
         works = tuple(
             work
             for work in map(self.queue.works.get, assignment.keys)
@@ -271,7 +292,7 @@ class Scheduler:
             lease.is_adopted = True
 
     def _handle_lease_event(
-        self, lease: ActiveLease, event: LeaseUsage | LeaseEnded | MemberFailed, now: float
+        self, lease: ActiveLease, event: LeaseEvent, now: float
     ) -> None:
         if isinstance(event, LeaseUsage):
             self._leases.record_usage(lease, event, now)
@@ -279,32 +300,41 @@ class Scheduler:
                 self._repeat_lease(lease, now)
             if lease.running_count and has_stalled(lease, now):
                 self._release_stalled_programs(lease.executor.machine, now)
+        elif isinstance(event, SearchStarted):
+            if not (lease.works[0].has_ended or lease.works[0].batch_size):
+                self._audits.windows.open_plan_window(lease, now)
+        elif isinstance(event, SearchFinished):
+            search_key = lease.assignment.search_key
+            if search_key and self._audits.confirm_search(lease, event.content):
+                self.add_search_result(search_key, event.content)
+        elif isinstance(event, AuditFinished):
+            self._audits.record_result(lease, event)
         elif isinstance(event, MemberFailed):
             lease.has_failed = True
-            if (work := self.queue.works.get(event.key)) and work in lease.works:
-                self._handle_failure(lease, work, event, now)
+            if lease.assignment.is_audit:
+                self._audits.record_failure(lease, event, now)
+            elif (work := self.queue.works.get(event.key)) and work in lease.works:
+                self._handle_failure(lease.executor.machine, work, event, now)
         else:
-            self._leases.remove_lease(lease)
+            self._remove_lease(lease)
+            if lease.assignment.is_audit:
+                return
             if lease.has_failed:
                 self._isolate_orphans(lease)
             elif lease.cpu_seconds or not lease.executor.info.is_computing:
-                self._record_success(lease, now)
+                self._record_success(lease)
 
-    def _record_success(self, lease: ActiveLease, now: float) -> None:
+    def _record_success(self, lease: ActiveLease) -> None:
         machine = lease.executor.machine
         if lease.is_compilation and not lease.works[0].has_ended:
             self._leases.record_compilation(lease)
-        if lease.assignment.kind == "prepare" and machine.runner_count:
+        if lease.assignment.kind == "prepare":
             return
         if lease.assignment.kind == "run":
             machine.end_suspensions()
         for work in lease.works:
-            if machine.is_worker and lease.assignment.kind == "run":
-                seconds = (now - lease.started_at) * machine.core_count
-                work.max_worker_seconds = max(work.max_worker_seconds, seconds)
-            if work.restriction and lease.assignment.kind != "prepare":
-                work.restriction.retry_count = 0
-                work.restriction.transient_spans.pop(machine.name, None)
+            if work.restriction:
+                work.restriction.record_success(machine)
             if work.restriction and not machine.is_worker:
                 work.restriction.record_host_success()
 
@@ -313,9 +343,12 @@ class Scheduler:
         return work.restriction
 
     def _review_failures(self, work: Work, restriction: Restriction) -> None:
-        """Adopt a host's verdict, or ask for one. Without a computing host, another compiles."""
+        """Adopt a verdict, or ask a host for one, even a host that does not compute."""
         table = self._machines
-        restriction.update_needs_host(table.by_name.values(), [*table.hosts, *table.standby_hosts])
+        hosts = [*table.hosts, *table.standby_hosts]
+        restriction.update_needs_host(table.by_name.values(), hosts)
+        if hosts and not (restriction.verdict or restriction.has_machine(hosts)):
+            restriction.review_worker_verdicts(table.by_worker_id.values())
         if restriction.verdict:
             self.verdicts[work] = restriction.verdict
             for name in restriction.failures.keys() & table.by_name.keys():
@@ -323,42 +356,35 @@ class Scheduler:
         active_hosts = (host for host in table.hosts if host.runner_count)
         if not restriction.needs_host or work.machines or restriction.has_machine(active_hosts):
             return
+        task = Task("plan", (work,))
+        if work.batch_size:
+            if (index := work.find_pending_batch()) is None:
+                return
+            task = Task("run", (work,), (index,))
         for host in table.list_inactive_hosts():
-            if not host.compilations and restriction.has_machine([host]):
-                task = Task("prepare" if work.batch_size else "plan", (work,))
+            is_busy = any(not lease.assignment.is_audit for lease in host.list_leases())
+            if not is_busy and restriction.has_machine([host]):
                 self._granter.add_lease(host.executors[0], task)
                 return
 
+    def _reject_result(self, machine: Machine, work: Work, reason: str, is_plan: bool) -> None:
+        """A worker whose plan no audit has confirmed may still run the batches of a host's."""
+        if is_plan:
+            self._restrict_work(work).provisional_names.add(machine.name)
+        failure = MemberFailed(0, work.key, "failed", reason)
+        self._handle_failure(machine, work, failure, self._placement.now)
+        for lease in machine.list_leases():
+            lease.has_failed |= work in lease.works
+        if not work.machines:
+            self.queue.isolate_work(work)
+
     def _handle_failure(
-        self, lease: ActiveLease, work: Work, failure: MemberFailed, now: float
+        self, machine: Machine, work: Work, failure: MemberFailed, now: float
     ) -> None:
-        machine, restriction = lease.executor.machine, self._restrict_work(work)
+        restriction = self._restrict_work(work)
         is_first = restriction.reason is None
-        kind, search_key = lease.assignment.kind, work.traits.search_key
         if failure.cause in ("failed", "unsupported") and not failure.required_memory_bytes:
             self.searches.plan_sources.pop(work.traits.plan_key or "", None)
-            # A search result or a plan from a worker may be the cause. `lease.has_search` does not
-            # exclude that, since a host may cache a result that the leader has dropped.
-            has_shared_input = kind == "plan" and not lease.assignment.is_fresh
-            if has_shared_input and machine.is_worker:
-                restriction.provisional_names.add(machine.name)
-            elif has_shared_input:
-                self.searches.results.pop(search_key or "", None)
-                work.traits, failure = (
-                    work.traits.stop_sharing(),
-                    replace(failure, cause="transient"),
-                )
-            elif work.has_worker_plan and not machine.is_worker:
-                decoder = work.traits.decoder
-                may_be_obsolete = work.phase == "estimate" and failure.has_other_model
-                if not decoder or (decoder in machine.decoders and not may_be_obsolete):
-                    failure = replace(failure, cause="failed")
-        may_blame_plan = work.has_worker_plan and not (
-            failure.has_programs or failure.required_memory_bytes
-        )
-        if lease.assignment.is_audit and failure.cause != "transient" and not may_blame_plan:
-            # The audited worker could run it, so this excludes only the auditor.
-            failure = replace(failure, cause="unsupported", required_memory_bytes=1)
         restriction.record_failure(machine, failure, now)
         self._review_failures(work, restriction)
         for holder in list(work.machines):

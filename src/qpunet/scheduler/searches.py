@@ -9,19 +9,6 @@ from qpunet.spec.plans import ConfigurationKey
 MAX_SEARCH_RESULT_BYTES = 4 << 20
 _CACHE_BYTES = 32 << 20
 _PLAN_SOURCE_COUNT = 1 << 15
-_HOST_PREFIX, _WORKER_PREFIX = b"host:", b"worker:"
-
-
-def label_search_result(content: bytes, is_from_worker: bool) -> bytes:
-    """Return `content` with the kind of its machine, as the caches and the leader hold it."""
-    return (_WORKER_PREFIX if is_from_worker else _HOST_PREFIX) + content
-
-
-def get_usable_search_result(labelled: bytes, is_worker: bool) -> bytes | None:
-    """Invert `label_search_result`. A host gets no worker's result: no audit covers its plan."""
-    if labelled.startswith(_HOST_PREFIX):
-        return labelled.removeprefix(_HOST_PREFIX)
-    return labelled.removeprefix(_WORKER_PREFIX) if is_worker else None
 
 
 def create_search_cache() -> cachetools.LRUCache[str, bytes]:
@@ -30,7 +17,7 @@ def create_search_cache() -> cachetools.LRUCache[str, bytes]:
 
 
 class SearchTable:
-    """The leader's finished and running searches.
+    """The leader's running searches, and the confirmed results of finished ones.
 
     Attributes:
         plan_sources: by plan key, a configuration whose plan is committed.
@@ -45,12 +32,6 @@ class SearchTable:
         """Return whether planning `work` would begin with a search."""
         key, plan_key = work.traits.search_key, work.traits.plan_key
         return key is not None and key not in self.results and plan_key not in self.plan_sources
-
-    def needs_result(self, key: str, labelled: bytes) -> bool:
-        """Return whether `labelled` is the first result of the search `key`, or a host's first."""
-        if (stored := self.results.get(key)) is None:
-            return True
-        return labelled.startswith(_HOST_PREFIX) and not stored.startswith(_HOST_PREFIX)
 
     def defer_work(self, work: Work) -> bool:
         """Return whether `work` must wait for a running search, which then resumes its family."""

@@ -27,13 +27,17 @@ class Session:
 
     Attributes:
         leases: those that run, or whose results await their commits.
+        worker_id: None for the host's own executor.
+        audits_all: its worker file asks for an audit of every result.
         reported_at: the monotonic time of the last `send_reports`.
     """
 
-    def __init__(self, gateway: Gateway, session_id: int, info: ExecutorInfo, is_worker: bool):
+    def __init__(self, gateway: Gateway, session_id: int, info: ExecutorInfo, is_worker: bool, audits_all: bool):
         self.session_id = session_id
         self.info = info
         self.is_worker = is_worker
+        self.worker_id = info.machine if is_worker else None
+        self.audits_all = audits_all
         self.is_closed = False
         self.leases: dict[int, SessionLease] = {}
         self.reported_at = self._refreshed_at = time.monotonic()
@@ -89,10 +93,13 @@ class Session:
         await lease.store_file(digest, content)
 
     def close(self) -> None:
-        """See `LeaseChannel`. The results that have arrived are still committed."""
+        """See `LeaseChannel`. The batches and runs that have arrived are kept."""
         if not self.is_closed:
+            leases, self.leases = self.leases, {}
+            for lease in leases.values():
+                lease.abandon()
             self._gateway.remove_session(self)
-            self.is_closed, self.leases = True, {}
+            self.is_closed = True
             self._has_orders.set()
 
     def queue_order(self, order: Order) -> None:

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import logging
 from collections.abc import Coroutine
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -13,7 +14,6 @@ from msgspec.structs import replace
 from qpunet.errors import UnavailableError
 from qpunet.leases import reports
 from qpunet.leases.orders import (
-    AuditedSummary,
     CancelLease,
     PlanLease,
     PrepareLease,
@@ -21,7 +21,6 @@ from qpunet.leases.orders import (
     RunLease,
     Source,
 )
-from qpunet.ledger.audits import has_unaudited_plan
 from qpunet.ledger.entries import (
     CommitBatch,
     CommitEstimateRun,
@@ -32,24 +31,18 @@ from qpunet.ledger.entries import (
 )
 from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.model import Position
-from qpunet.ledger.replacements import has_refuted_results
 from qpunet.ledger.reuse import can_complete, renew_reuse_key
-from qpunet.ledger.state import format_row_key
 from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
-from qpunet.scheduler.attestations import attest_result
 from qpunet.scheduler.committer import estimate_result_bytes
+from qpunet.scheduler.fingerprints import compute_plan_fingerprint, compute_result_fingerprint
+from qpunet.scheduler.held_results import ResultEntry
 from qpunet.scheduler.lease_builder import build_source
-from qpunet.scheduler.protocol import SHOTS_PER_RUN, Assignment, LeaseUsage, ShotCost
+from qpunet.scheduler.protocol import PLAN_INDEX, SHOTS_PER_RUN, Assignment, AuditFinished, Fingerprint, LeaseUsage, Release, ResultsHeld, SearchStarted, ShotCost
 from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_worker_plan
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
-from qpunet.scheduler.searches import (
-    MAX_SEARCH_RESULT_BYTES,
-    get_usable_search_result,
-    label_search_result,
-)
+from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
 from qpunet.scheduler.traits import find_plan_source, get_decoder_name
-from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 
@@ -70,39 +63,40 @@ def _copy_alternatives(plan: Plan, source: Plan) -> Plan:
     return replace(plan, summary_json=msgspec.json.encode(summary).decode())
 
 
+@dataclass(slots=True)
 class _Member:
-    """A configuration that still uses cores in a lease. `indices` lack a result so far."""
+    """A configuration of a lease.
 
-    __slots__ = (
-        "discard_count",
-        "indices",
-        "link_ns",
-        "other_ns",
-        "programs",
-        "shot_count",
-        "source",
-    )
+    Attributes:
+        indices: those that lack a result so far.
+        entries, fingerprints: by index, a worker's results and what an audit compares.
+    """
 
-    def __init__(
-        self,
-        source: Source,
-        programs: Programs | None,
-        indices: tuple[int, ...],
-        discard_count: int = 0,
-    ):
-        self.discard_count = discard_count
-        self.source, self.programs, self.indices = source, programs, set(indices)
-        self.shot_count = self.link_ns = self.other_ns = 0
+    source: Source
+    programs: Programs | None = None
+    indices: set[int] = field(default_factory=set)
+    discard_count: int = 0
+    entries: dict[int, ResultEntry] = field(default_factory=dict)
+    fingerprints: dict[int, Fingerprint] = field(default_factory=dict)
+    shot_count: int = 0
+    link_ns: int = 0
+    other_ns: int = 0
 
 
 class SessionLease:
-    """It ends for the leader once the executor has ended it and its results are committed."""
+    """It ends for the leader once the executor has ended it, and its results are committed.
+
+    A worker's batches and runs move to `HeldResults` instead, and its plan waits here for an audit.
+    """
 
     def __init__(self, gateway: Gateway, session: Session, assignment: Assignment) -> None:
         self.assignment = assignment
         self.session = session
         self._gateway = gateway
         self._members: dict[ConfigurationKey, _Member] = {}
+        """Those that still use cores."""
+        self._unaudited_members: dict[ConfigurationKey, _Member] = {}
+        """Those with results of a worker that are not in `HeldResults` yet."""
         self._progress: dict[ConfigurationKey, reports.Progress] = {}
         self._costs: list[ShotCost] = []
         self._is_starting, self._is_running = True, False
@@ -111,9 +105,6 @@ class SessionLease:
         self._pending_count = 0
         """The tasks and commits that must end before the lease does."""
         self._plan_source: Plan | None = None
-        self._source_planner_id: str | None = None
-        """The worker that compiled `_plan_source`, unless that plan has passed its audit."""
-        self._has_own_cut = False
         self._stored_digest: str | None = None
         self._model = b""
         self._search_key = assignment.search_key
@@ -130,8 +121,17 @@ class SessionLease:
 
     def cancel_member(self, key: ConfigurationKey) -> None:
         """Stop the work for `key`, if there is any."""
+        self._unaudited_members.pop(key, None)
         if self._members.pop(key, None):
             self.session.queue_order(CancelLease(self.assignment.lease_id, key))
+
+    def abandon(self) -> None:
+        """Cancel a lease that its session no longer lists. Only its batches and runs are kept."""
+        self.session.queue_order(CancelLease(self.assignment.lease_id))
+        self._hold_results()
+        if self.assignment.kind == "plan":
+            hold_id = self.assignment.lease_id, self.assignment.keys[0]
+            self._gateway.held_results.discard_hold(hold_id)
 
     def take_usage(self) -> LeaseUsage:
         """Return the event that brings the leader up to date."""
@@ -178,7 +178,8 @@ class SessionLease:
 
     async def store_file(self, digest: str, content: bytes) -> None:
         """Keep the one decoder model of a plan lease. The executor does not wait for the disk."""
-        if self.assignment.kind != "plan" or not self._members or self._stored_digest is not None:
+        is_plan = self.assignment.kind == "plan" and not self.assignment.is_audit
+        if not is_plan or not self._members or self._stored_digest is not None:
             raise UnavailableError(f"lease {self.assignment.lease_id} accepts no file")
         self._stored_digest = ""
         if not self.assignment.is_urgent:
@@ -225,22 +226,20 @@ class SessionLease:
         state, append_entry = self._gateway.host.state, self._gateway.committer.append_entry
         status = state.active_statuses.get(key)
         source_key = find_plan_source(state, key, self._get_decoder_version(key))
-        if status and status.state == "queued" and source_key and not self.assignment.is_fresh:
+        if status and status.state == "queued" and source_key:
             plan = self._load_plan_source(source_key)
-            needs_audit = bool(plan and plan.needs_audit and self._source_planner_id)
-            if plan and not needs_audit and can_complete(state, status, plan):
+            if plan is None or self.assignment.is_audit:
+                return
+            if can_complete(state, status, plan):
                 await append_entry(ReuseConfiguration(key, source_key))
-            elif plan and plan.decoder_digest in state.blob_references.rows:
-                plan = replace(plan, needs_audit=needs_audit)
+            elif plan.decoder_digest in state.blob_references.rows:
                 await self._gateway.host.append(CommitPlan(key, renew_reuse_key(state, plan)))
 
     def _load_plan_source(self, key: ConfigurationKey) -> Plan | None:
-        """Use and return the plan of `key`, unless it, a batch of it or its worker is refuted."""
+        """Use and return the plan of `key`, unless its configuration is disputed."""
         state = self._gateway.host.state
-        plan, refuted_ids = state.get_plan(key), state.refuted_workers.rows
-        if plan and plan.planner_id not in refuted_ids and not has_refuted_results(state, key):
-            self._plan_source = plan
-            self._source_planner_id = plan.planner_id if has_unaudited_plan(state, key) else None
+        if (status := state.get_status(key)) and not status.dispute:
+            self._plan_source = state.get_plan(key)
         return self._plan_source
 
     def _get_decoder_version(self, key: ConfigurationKey) -> str | None:
@@ -260,12 +259,10 @@ class SessionLease:
             return
         if self._plan_source is None and assignment.plan_source:
             self._load_plan_source(assignment.plan_source)
-        member = self._members[key] = _Member(build_source(state, key), None, ())
-        labelled = self._gateway.search_results.get(assignment.search_key or "")
-        has_worker_search = labelled and not get_usable_search_result(labelled, False)
-        self._has_own_cut = not (
-            self._source_planner_id if self._plan_source else has_worker_search
-        )
+        member = self._members[key] = _Member(build_source(state, key))
+        search_result = self._gateway.search_results.get(assignment.search_key or "")
+        if self.session.is_worker and not (search_result or self._plan_source or assignment.is_audit):
+            self.session.queue_event(SearchStarted(assignment.lease_id))
         self._send_order(
             PlanLease(
                 assignment.lease_id,
@@ -273,8 +270,9 @@ class SessionLease:
                 member.source,
                 assignment.is_urgent,
                 assignment.thread_count,
-                labelled and get_usable_search_result(labelled, self.session.is_worker),
+                search_result,
                 self._plan_source.serialized_plan if self._plan_source else None,
+                assignment.is_audit,
             )
         )
 
@@ -287,7 +285,7 @@ class SessionLease:
                 programs = gateway.get_programs(key, is_fresh=not indices)
                 if phase == "sample" or self._check_estimate(programs):
                     discard_count = gateway.get_discard_count(key)
-                    self._members[key] = _Member(programs.source, programs, indices, discard_count)
+                    self._members[key] = _Member(programs.source, programs, set(indices), discard_count)
                     members.append(programs)
         if not members:
             return
@@ -298,25 +296,9 @@ class SessionLease:
         if indices:
             status = state.active_statuses.get(key)
             shot_count = status.get_shot_count(indices[0]) if status else 0
-            summary = self._get_audited_summary(key)
-            self._send_order(RunLease(*header, tuple(members), phase, indices, shot_count, summary))
+            self._send_order(RunLease(*header, tuple(members), phase, indices, shot_count))
         else:
             self._send_order(PrepareLease(*header, members[0], phase, assignment.is_urgent))
-
-    def _get_audited_summary(self, key: ConfigurationKey) -> AuditedSummary | None:
-        """The oldest open audit of a batch of `key` also covers a worker's plan.
-
-        A cancelled configuration skips that audit, so the auditors and hosts of its estimate do.
-        """
-        state, is_due = self._gateway.host.state, self.assignment.is_audit
-        if self.assignment.phase == "estimate":
-            is_due |= not self.session.is_worker
-        elif is_due:
-            audit = next(iter(state.get_audits(format_row_key(key)).values()), None)
-            is_due = audit is not None and audit.index in self.assignment.indices
-        if is_due and has_unaudited_plan(state, key) and (plan := state.get_plan(key)):
-            return AuditedSummary.from_json(plan.summary_json)
-        return None
 
     def _check_estimate(self, programs: Programs) -> bool:
         """Return whether this version can continue the estimate. If not, the estimate fails."""
@@ -339,27 +321,28 @@ class SessionLease:
     def _handle_result(self, member: _Member, report: reports.Report) -> None:
         key, is_plan = member.source.key, self.assignment.kind == "plan"
         if isinstance(report, reports.BatchFinished | reports.RunFinished):
-            self._commit_result(member, report)
+            self._add_result(member, report)
             if member.indices:
                 return
         elif isinstance(report, reports.SearchFinished):
             if self._search_key and len(report.content) <= MAX_SEARCH_RESULT_BYTES:
-                labelled = label_search_result(report.content, self.session.is_worker)
-                self._gateway.share_search_result(self._search_key, labelled)
+                if self.session.is_worker:  # The leader shares it once an audit has the same.
+                    self.session.queue_event(report)
+                else:
+                    self._gateway.share_search_result(self._search_key, report.content)
             self._search_key = None
             return
         elif isinstance(report, reports.PlanFound) and is_plan:
-            check_plan(report.plan, member.source.configuration_json, self._stored_digest or None)
-            self._start_task(self._commit_plan(member.source, report.plan))
+            digest = report.plan.decoder_digest if self.assignment.is_audit else self._stored_digest
+            check_plan(report.plan, member.source.configuration_json, digest or None)
+            self._start_task(self._handle_plan(member.source, report.plan))
         elif isinstance(report, reports.MemberFailed):
-            # The cached search result may be the cause. The leader resends it if it keeps it.
-            self._gateway.search_results.pop(self.assignment.search_key or "", None)
             self._queue_failure(replace(report, reason=report.reason[:_MAX_REASON_LENGTH]))
         del self._members[key]
         if (count := len(self._members)) & (count - 1) == 0:  # Each halving frees enough to report.
             self._gateway.report_lease(self)
 
-    def _commit_result(
+    def _add_result(
         self, member: _Member, report: reports.BatchFinished | reports.RunFinished
     ) -> None:
         if member.programs is None or report.index not in member.indices:
@@ -378,16 +361,36 @@ class SessionLease:
             check_batch(self._gateway.host.state, entry, self._gateway.get_list_lengths(key))
             self._measure_batch(member, entry)
         entry = replace(entry, discard_count=member.discard_count)
-        if self.session.is_worker or self.assignment.is_audit:
-            worker_id = self.session.info.machine if self.session.is_worker else None
-            is_plugin = get_decoder_name(member.source.configuration_json).startswith(PLUGIN_PREFIX)
-            verified_ids = self._gateway.host.state.verified_workers.get(key.sweep_id, ())
-            is_unverified = worker_id is not None and worker_id not in verified_ids
-            entry = attest_result(
-                entry, plan, worker_id, self.assignment.is_audit, is_plugin, is_unverified
-            )
-        self._pending_count += 1
-        self._gateway.committer.add_result(entry, self.session.is_worker, self._handle_commit)
+        if not (self.session.is_worker or self.assignment.is_audit):
+            self._pending_count += 1
+            self._gateway.committer.add_result(entry, self._handle_commit)
+            return
+        member.fingerprints[report.index] = compute_result_fingerprint(report.result)
+        if not self.assignment.is_audit:
+            member.entries[report.index], self._unaudited_members[key] = entry, member
+        elif not member.indices:
+            lease_id, count = self.assignment.lease_id, member.discard_count
+            self.session.queue_event(AuditFinished(lease_id, key, count, member.fingerprints))
+
+    def _hold_results(self) -> None:
+        """All members go at once, so that their windows are equal and can share an audit."""
+        members, self._unaudited_members = self._unaudited_members, {}
+        for key, member in members.items():
+            event = self._describe_hold(key, member.fingerprints, member.discard_count)
+            self._gateway.held_results.add_hold(event, member.entries)
+
+    def _describe_hold(
+        self, key: ConfigurationKey, fingerprints: dict[int, Fingerprint], discard_count: int = 0
+    ) -> ResultsHeld:
+        session, assignment = self.session, self.assignment
+        return ResultsHeld(
+            (assignment.lease_id, key),
+            session.info.machine,
+            assignment.phase,
+            discard_count,
+            fingerprints,
+            session.audits_all,
+        )
 
     def _handle_commit(self, key: ConfigurationKey, rejection: str | None) -> None:
         if rejection:
@@ -404,26 +407,44 @@ class SessionLease:
             size = estimate_result_bytes(entry)
             self._costs.append(ShotCost(entry.key, scale * total_ns, scale * member.link_ns, size))
 
-    async def _commit_plan(self, source: Source, plan: Plan) -> None:
-        if self.session.is_worker:  # Reused shots can make a plan permanent as it commits.
-            await asyncio.to_thread(check_worker_plan, plan)
-        if self._plan_source:
-            plan = _copy_alternatives(plan, self._plan_source)
-        planner_id = (
-            self.session.info.machine if self.session.is_worker else self._source_planner_id
-        )
-        plan = replace(
-            plan,
-            input_digest=None,
-            reuse_key=None,
-            is_from_worker=planner_id is not None,
-            decoder_version=self._get_decoder_version(source.key),
-            planner_id=planner_id,
-            needs_audit=planner_id is not None,
-            has_own_cut=self._has_own_cut,
-        )
+    async def _handle_plan(self, source: Source, plan: Plan) -> None:
+        committer, size = self._gateway.committer, len(self._model)
+        committer.count_model_bytes(size)
+        try:
+            if self.session.is_worker:
+                await asyncio.to_thread(check_worker_plan, plan)
+            if self._plan_source:
+                plan = _copy_alternatives(plan, self._plan_source)
+            if not (self.session.is_worker or self.assignment.is_audit):
+                await self._commit_plan(source, plan, is_self_audited=False)
+                return
+            fingerprints = {PLAN_INDEX: await asyncio.to_thread(compute_plan_fingerprint, plan)}
+            if self.assignment.is_audit:
+                lease_id = self.assignment.lease_id
+                self.session.queue_event(AuditFinished(lease_id, source.key, 0, fingerprints))
+            elif release := await self._wait_for_audit(source.key, fingerprints):
+                await self._commit_plan(source, plan, release.is_self_audited)
+        finally:
+            committer.count_model_bytes(-size)
+
+    async def _wait_for_audit(
+        self, key: ConfigurationKey, fingerprints: dict[int, Fingerprint]
+    ) -> Release | None:
+        """Return None if the plan is discarded."""
+        is_current = self.assignment.lease_id in self.session.leases
+        if not (is_current and self._gateway.track_key(self.session, key, "sample")):
+            return None
+        decision = asyncio.Future[Release | None]()
+        event = self._describe_hold(key, fingerprints)
+        self._gateway.held_results.add_hold(event, {}, decision.set_result)
+        return await asyncio.shield(decision)
+
+    async def _commit_plan(self, source: Source, plan: Plan, is_self_audited: bool) -> None:
+        version = self._get_decoder_version(source.key)
+        plan = replace(plan, input_digest=None, reuse_key=None, decoder_version=version)
         plan = add_reuse_keys(plan, source.configuration_json)
-        entry = CommitPlan(source.key, renew_reuse_key(self._gateway.host.state, plan))
+        plan = renew_reuse_key(self._gateway.host.state, plan)
+        entry = CommitPlan(source.key, plan, is_self_audited=is_self_audited)
         outcome = await self._gateway.committer.commit_plan(
             entry, self._model, self.assignment.is_urgent
         )
@@ -437,6 +458,7 @@ class SessionLease:
         for other in self._members:
             self._report_failure(other, "the lease ended without a result", is_transient=True)
         self._is_running, self._members = False, {}
+        self._hold_results()
         if self._run_count and key in self._progress:
             seconds = self._progress[key].cpu_seconds / self._run_count / SHOTS_PER_RUN
             self._costs.append(ShotCost(key, seconds, 0.0))

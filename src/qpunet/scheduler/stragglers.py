@@ -43,8 +43,6 @@ def is_straggler(lease: ActiveLease, machines: MachineTable, now: float) -> bool
     age_s = now - lease.started_at
     if age_s < _MIN_AGE_S or not lease.is_claiming:
         return False
-    if lease.assignment.is_audit:  # An idle machine may be the audited one.
-        return has_stalled(lease, now) or (_has_overrun(lease) and not _is_repeated(lease))
     if len(machines.by_name) == 1:
         return False
     if has_stalled(lease, now):

@@ -5,7 +5,6 @@ from typing import Annotated
 import msgspec
 import xxhash
 
-from qpunet.ledger.audits import get_planner_id
 from qpunet.ledger.state import LedgerState
 from qpunet.scheduler.reuse_keys import compute_input_digest
 from qpunet.scheduler.work import WorkTraits
@@ -50,10 +49,7 @@ def find_plan_source(
     input_digest = compute_input_digest(state.get_spec(key).configuration_json, decoder_version)
     source_key = state.plan_sources.get(input_digest) if input_digest else None
     status = state.get_status(source_key) if source_key else None
-    refuted_ids = state.refuted_workers.rows
-    if status and refuted_ids and get_planner_id(state, status.key) in refuted_ids:
-        return None
-    return source_key if status and status.state != "failed" else None
+    return source_key if status and status.state != "failed" and not status.dispute else None
 
 
 def _compute_family_key(settings: Document, decoder: str | None) -> str:
@@ -75,6 +71,6 @@ def derive_traits(state: LedgerState, key: ConfigurationKey) -> WorkTraits:
     return WorkTraits(
         _compute_family_key(settings, decoder),
         compute_search_key(settings) if needs_search else None,
-        compute_plan_key(settings),
+        f"{compute_plan_key(settings)}/{decoder}",  # Its auditor may be its own worker.
         decoder,
     )

@@ -37,7 +37,9 @@ class SweepQueue:
 
     Attributes:
         sequence_number: higher for a later request.
-        blocked_decoders: the names of each host and decoder whose audit has blocked there.
+        blocked_auditors: by `Executor.identity` and optional decoder, whose audit has timed out.
+            Until the time given, no worker's own machine audits in its place.
+        host_capabilities: each `Window.capability` of which a host has had an audit.
         waiting: the families without a machine, in the order of their turns. One that waits for
             another's search is absent until that ends.
         active: the families with a machine.
@@ -53,7 +55,8 @@ class SweepQueue:
     sweep_id: str
     user: UserQueue
     sequence_number: int
-    blocked_decoders: set[tuple[str, str]] = field(default_factory=set)
+    blocked_auditors: dict[tuple[str, str | None], float] = field(default_factory=dict)
+    host_capabilities: set[tuple[str, str | None]] = field(default_factory=set)
     waiting: OrderedDict[Family, None] = field(default_factory=OrderedDict)
     active: dict[Family, None] = field(default_factory=dict)
     work_count: int = 0

@@ -6,13 +6,13 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
-from qpunet.ledger.model import Audit
 from qpunet.spec.plans import ConfigurationKey, Phase
 
 if TYPE_CHECKING:
     from qpunet.scheduler.failures import Restriction
     from qpunet.scheduler.machines import Machine
     from qpunet.scheduler.user_queue import SweepQueue
+    from qpunet.scheduler.windows import Window
 
 _Key = TypeVar("_Key")
 
@@ -35,18 +35,12 @@ class WorkTraits(NamedTuple):
         family_key: equal for configurations that may have the same timeline.
         search_key, plan_key: equal for configurations with the same search, or the same plan.
         decoder: the name of its decoder, if that needs an optional package.
-        is_fresh: see `stop_sharing`.
     """
 
     family_key: str | None = None
     search_key: str | None = None
     plan_key: str | None = None
     decoder: str | None = None
-    is_fresh: bool = False
-
-    def stop_sharing(self) -> WorkTraits:
-        """Return the traits with which the configuration is planned from its input alone."""
-        return self._replace(search_key=None, plan_key=None, is_fresh=True)
 
 
 @dataclass(eq=False, slots=True)
@@ -89,19 +83,18 @@ class Work:
 
     Attributes:
         request_index: the ledger index at which its phase was requested.
-        has_worker_plan: its plan is from a worker, so a host's verdict only discards that.
-        planner_id: the ID of that worker, until an audit has verified the plan.
-        first_audit: its oldest audit, which verifies the plan.
         batch_size: 0 until the plan is committed.
         batch_limit: batches from this index on are not leased.
         batch_seconds: the estimated CPU time of a batch that runs alone.
         link_seconds: the part of `batch_seconds` that a shared timeline saves.
         result_bytes: about the size of a batch's result; 0 before the first.
-        max_worker_seconds: the longest elapsed time of a worker's lease, times the worker's cores.
         discard_count: that of its status when it got its plan.
         timeline: equal for works whose batches can run together.
         machines: those that hold or compile its programs, with the number of reasons.
         restriction: the machines that cannot run it, or None if all can.
+        audit_restriction: the same for its audits.
+        windows: those of its held results.
+        held_counts, window_sizes: by worker ID, the held batches and the size of the next window.
     """
 
     key: ConfigurationKey
@@ -112,20 +105,20 @@ class Work:
     traits: WorkTraits
     request_index: int = 0
     has_ended: bool = False
-    has_worker_plan: bool = False
-    planner_id: str | None = None
-    first_audit: Audit | None = None
     batch_size: int = 0
     batch_limit: int = 0
     batch_seconds: float = 0.0
     link_seconds: float = 0.0
     result_bytes: int = 0
-    max_worker_seconds: float = 0.0
     discard_count: int = 0
     is_measured: bool = False
     timeline: str | None = None
     machines: dict[Machine, int] = field(default_factory=dict)
     restriction: Restriction | None = None
+    audit_restriction: Restriction | None = None
+    windows: dict[Window, None] = field(default_factory=dict)
+    held_counts: dict[str, int] = field(default_factory=dict)
+    window_sizes: dict[str, int] = field(default_factory=dict)
     group: ReuseGroup = field(init=False)
     _prefix_length: int = 0
     _later_batches: frozenset[int] = frozenset()
@@ -179,10 +172,6 @@ class Work:
         self._prefix_length, self._later_batches = prefix_length, frozenset(later_batches)
         committed_count = prefix_length + len(self._later_batches)
         self.group.committed_count = max(self.group.committed_count, committed_count)
-
-    def reset_cursor(self) -> None:
-        """Let `find_pending_batch` see results that the ledger has withdrawn."""
-        self._cursor = 0
 
     def claim_batches(self, indices: tuple[int, ...]) -> None:
         """Record a lease of the batches `indices`."""

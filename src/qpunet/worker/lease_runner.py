@@ -28,7 +28,6 @@ from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
 from qpunet.worker.programs import (
     ModelMismatchError,
-    PlanMismatchError,
     ProgramBuilder,
     read_compressed_model,
 )
@@ -64,7 +63,6 @@ class _Member:
     source: Source
     account: CpuAccount
     batches: BatchSequence | None = None
-    has_programs: bool = False
     installation: Installation | None = None
     task: asyncio.Task[object] = field(init=False)
 
@@ -144,8 +142,7 @@ class LeaseRunner:
             member.batches.close()
         self._report_member_progress(member)
         if not member.task.cancelled() and (error := member.task.exception()):
-            failure = self._describe_failure(member.source.key, error)
-            self._queue_report(msgspec.structs.replace(failure, has_programs=member.has_programs))
+            self._queue_report(self._describe_failure(member.source.key, error))
         del self.members[member.source.key]
         if not self.members:
             self._queue_report(reports.LeaseEnded(self.lease.lease_id))
@@ -163,13 +160,8 @@ class LeaseRunner:
             "estimate" if is_estimate else "run" if isinstance(self.lease, RunLease) else "compile"
         )
         reason = f"cannot {action}: {error}"
-        if isinstance(error, PlanMismatchError):
-            return create_report(
-                "unsupported",
-                reason,
-                has_other_model=isinstance(error, ModelMismatchError),
-                refutes_planner=error.refutes_planner,
-            )
+        if isinstance(error, ModelMismatchError):
+            return create_report("unsupported", reason, has_other_model=True)
         if isinstance(error, UnsupportedTaskError):
             return create_report("unsupported", reason, error.required_memory_bytes)
         if isinstance(error, TaskFailedError):
@@ -221,9 +213,11 @@ class LeaseRunner:
             lambda content: self._queue_report(reports.SearchFinished(lease.lease_id, content)),
         )
         self._resources.prepared.retain(lease.source.key, directory)
-        assert plan.decoder_digest is not None
-        model = await asyncio.to_thread(read_compressed_model, directory.path, plan.decoder_digest)
-        await self._channel.store_file(lease.lease_id, plan.decoder_digest, model)
+        if not lease.is_audit:
+            digest = plan.decoder_digest
+            assert digest is not None
+            model = await asyncio.to_thread(read_compressed_model, directory.path, digest)
+            await self._channel.store_file(lease.lease_id, digest, model)
         self._queue_report(reports.PlanFound(lease.lease_id, plan))
 
     async def _prepare_programs(
@@ -250,12 +244,7 @@ class LeaseRunner:
                 f"the decoder has changed: {self._resources.info.name} has version "
                 f"{installation.version}, but the plan has {plan_version}"
             )
-        if summary := lease.audited_summary:
-            self._require_decoder(programs.source)
-            builder = self._resources.builder
-            await builder.verify_plan(programs, summary, self._channel.fetch_file, member.account)
         entry = await self._prepare_programs(member, programs, lease.phase)
-        member.has_programs = True
         try:
             for index in lease.indices:
                 if member.batches:
@@ -285,7 +274,7 @@ class LeaseRunner:
     async def _sample_without_nodes(
         self, member: _Member, entry: OpenPrograms, index: int, shot_count: int
     ) -> None:
-        """Run an audit on a host without cores."""
+        """Run a batch on a host without cores."""
         task = BatchTask(str(entry.program.directory), entry.program.stream_key, shot_count, index)
         subprocesses = self._resources.subprocesses
         batch = await entry.directory.run_verified(

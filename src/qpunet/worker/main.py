@@ -20,6 +20,7 @@ from qpunet.gangs.node_options import NodeCounts, NodeOptions
 from qpunet.gangs.node_pool import NodePool
 from qpunet.logs import configure_logging
 from qpunet.network.concurrency import run_first
+from qpunet.paths import PLAN_CACHE_VARIABLE
 from qpunet.worker.connection import HostConnector
 from qpunet.worker.executor import Executor
 from qpunet.worker.known_batch import run_known_batch
@@ -54,6 +55,7 @@ def run_worker(
     name = f"{socket.gethostname()}:{os.getpid()}"
     worker_id = f"{name}:{secrets.token_hex(4)}"  # A container's process ID never changes.
     os.umask(0o077)
+    os.environ.pop(PLAN_CACHE_VARIABLE, None)  # An auditor must not read this worker's searches.
     counts = NodeCounts.from_core_count(core_count)
     while True:
         # `cache_directory` may be emptied, or be on a file system without Unix sockets.

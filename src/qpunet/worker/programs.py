@@ -3,16 +3,14 @@
 import asyncio
 import contextlib
 import logging
-import math
-from collections import deque
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from qpunet.errors import RefusalError, UnavailableError
+from qpunet.errors import UnavailableError
 from qpunet.gangs.batch_program import ProgramUnavailableError
-from qpunet.leases.orders import AuditedSummary, PlanLease, Programs, Source
+from qpunet.leases.orders import PlanLease, Programs, Source
 from qpunet.network.compression import compress_blob, compute_digest, decompress_blob
 from qpunet.spec.plans import Phase, Plan
 from qpunet.worker.program_cache import ProgramCache, ProgramDirectory, list_directory_names
@@ -32,17 +30,9 @@ FileFetcher = Callable[[str], Awaitable[bytes]]
 
 _logger = logging.getLogger(__name__)
 
-_MAX_VERIFIED_PLAN_COUNT = 256
-_PREDICTION_TOLERANCE = 1e-6
-"""Relative. The last bits of a prediction may depend on the processor."""
-
 
 class PlanMismatchError(UnsupportedTaskError):
-    """This machine computes another value than the plan's. See `MemberFailed.refutes_planner`."""
-
-    def __init__(self, message: str, refutes_planner: bool) -> None:
-        super().__init__(message)
-        self.refutes_planner = refutes_planner
+    """This machine computes another value than that of the committed plan."""
 
 
 class ModelMismatchError(PlanMismatchError):
@@ -66,29 +56,6 @@ async def _read_file(fetch_file: FileFetcher, digest: str | None) -> bytes | Non
     return content
 
 
-def _require_value(name: str, value: object, expected: object, is_portable: bool = True) -> None:
-    if value != expected:
-        raise PlanMismatchError(
-            f"this machine rebuilds {name} = {value}, but the committed plan has {expected}",
-            refutes_planner=is_portable,
-        )
-
-
-def _require_summary(rebuilt: AuditedSummary, committed: AuditedSummary, plan: Plan) -> None:
-    for name, value in rebuilt.values.items():
-        _require_value(name, value, committed.values.get(name))
-    _require_value("batch_size", rebuilt.values["batch_size"], plan.batch_size)
-    _require_value("timeline_digest", rebuilt.values["timeline_digest"], plan.timeline_digest)
-    for name in rebuilt.predictions | committed.predictions:
-        match rebuilt.predictions.get(name), committed.predictions.get(name):
-            case float(value), float(expected) if math.isclose(
-                value, expected, rel_tol=_PREDICTION_TOLERANCE
-            ):
-                continue
-            case value, expected:
-                _require_value(name, value, expected, is_portable=False)
-
-
 class ProgramBuilder:
     """Compiles into `cache`. The caller closes the directory that a method returns.
 
@@ -98,7 +65,6 @@ class ProgramBuilder:
     def __init__(self, subprocesses: SubprocessPool, cache: ProgramCache) -> None:
         self._subprocesses = subprocesses
         self._cache = cache
-        self._verified_plans = deque[tuple[Plan, AuditedSummary]](maxlen=_MAX_VERIFIED_PLAN_COUNT)
 
     async def find_plan(
         self,
@@ -154,44 +120,6 @@ class ProgramBuilder:
             programs, name, files, fetch_file, account, model_digest
         )
 
-    async def verify_plan(
-        self,
-        programs: Programs,
-        summary: AuditedSummary,
-        fetch_file: FileFetcher,
-        account: CpuAccount,
-    ) -> None:
-        """Raise UnsupportedTaskError unless this machine builds the committed plan's values."""
-        if (programs.plan, summary) not in self._verified_plans:
-            name = list_directory_names(programs.plan).with_decoder
-            files: list[ExtraFile] = ["decoder_model"] if summary.has_portable_model else []
-            model_digest = None if files else programs.plan.decoder_digest
-            with await self._rebuild_programs(
-                programs, name, files, fetch_file, account, model_digest, summary
-            ):
-                await self._repeat_planning(programs, fetch_file, account)
-                self._verified_plans.append((programs.plan, summary))
-
-    async def _repeat_planning(
-        self, programs: Programs, fetch_file: FileFetcher, account: CpuAccount
-    ) -> None:
-        """A serialized plan can be valid, but have another cut or budget than its configuration."""
-        task = await self._create_task(programs.source, fetch_file)
-        with self._cache.create_directory() as directory:
-            task = replace(
-                task, output_directory=str(directory.path), extra_files=(), is_committed=True
-            )
-            try:
-                planned = await self._subprocesses.run(task, Compilation, account)
-            except RefusalError as error:
-                raise PlanMismatchError(str(error), programs.plan.has_own_cut) from error
-        if planned.program_digest != programs.plan.program_digest:
-            raise PlanMismatchError(
-                f"this machine plans programs with digest {planned.program_digest}, "
-                f"but the committed plan has {programs.plan.program_digest}",
-                programs.plan.has_own_cut,
-            )
-
     async def open_replay_programs(
         self, programs: Programs, fetch_file: FileFetcher, *, with_reference_sample: bool
     ) -> ProgramDirectory:
@@ -231,7 +159,6 @@ class ProgramBuilder:
         fetch_file: FileFetcher,
         account: CpuAccount,
         model_digest: str | None,
-        summary: AuditedSummary | None = None,
     ) -> ProgramDirectory:
         plan = programs.plan
         task, serialized_plan, model = await asyncio.gather(
@@ -251,24 +178,18 @@ class ProgramBuilder:
                 extra_files=tuple(extra_files),
                 is_committed=True,
                 model_digest=model_digest,
-                needs_summary=summary is not None,
             )
             rebuilt = await self._subprocesses.run(task, Compilation, account)
-            for part, digest, expected, error_type in (
-                ("programs", rebuilt.program_digest, plan.program_digest, PlanMismatchError),
-                ("decoder model", rebuilt.decoder_digest, plan.decoder_digest, ModelMismatchError),
+            for part, value, expected, error_type in (
+                ("the programs with digest", rebuilt.program_digest, plan.program_digest, PlanMismatchError),
+                ("the decoder model with digest", rebuilt.decoder_digest, plan.decoder_digest, ModelMismatchError),
+                ("stream_key =", rebuilt.stream_key, plan.stream_key, PlanMismatchError),
             ):
-                if digest not in (None, expected):
+                if value not in (None, expected):
                     raise error_type(
-                        f"this machine rebuilds the {part} with digest {digest}, "
-                        f"but the committed plan has {expected}",
-                        # An audit rebuilds only portable models.
-                        refutes_planner=error_type is PlanMismatchError or summary is not None,
+                        f"this machine rebuilds {part} {value}, "
+                        f"but the committed plan has {expected}"
                     )
-            _require_value("stream_key", rebuilt.stream_key, plan.stream_key)
-            if summary:
-                assert rebuilt.summary
-                _require_summary(rebuilt.summary, summary, plan)
             await directory.verify()
             self._cache.publish_directory(directory, directory_name)
             cleanup.pop_all()

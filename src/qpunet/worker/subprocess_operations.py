@@ -21,7 +21,6 @@ from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch, run_batch_in_ranges
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
-from qpunet.leases.orders import AuditedSummary
 from qpunet.network.compression import compute_digest
 from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.pipeline.compilation import (
@@ -150,10 +149,7 @@ def _compile_programs(task: CompileTask) -> Compilation:
         raise
     checksums.write(directory)
     plan = None if task.is_committed else build_ledger_plan(compiled, decoder_digest)
-    summary = None
-    if task.needs_summary:
-        summary = AuditedSummary.from_json(msgspec.json.encode(compiled.summary))
-    return Compilation(compiled.program_digest, decoder_digest, compiled.stream_key, plan, summary)
+    return Compilation(compiled.program_digest, decoder_digest, compiled.stream_key, plan)
 
 
 def _write_files(

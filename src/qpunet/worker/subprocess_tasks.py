@@ -4,7 +4,6 @@ from typing import Generic, Literal, TypeVar
 
 import msgspec
 
-from qpunet.leases.orders import AuditedSummary
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
@@ -42,7 +41,6 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
         is_committed: the ledger has the plan, so the result needs none.
         call_cache_directory: as in `compile_configuration`.
         model_digest: that of the decoder model that `output_directory` already holds, if any.
-        needs_summary: whether to set `Compilation.summary`.
     """
 
     configuration_json: str
@@ -57,7 +55,6 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     is_committed: bool = False
     call_cache_directory: str | None = None
     model_digest: str | None = None
-    needs_summary: bool = False
 
 
 class SearchTask(msgspec.Struct, frozen=True, tag=True):
@@ -136,7 +133,6 @@ class Compilation(msgspec.Struct, frozen=True, tag=True):
     decoder_digest: str | None
     stream_key: int
     plan: Plan | None = None
-    summary: AuditedSummary | None = None
 
 
 class Samples(msgspec.Struct, frozen=True, tag=True):

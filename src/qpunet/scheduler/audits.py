@@ -1,0 +1,323 @@
+"""Leases the audits of windows, and releases or discards each window by its auditors' votes."""
+
+from collections import defaultdict
+from collections.abc import Callable
+from itertools import islice
+
+import xxhash
+from msgspec.structs import replace
+
+from qpunet.leases.reports import MemberFailed
+from qpunet.scheduler.auditors import Auditors, can_audit, has_timed_out, is_same_machine
+from qpunet.scheduler.failures import Restriction
+from qpunet.scheduler.fingerprints import REFUSAL
+from qpunet.scheduler.grants import Granter
+from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
+from qpunet.scheduler.protocol import AuditFinished, Fingerprint, HoldId, Release, ResultsHeld
+from qpunet.scheduler.windows import Vote, Window, WindowTable
+from qpunet.scheduler.work import Work
+from qpunet.spec.plans import ConfigurationKey
+
+_MAX_OFFER_COUNT = 32
+"""Bounds the time of one round of offers."""
+
+_MAX_MEMBER_COUNT = 16
+_MAX_VOTE_COUNT = 3
+"""A window on which this many auditors give no decision is discarded."""
+
+_WAIT_REASON = "waiting for a machine that can repeat a worker's result"
+_BLOCKED_REASON = f"{_WAIT_REASON}: an audit is blocked, so start a worker with another hostname"
+_DISAGREEMENT_REASON = f"{_WAIT_REASON}: two workers differ on it, so start a third one"
+
+RejectResult = Callable[[Machine, Work, str, bool], None]
+"""Gets a worker whose result was not confirmed, the reason, and whether that was a plan."""
+
+
+def _list_exact_digests(fingerprints: tuple[Fingerprint, ...]) -> list[str]:
+    return [fingerprint.exact_digest for fingerprint in fingerprints]
+
+
+def _describe_results(window: Window) -> str:
+    kind = "run" if window.work.phase == "estimate" else "batch"
+    subject = "plan" if window.plan_lease else f"{kind} {' or '.join(map(str, window.rounds[0]))}"
+    return f"{subject} of configuration {'/'.join(map(str, window.work.key))}"
+
+
+class AuditTable:
+    """A result is confirmed once two agree on it, of whom one is a host if any host has voted.
+
+    Args:
+        seed: of the choice of the audited batches.
+    """
+
+    def __init__(
+        self, machines: MachineTable, granter: Granter, reject_result: RejectResult, seed: int
+    ) -> None:
+        self.windows = WindowTable(machines, seed)
+        self.auditors = Auditors(machines)
+        self._machines = machines
+        self._granter = granter
+        self._reject_result = reject_result
+        self._wait_reasons: dict[Window, str] = {}
+
+    def describe_waits(self) -> dict[ConfigurationKey, str]:
+        """Return the reason of each work with an audit that no connected machine can run."""
+        return {window.work.key: reason for window, reason in self._wait_reasons.items()}
+
+    def add_hold(self, host: str, event: ResultsHeld, work: Work | None, now: float) -> None:
+        """Record results that `host` holds for `work`, or discard them if they are of no use."""
+        machine, window = self._machines.by_worker_id.get(event.worker_id), None
+        lease = machine.executors[0].leases.get(event.hold_id[0]) if machine else None
+        is_usable = work and work.phase == event.phase and bool(work.batch_size) != event.is_plan
+        if work is None or not is_usable or event.worker_id in self.auditors.exclusions:
+            self._granter.grants[host].discards.append(event.hold_id)
+        elif not event.is_plan and event.discard_count == work.discard_count:
+            window = self.windows.add_hold(host, event, work, now)
+        elif event.is_plan and lease and lease.works[0] is work:
+            window = self.windows.open_plan_window(lease, now)
+            window.holds, window.fingerprints = [event], event.fingerprints
+        else:
+            self._granter.grants[host].discards.append(event.hold_id)
+        if window and machine and lease:
+            seconds = (now - lease.started_at) * machine.core_count
+            window.worker_seconds = max(window.worker_seconds, seconds)
+        if window and window.votes:
+            self._count_votes(window)
+
+    def end_hold(self, hold_id: HoldId) -> None:
+        """Record that a host has committed or dropped `hold_id`."""
+        if window := self.windows.find_window(hold_id):
+            self._discard_window(window)
+        self.windows.remove_hold(hold_id)
+
+    def remove_work(self, work: Work) -> None:
+        """Discard the windows of `work`."""
+        for window in list(work.windows):
+            self._discard_window(window)
+
+    def remove_host(self, host: str) -> None:
+        """Forget what `host` holds."""
+        for window in self.windows.list_windows():
+            if window.host == host:
+                self._discard_window(window)
+        self.windows.remove_host(host)
+
+    def remove_lease(self, lease: ActiveLease) -> None:
+        """Record the end of an audit, or of a worker's plan lease, which takes its plan along."""
+        for window in list(lease.windows.values()):
+            if window.plan_lease is lease:
+                self._discard_window(window)
+            else:
+                del window.audit_leases[lease]
+        lease.windows.clear()
+
+    def lease_audits(self, now: float) -> None:
+        """Lease the audits of the next closed windows in turn."""
+        self.windows.close_due_windows(now)
+        closed = self.windows.closed
+        for window in list(islice(closed, _MAX_OFFER_COUNT)):
+            if window in closed:
+                closed.move_to_end(window)
+                self._lease_audit(window, now)
+
+    def confirm_search(self, lease: ActiveLease, content: bytes) -> bool:
+        """Return whether a trusted pair of workers has now found the search result `content`."""
+        for window in lease.windows.values():
+            digests, digest = window.search_digests, xxhash.xxh3_128_hexdigest(content)
+            digests[lease.executor.identity] = digest
+            worker_ids = [x for x in digests if digests[x] == digest]
+            is_trusted = any(self.auditors.is_verified(x, window) for x in worker_ids)
+            if is_trusted and not all(is_same_machine(x, worker_ids[0]) for x in worker_ids):
+                return True
+        return False
+
+    def record_result(self, lease: ActiveLease, event: AuditFinished) -> None:
+        """Count the vote of an auditor."""
+        if window := lease.windows.get(event.key):
+            if window.plan_lease or event.discard_count == window.work.discard_count:
+                fingerprints = tuple(event.fingerprints[index] for index in window.rounds[0])
+                self._add_vote(window, lease, fingerprints)
+
+    def record_failure(self, lease: ActiveLease, failure: MemberFailed, now: float) -> None:
+        """A refusal contradicts a plan. The worker had no other failure, so that is local."""
+        if (window := lease.windows.get(failure.key)) is None:
+            return
+        if window.plan_lease and failure.cause == "refused":
+            self._add_vote(window, lease, (REFUSAL,))
+            return
+        work = window.work
+        work.audit_restriction = work.audit_restriction or Restriction()
+        if failure.cause != "transient":
+            failure = replace(failure, cause="unsupported")
+        work.audit_restriction.record_failure(lease.executor.machine, failure, now)
+
+    def _lease_audit(self, window: Window, now: float) -> None:
+        for lease in window.audit_leases:
+            if not lease.has_timed_out and has_timed_out(lease, window, now):
+                self.auditors.record_timeout(lease, now)
+        self._wait_reasons.pop(window, None)
+        if any(not lease.has_timed_out for lease in window.audit_leases):
+            return
+        if window.votes and not window.fingerprints:  # The worker is still planning.
+            return
+        candidates = self.auditors.list_candidates(window, now)
+        if candidates is None and not window.audit_leases:
+            self._settle_without_auditor(window)
+        elif not candidates:
+            is_blocked = bool(window.work.sweep.blocked_auditors)
+            self._wait_reasons[window] = _BLOCKED_REASON if is_blocked else _WAIT_REASON
+        elif executor := self.auditors.choose_auditor(window, candidates, now):
+            self._add_lease(executor, window, now)
+        elif (restriction := window.work.audit_restriction) and restriction.is_retrying:
+            self._wait_reasons[window] = f"retrying an audit after failures: {restriction.reason}"
+
+    def _add_lease(self, executor: Executor, lead: Window, now: float) -> None:
+        """One lease serves the worker's windows that need the same batches of one timeline."""
+        windows, work = {lead.work.key: lead}, lead.work
+        if lead.plan_lease:
+            task, is_urgent = Task("plan", (work,), (), True), lead.plan_lease.assignment.is_urgent
+        else:
+            can_share = work.timeline and not lead.votes
+            for window in self.windows.closed_by_worker[lead.worker_id] if can_share else ():
+                other, index = window.work, lead.rounds[0][0]
+                if (
+                    (other.timeline, other.sweep) == (work.timeline, work.sweep)
+                    and (window.rounds[0], window.capability) == (lead.rounds[0], lead.capability)
+                    and other.get_shot_count(index) == work.get_shot_count(index)
+                    and other.is_long == work.is_long
+                    and not (window.votes or window.audit_leases or other.audit_restriction)
+                    and not work.audit_restriction
+                    and can_audit(executor, other, now)
+                    and len(windows) < _MAX_MEMBER_COUNT
+                ):
+                    windows.setdefault(other.key, window)
+            works = tuple(window.work for window in windows.values())
+            task, is_urgent = Task("run", works, lead.rounds[0], True), False
+        lease = self._granter.add_lease(executor, task, is_urgent)
+        lease.windows = windows
+        for window in windows.values():
+            window.audit_leases[lease] = None
+
+    def _add_vote(
+        self, window: Window, lease: ActiveLease, fingerprints: tuple[Fingerprint, ...]
+    ) -> None:
+        executor, work = lease.executor, window.work
+        del lease.windows[work.key], window.audit_leases[lease]
+        work.sweep.blocked_auditors.pop((executor.identity, work.traits.decoder), None)
+        if work.audit_restriction:
+            work.audit_restriction.record_success(executor.machine)
+        if executor.identity not in self.auditors.exclusions:
+            window.votes[executor.identity] = Vote(fingerprints, not executor.machine.is_worker)
+            if window.fingerprints:
+                self._count_votes(window)
+
+    def _count_votes(self, window: Window) -> None:
+        """A worker that has audited itself has two votes, its claim and its repetition."""
+        claim = window.get_claim()
+        voter_ids = defaultdict[tuple[Fingerprint, ...], list[str]](list)
+        voter_ids[claim].append(window.worker_id)
+        for voter_id, vote in window.votes.items():
+            if voter_id not in self.auditors.exclusions:
+                voter_ids[vote.fingerprints].append(voter_id)
+        host_results = [vote.fingerprints for vote in window.votes.values() if vote.is_from_host]
+        results = (result for result in host_results or voter_ids if len(voter_ids[result]) > 1)
+        if confirmed := next(results, None):
+            self._apply_decision(window, confirmed, voter_ids)
+        elif len(window.votes) >= _MAX_VOTE_COUNT or window.worker_id in window.votes:
+            self._reject_window(window)
+        elif _list_exact_digests(claim) in map(_list_exact_digests, host_results):
+            self._reject_window(window)  # Only predictions differ, so the host's own plan is best.
+
+    def _apply_decision(
+        self,
+        window: Window,
+        confirmed: tuple[Fingerprint, ...],
+        voter_ids: dict[tuple[Fingerprint, ...], list[str]],
+    ) -> None:
+        host_ids = {voter_id for voter_id, vote in window.votes.items() if vote.is_from_host}
+        agreeing_ids = voter_ids[confirmed]
+        is_independent = bool(host_ids) or not is_same_machine(*agreeing_ids[:2])
+        reason = f"{' and '.join(agreeing_ids)} agree against its {_describe_results(window)}"
+        is_trusted = host_ids or any(self.auditors.is_verified(x, window) for x in agreeing_ids)
+        wrong_ids = {
+            voter_id
+            for result in voter_ids.keys() - {(REFUSAL,)}
+            if _list_exact_digests(result) != _list_exact_digests(confirmed)
+            for voter_id in voter_ids[result]
+        }
+        if confirmed != window.get_claim():
+            self._reject_window(window)
+        else:
+            window.is_self_audited |= not is_independent
+            self._end_round(window)
+        for worker_id in sorted(wrong_ids - host_ids - set(agreeing_ids)):
+            self._exclude_worker(worker_id, reason)
+        if is_trusted and is_independent:
+            self.auditors.verify_workers(set(agreeing_ids) - host_ids, window)
+
+    def _settle_without_auditor(self, window: Window) -> None:
+        """Only a disagreement between connected workers is worth waiting for another machine."""
+        if not window.fingerprints:
+            return
+        is_connected = window.worker_id in self._machines.by_worker_id
+        votes, digests = window.votes.values(), _list_exact_digests(window.get_claim())
+        if not votes or not is_connected or any(vote.is_from_host for vote in votes):
+            self._reject_window(window)
+        elif any(_list_exact_digests(vote.fingerprints) == digests for vote in votes):
+            self._end_round(window)  # Only predictions differ, as on two kinds of processor.
+        else:
+            self._wait_reasons[window] = _DISAGREEMENT_REASON
+
+    def _end_round(self, window: Window) -> None:
+        self._revoke_audits(window)
+        del window.rounds[0]
+        window.votes = {}
+        if not window.rounds:
+            self._remove_window(window)
+            releases = self._granter.grants[window.host].releases
+            releases += [Release(event.hold_id, window.is_self_audited) for event in window.holds]
+
+    def _reject_window(self, window: Window) -> None:
+        """Discard `window`, and keep its worker from computing the same again."""
+        work, restriction = window.work, window.work.audit_restriction
+        reason = f"no audit reproduces its {_describe_results(window)}"
+        if not window.votes and restriction:
+            reason += f": {restriction.reason}"
+        elif work.traits.decoder:
+            reason += f'; if decoder "{work.traits.decoder}" is nondeterministic, it must say so'
+        digests = _list_exact_digests(window.get_claim())
+        if any(_list_exact_digests(x.fingerprints) != digests for x in window.votes.values()):
+            self.auditors.withdraw_verifications()
+        self._discard_window(window)
+        if machine := self._machines.by_worker_id.get(window.worker_id):
+            reason = f"worker {window.worker_id}: {reason}"
+            self._reject_result(machine, work, reason, window.plan_lease is not None)
+
+    def _exclude_worker(self, worker_id: str, reason: str) -> None:
+        self.auditors.exclusions[worker_id] = reason
+        self.auditors.withdraw_verifications()
+        for window in self.windows.list_windows():
+            if window.worker_id == worker_id:
+                self._discard_window(window)
+            else:
+                window.votes.pop(worker_id, None)
+        for host in self._machines.sessions:
+            self._granter.grants[host].exclusions[worker_id] = reason
+
+    def _discard_window(self, window: Window) -> None:
+        self._revoke_audits(window)
+        self._remove_window(window)
+        for event in window.holds:
+            self._granter.grants[window.host].discards.append(event.hold_id)
+            self.windows.remove_hold(event.hold_id)
+
+    def _remove_window(self, window: Window) -> None:
+        self.windows.remove_window(window)
+        self._wait_reasons.pop(window, None)
+
+    def _revoke_audits(self, window: Window) -> None:
+        while window.audit_leases:
+            lease, _ = window.audit_leases.popitem()
+            del lease.windows[window.work.key]
+            if not lease.windows:
+                self._granter.revoke_lease(lease)

@@ -1,0 +1,58 @@
+"""Derives what an audit compares from a plan, a batch or a run."""
+
+import msgspec
+import xxhash
+import zstandard
+from msgspec.structs import replace
+
+from qpunet.scheduler.protocol import Fingerprint
+from qpunet.spec.batches import BatchResult
+from qpunet.spec.decoder_options import DECODER_NAMES
+from qpunet.spec.estimates import RunResult
+from qpunet.spec.plans import Plan
+
+REFUSAL = Fingerprint("refused")
+"""That of an audit which finds no plan."""
+
+_PREDICTION_KEYS = (
+    "predicted_error_rate",
+    "predicted",
+    "expected_faults",
+    "cpu_s_per_shot",
+    "bottleneck",
+    "timeline",
+    "alternatives",
+)
+"""The keys of a summary whose last bits may depend on the processor."""
+
+
+def _hash_values(*values: object) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(values, order="deterministic"))
+
+
+def compute_result_fingerprint(result: BatchResult | RunResult) -> Fingerprint:
+    """Cover everything but the measured costs."""
+    if isinstance(result, RunResult):
+        return Fingerprint(_hash_values(result))
+    outcome_counts = sorted(result.tally.outcome_counts.items())
+    tally = replace(result.tally, outcome_counts={})
+    return Fingerprint(_hash_values(replace(result, tally=tally, costs={}), outcome_counts))
+
+
+def compute_plan_fingerprint(plan: Plan) -> Fingerprint:
+    """Cover everything that an executor states in a checked `plan`. This blocks."""
+    summary = msgspec.json.decode(plan.summary_json)
+    predictions = msgspec.json.encode([summary.pop(key, None) for key in _PREDICTION_KEYS])
+    rounded = msgspec.json.Decoder(float_hook=lambda text: f"{float(text):.6g}").decode(predictions)
+    decoder = summary.get("decoder")
+    is_model_portable = decoder in DECODER_NAMES and decoder != "chromobius"  # Stim builds others.
+    exact_digest = _hash_values(
+        plan.serialized_plan[:1] + zstandard.decompress(plan.serialized_plan[1:]),
+        summary,
+        plan.program_digest,
+        plan.stream_key,
+        plan.batch_size,
+        plan.timeline_digest,
+        is_model_portable and plan.decoder_digest,
+    )
+    return Fingerprint(exact_digest, _hash_values(rounded, plan.decoder_digest))

@@ -1,0 +1,121 @@
+"""The workers' results that wait on their host, uncommitted, for the leader's decision."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from qpunet.ledger.entries import CommitBatch, CommitEstimateRun
+from qpunet.ledger.state import LedgerState
+from qpunet.scheduler.protocol import HoldEnded, HoldId, Release, ResultsHeld
+from qpunet.spec.plans import ConfigurationKey
+
+if TYPE_CHECKING:
+    from qpunet.scheduler.gateway import Gateway
+
+ResultEntry = CommitBatch | CommitEstimateRun
+
+
+@dataclass(slots=True)
+class _Hold:
+    event: ResultsHeld
+    entries: dict[int, ResultEntry]
+    handle_decision: Callable[[Release | None], None] | None
+    pending_count: int = 0
+
+
+def _differs_from_ledger(state: LedgerState, entry: ResultEntry) -> bool:
+    if isinstance(entry, CommitEstimateRun):
+        run = state.get_estimate_runs(entry.runs_key).get(entry.run_index)
+        return run is not None and run != entry.result
+    digest = state.get_recorded_digest(entry.key, entry.batch_index)
+    return digest is not None and digest != entry.result.shot_digest
+
+
+class HeldResults:
+    """Each *hold* has the results of one configuration in one lease. It outlives its session."""
+
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        self._holds: dict[ConfigurationKey, dict[int, _Hold]] = {}
+
+    def add_hold(
+        self,
+        event: ResultsHeld,
+        entries: dict[int, ResultEntry],
+        handle_decision: Callable[[Release | None], None] | None = None,
+    ) -> None:
+        """Keep `entries` by index, and tell the leader.
+
+        Args:
+            handle_decision: for a plan, which its lease keeps. It gets None for a discard.
+        """
+        lease_id, key = event.hold_id
+        self._holds.setdefault(key, {})[lease_id] = _Hold(event, entries, handle_decision)
+        self._gateway.queue_event(0, event)
+
+    def queue_state(self) -> None:
+        """Describe every hold to a leader that knows none."""
+        for holds in self._holds.values():
+            for hold in holds.values():
+                self._gateway.queue_event(0, hold.event)
+
+    def release_hold(self, release: Release) -> None:
+        """Commit a hold. If it contradicts the ledger, that result is first audited itself."""
+        if (hold := self._get_undecided_hold(release.hold_id)) is None:
+            return
+        if hold.handle_decision:
+            self._remove_hold(hold)
+            hold.handle_decision(release)
+            return
+        state = self._gateway.host.state
+        indices = tuple(i for i in hold.entries if _differs_from_ledger(state, hold.entries[i]))
+        if not set(indices) <= set(hold.event.conflicting_indices):
+            self._remove_hold(hold)
+            self.add_hold(replace(hold.event, conflicting_indices=indices), hold.entries)
+            return
+
+        def handle_commit(key: ConfigurationKey, rejection: str | None) -> None:
+            hold.pending_count -= 1
+            if not hold.pending_count:
+                self._remove_hold(hold)
+
+        hold.event, hold.pending_count = replace(hold.event, is_released=True), len(hold.entries)
+        for entry in hold.entries.values():
+            marked_entry = replace(entry, is_self_audited=release.is_self_audited)
+            self._gateway.committer.add_result(marked_entry, handle_commit)
+
+    def discard_hold(self, hold_id: HoldId) -> None:
+        """Forget a hold, unless it is being committed."""
+        if hold := self._get_undecided_hold(hold_id):
+            self._remove_hold(hold)
+            if hold.handle_decision:
+                hold.handle_decision(None)
+
+    def discard_configuration(self, key: ConfigurationKey) -> None:
+        """Discard the holds of `key`, whose phase or plan has ended."""
+        for lease_id in list(self._holds.get(key, ())):
+            self.discard_hold((lease_id, key))
+
+    def discard_all(self) -> None:
+        """Forget every hold, even those whose commits are being cancelled."""
+        for key in list(self._holds):
+            self.discard_configuration(key)
+            for hold in list(self._holds.get(key, {}).values()):
+                self._remove_hold(hold)
+
+    def _get_undecided_hold(self, hold_id: HoldId) -> _Hold | None:
+        lease_id, key = hold_id
+        hold = self._holds.get(key, {}).get(lease_id)
+        return None if hold is None or hold.event.is_released else hold
+
+    def _remove_hold(self, hold: _Hold) -> None:
+        lease_id, key = hold.event.hold_id
+        if self._holds.get(key, {}).pop(lease_id, None) is None:
+            return
+        if not self._holds[key]:
+            del self._holds[key]
+        self._gateway.queue_event(0, HoldEnded(hold.event.hold_id))

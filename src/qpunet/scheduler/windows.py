@@ -1,0 +1,225 @@
+"""The leader's view of held results, grouped into the windows that one audit decides."""
+
+from __future__ import annotations
+
+import math
+import random
+from collections import OrderedDict
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from qpunet.scheduler.machines import ActiveLease, MachineTable
+from qpunet.scheduler.protocol import PLAN_INDEX, Fingerprint, HoldId, ResultsHeld
+from qpunet.scheduler.work import Work, add_count
+from qpunet.spec.plans import ConfigurationKey
+
+MAX_WINDOW_SIZE = 64
+_WINDOW_GROWTH_FACTOR = 8
+"""A worker's first window of a configuration has one batch, for an early first result."""
+
+_MAX_OPEN_S = 60.0
+_MAX_UNUSED_S = 5.0
+"""A window closes once its worker has run no batch of its configuration for this long."""
+
+_SCAN_INTERVAL_S = 0.5
+
+
+class Vote(NamedTuple):
+    """What one host or worker computed for a window's current indices."""
+
+    fingerprints: tuple[Fingerprint, ...]
+    is_from_host: bool
+
+
+@dataclass(eq=False, slots=True)
+class Window:
+    """Results of one worker process for one configuration, or its plan, which `host` holds.
+
+    Attributes:
+        fingerprints: by index, in the order of their computation. A plan's may still be missing.
+        worker_seconds: the longest elapsed time of one of its leases, times the worker's cores.
+        rounds: once it is closed, the indices that remain to be audited. One lease runs one item.
+        votes: the auditors' results for the first of `rounds`, by `Executor.identity`.
+        audit_leases: the running leases for the first of `rounds`.
+        is_self_audited: a process of the worker's own machine has confirmed a round.
+        search_digests: by `Executor.identity`, of the searches for a plan.
+    """
+
+    host: str
+    worker_id: str
+    work: Work
+    opened_at: float
+    used_at: float
+    plan_lease: ActiveLease | None = None
+    holds: list[ResultsHeld] = field(default_factory=list)
+    fingerprints: dict[int, Fingerprint] = field(default_factory=dict)
+    worker_seconds: float = 0.0
+    rounds: list[tuple[int, ...]] = field(default_factory=list)
+    votes: dict[str, Vote] = field(default_factory=dict)
+    audit_leases: dict[ActiveLease, None] = field(default_factory=dict)
+    is_self_audited: bool = False
+    search_digests: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def capability(self) -> tuple[str, str | None]:
+        """What a worker shows by passing this audit: the kind of work and any optional decoder."""
+        return "plan" if self.plan_lease else self.work.phase, self.work.traits.decoder
+
+    def get_claim(self) -> tuple[Fingerprint, ...]:
+        """Return the worker's own results for the first of `rounds`."""
+        return tuple(self.fingerprints[index] for index in self.rounds[0])
+
+
+class _Hold(NamedTuple):
+    host: str
+    event: ResultsHeld
+    work: Work
+    window: Window | None
+
+
+class WindowTable:
+    """Withholds held batches from other leases, until their host has committed or dropped them.
+
+    Attributes:
+        closed: the windows whose audits are due.
+        closed_by_worker: the same, by worker ID.
+        held_shots: by configuration, in windows.
+    """
+
+    def __init__(self, machines: MachineTable, seed: int) -> None:
+        self.closed: OrderedDict[Window, None] = OrderedDict()
+        self.closed_by_worker: dict[str, dict[Window, None]] = {}
+        self.held_shots: dict[ConfigurationKey, int] = {}
+        self._machines = machines
+        self._seed = seed
+        self._holds: dict[HoldId, _Hold] = {}
+        self._open: dict[tuple[str, str, Work], Window] = {}
+        self._changed: dict[Window, None] = {}
+        self._next_scan_time = -math.inf
+
+    def open_plan_window(self, lease: ActiveLease, now: float) -> Window:
+        """Return the window of a worker's plan lease, whose audit is due at once."""
+        work, executor = lease.works[0], lease.executor
+        if (window := lease.windows.get(work.key)) is None:
+            window = Window(executor.host, executor.identity, work, now, now, lease)
+            lease.windows[work.key], work.windows[window] = window, None
+            self._queue_window(window, [(PLAN_INDEX,)])
+        return window
+
+    def add_hold(self, host: str, event: ResultsHeld, work: Work, now: float) -> Window | None:
+        """Add batches or runs to their worker's open window, unless they are being committed."""
+        window = None
+        if not event.is_released:
+            window_key = host, event.worker_id, work
+            window = self._open.get(window_key)
+            if window and len(window.fingerprints) + len(event.fingerprints) > MAX_WINDOW_SIZE:
+                self._close_window(window)
+            if window and window.fingerprints.keys() & event.fingerprints.keys():
+                self._close_window(window)  # One audit cannot stand for two results of an index.
+            if (window := self._open.get(window_key)) is None:
+                window = self._open[window_key] = Window(host, event.worker_id, work, now, now)
+                work.windows[window] = None
+            window.holds.append(event)
+            window.fingerprints |= event.fingerprints
+            window.used_at, self._changed[window] = now, None
+            self._count_shots(work, event, 1)
+        self._holds[event.hold_id] = _Hold(host, event, work, window)
+        work.claim_batches(tuple(event.fingerprints))
+        add_count(work.held_counts, event.worker_id, len(event.fingerprints))
+        return window
+
+    def close_due_windows(self, now: float) -> None:
+        """Move the windows that are full, old or unused to `closed`."""
+        windows, self._changed = list(self._changed), {}
+        if now >= self._next_scan_time:
+            windows, self._next_scan_time = list(self._open.values()), now + _SCAN_INTERVAL_S
+        for window in windows:
+            if self._is_due(window, now):
+                self._close_window(window)
+
+    def remove_window(self, window: Window) -> None:
+        """Forget a decided window. Its batches stay withheld until `remove_hold`."""
+        work = window.work
+        del work.windows[window]
+        self._changed.pop(window, None)
+        if window in self.closed:
+            del self.closed[window]
+            del self.closed_by_worker[window.worker_id][window]
+            if not self.closed_by_worker[window.worker_id]:
+                del self.closed_by_worker[window.worker_id]
+        else:
+            del self._open[window.host, window.worker_id, work]
+        if window.plan_lease:
+            window.plan_lease.windows.clear()
+            return
+        for event in window.holds:
+            self._holds[event.hold_id] = self._holds[event.hold_id]._replace(window=None)
+            self._count_shots(work, event, -1)
+
+    def find_window(self, hold_id: HoldId) -> Window | None:
+        """Return the undecided window that has the batches or runs `hold_id`."""
+        hold = self._holds.get(hold_id)
+        return hold.window if hold else None
+
+    def list_windows(self) -> list[Window]:
+        """Return every undecided window."""
+        return [*self._open.values(), *self.closed]
+
+    def remove_hold(self, hold_id: HoldId) -> None:
+        """Forget a hold without a window. What is not committed becomes pending again."""
+        if hold := self._holds.pop(hold_id, None):
+            work, indices = hold.work, tuple(sorted(hold.event.fingerprints))
+            add_count(work.held_counts, hold.event.worker_id, -len(indices))
+            for pending_work in work.release_batches(indices):
+                self._machines.wake_holders(pending_work)
+            if machine := self._machines.by_worker_id.get(hold.event.worker_id):
+                self._machines.changed[machine] = None
+
+    def remove_host(self, host: str) -> None:
+        """Forget the holds of `host`, none of which has a window."""
+        for hold_id in [x for x, hold in self._holds.items() if hold.host == host]:
+            self.remove_hold(hold_id)
+
+    def _count_shots(self, work: Work, event: ResultsHeld, sign: int) -> None:
+        if work.phase == "sample":
+            shot_count = sum(map(work.get_shot_count, event.fingerprints))
+            add_count(self.held_shots, work.key, sign * shot_count)
+
+    def _is_due(self, window: Window, now: float) -> bool:
+        work, machine = window.work, self._machines.by_worker_id.get(window.worker_id)
+        is_full = len(window.fingerprints) >= work.window_sizes.get(window.worker_id, 1)
+        if is_full or machine is None or now > window.opened_at + _MAX_OPEN_S:
+            return True
+        leases = machine.list_leases()
+        if any(x.is_claiming and x.running_count and work in x.works for x in leases):
+            window.used_at = now
+            return False
+        return work.find_pending_batch() is None or now > window.used_at + _MAX_UNUSED_S
+
+    def _close_window(self, window: Window) -> None:
+        work, worker_id = window.work, window.worker_id
+        if self._open.get((window.host, worker_id, work)) is window:
+            del self._open[window.host, worker_id, work]
+            self._changed.pop(window, None)
+            size = _WINDOW_GROWTH_FACTOR * work.window_sizes.get(worker_id, 1)
+            work.window_sizes[worker_id] = min(size, MAX_WINDOW_SIZE)
+            self._queue_window(window, self._choose_rounds(window))
+
+    def _queue_window(self, window: Window, rounds: list[tuple[int, ...]]) -> None:
+        window.rounds, self.closed[window] = rounds, None
+        self.closed_by_worker.setdefault(window.worker_id, {})[window] = None
+
+    def _choose_rounds(self, window: Window) -> list[tuple[int, ...]]:
+        """The latest batch shows any fault that lasts, and a random one samples the others.
+
+        A short last batch may have too few shots to show a fault, so it stands only for itself.
+        Equal windows get equal indices, so that one lease can audit a family.
+        """
+        work = window.work
+        full = [i for i in window.fingerprints if work.get_shot_count(i) == work.batch_size]
+        short = window.fingerprints.keys() - full
+        if len(full) > 2 and not any(event.audits_all for event in window.holds):
+            earlier = sorted(full[:-1])
+            full = [random.Random(f"{self._seed} {earlier}").choice(earlier), full[-1]]
+            full += [index for event in window.holds for index in event.conflicting_indices]
+        return [tuple(sorted(indices)) for indices in (set(full) - short, short) if indices]
