@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import os
 from collections.abc import Callable, Coroutine
 from pathlib import Path
@@ -14,7 +13,6 @@ from qpunet.deployment.administrator_files import ADMINISTRATOR_NAME, read_token
 from qpunet.deployment.heartbeat import send_heartbeats
 from qpunet.deployment.machine import LOADING_KERNELS, DataDirectory
 from qpunet.deployment.process_history import ProcessEvent, ProcessHistory
-from qpunet.deployment.replay import verify_batch
 from qpunet.deployment.temporary_keys import has_temporary_keys
 from qpunet.deployment.worker_endpoint import WorkerEndpoint, WorkerStatus
 from qpunet.errors import QpunetError, UnavailableError

@@ -133,10 +133,9 @@ class AuditTable:
 
     def record_result(self, lease: ActiveLease, event: AuditFinished) -> None:
         """Count the vote of an auditor."""
-        if window := lease.windows.get(event.key):
-            if window.plan_lease or event.discard_count == window.work.discard_count:
-                fingerprints = tuple(event.fingerprints[index] for index in window.rounds[0])
-                self._add_vote(window, lease, fingerprints)
+        window = lease.windows.get(event.key)
+        if window and (window.plan_lease or event.discard_count == window.work.discard_count):
+            self._add_vote(window, lease, tuple(event.fingerprints[i] for i in window.rounds[0]))
 
     def record_failure(self, lease: ActiveLease, failure: MemberFailed, now: float) -> None:
         """A refusal contradicts a plan. The worker had no other failure, so that is local."""

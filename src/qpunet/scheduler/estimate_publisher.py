@@ -58,6 +58,7 @@ def build_publication(state: LedgerState, key: ConfigurationKey) -> PublishEstim
         errors=tally.errors,
         kept_shots=kept_shots,
         predicted_error_rate=prediction,
+        min_run_count=estimate.run_count,
     )
     runs_key = estimate.runs_key or format_runs_key(key, plan)
     runs = state.get_estimate_runs(runs_key)

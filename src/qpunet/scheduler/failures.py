@@ -130,7 +130,11 @@ class Restriction:
                 count = min(count, 2 + min(self.retry_count // 8, 3))
             self.exclusions[machine.name] = now + get_retry_delay(count)
             return
-        if machine.is_worker and failure.cause != "unsupported" and machine.name not in self.failures:
+        if (
+            machine.is_worker
+            and failure.cause != "unsupported"
+            and machine.name not in self.failures
+        ):
             self.worker_verdicts.append(Verdict(failure.cause, failure.reason))
         self.failures[machine.name] = failure
         if (excess_count := len(self.failures) - _UNDELAYED_ATTEMPT_COUNT) > 0:
@@ -194,6 +198,8 @@ class Restriction:
         version = f" {self.decoder_version}" if self.decoder_version else ""
         reason = self.reason or f'decoder "{self.decoder}"{version} is not installed'
         infos = (executor.info for machine in machines for executor in machine.executors)
-        if not self.memory_bytes and any(self.decoder in x.nondeterministic_decoders for x in infos):
+        if not self.memory_bytes and any(
+            self.decoder in x.nondeterministic_decoders for x in infos
+        ):
             reason = f'decoder "{self.decoder}" is nondeterministic, so a computing host needs it'
         return f"waiting for a machine that can run it: {reason}"

@@ -89,7 +89,9 @@ class Gateway:
         """The least time between two events on the progress of one lease."""
         return _USAGE_INTERVAL_S_PER_SESSION * len(self._sessions)
 
-    def open_session(self, info: ExecutorInfo, *, is_worker: bool, audits_all: bool = False) -> Session:
+    def open_session(
+        self, info: ExecutorInfo, *, is_worker: bool, audits_all: bool = False
+    ) -> Session:
         """Return a new session. The caller has authenticated its executor."""
         session = Session(self, next(self._session_ids), info, is_worker, audits_all)
         self._sessions[session.session_id] = session

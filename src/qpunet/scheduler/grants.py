@@ -106,7 +106,9 @@ class Granter:
     def revoke_lease(self, lease: ActiveLease) -> None:
         """End `lease` here, and let its host cancel it."""
         executor = lease.executor
-        self.grants[executor.host].revocations.append((executor.session_id, lease.assignment.lease_id))
+        self.grants[executor.host].revocations.append(
+            (executor.session_id, lease.assignment.lease_id)
+        )
         self._leases.remove_lease(lease)
         self._machines.changed[executor.machine] = None
 

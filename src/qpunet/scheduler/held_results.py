@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from qpunet.ledger.entries import CommitBatch, CommitEstimateRun
+from qpunet.ledger.reuse import find_batch
 from qpunet.ledger.state import LedgerState
 from qpunet.scheduler.protocol import HoldEnded, HoldId, Release, ResultsHeld
 from qpunet.spec.plans import ConfigurationKey
@@ -32,6 +33,8 @@ def _differs_from_ledger(state: LedgerState, entry: ResultEntry) -> bool:
         run = state.get_estimate_runs(entry.runs_key).get(entry.run_index)
         return run is not None and run != entry.result
     digest = state.get_recorded_digest(entry.key, entry.batch_index)
+    if digest is None and (shared := find_batch(state, entry.key, entry.batch_index)):
+        digest = shared.result.shot_digest
     return digest is not None and digest != entry.result.shot_digest
 
 

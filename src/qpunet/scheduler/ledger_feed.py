@@ -87,10 +87,16 @@ class LedgerFeed:
             if work:
                 self._scheduler.remove_work(work)
             return
-        if work is None or work.phase != phase:
+        if (
+            work is None
+            or work.phase != phase
+            or (
+                work.batch_size
+                and work.discard_count != require_status(self._state, key).discard_count
+            )
+        ):
             work = self._add_work(key, phase)
-        elif work.batch_size and work.discard_count != require_status(self._state, key).discard_count:
-            work = self._add_work(key, phase)
+            work.discard_count = discard_count
         previous_limit = work.batch_limit
         if phase == "estimate":
             self._update_estimate(work)
@@ -126,7 +132,6 @@ class LedgerFeed:
         plan = self._state.get_plan(work.key)
         assert plan is not None
         seconds = predict_shot_seconds(plan)
-        work.discard_count = require_status(self._state, work.key).discard_count
         if work.phase == "sample":
             timeline = plan.timeline_digest and f"{plan.timeline_digest}/{plan.batch_size}"
             self._scheduler.set_plan(

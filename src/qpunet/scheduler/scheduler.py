@@ -2,7 +2,13 @@
 
 import math
 
-from qpunet.leases.reports import Availability, LeaseEnded, MemberFailed, Prepared, Released, SearchFinished
+from qpunet.leases.reports import (
+    Availability,
+    MemberFailed,
+    Prepared,
+    Released,
+    SearchFinished,
+)
 from qpunet.scheduler.audits import AuditTable
 from qpunet.scheduler.batch_policy import IsReusable
 from qpunet.scheduler.failures import Restriction, Verdict, get_retry_delay
@@ -10,7 +16,17 @@ from qpunet.scheduler.grants import Granter
 from qpunet.scheduler.lease_table import LeaseTable
 from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
 from qpunet.scheduler.placement import Placement
-from qpunet.scheduler.protocol import Assignment, AuditFinished, Event, HoldEnded, LeaseEvent, LeaseUsage, ResultsHeld, SearchStarted, SessionOpened
+from qpunet.scheduler.protocol import (
+    Assignment,
+    AuditFinished,
+    Event,
+    HoldEnded,
+    LeaseEvent,
+    LeaseUsage,
+    ResultsHeld,
+    SearchStarted,
+    SessionOpened,
+)
 from qpunet.scheduler.searches import SearchTable
 from qpunet.scheduler.status import SchedulerStatus
 from qpunet.scheduler.stragglers import get_first_index, has_stalled, is_straggler
@@ -232,7 +248,9 @@ class Scheduler:
                     "refused" if is_refused else "failed", restriction.host_reason
                 )
 
-    def _await_plan_machine(self, work: Work, restriction: Restriction, cause: SupersessionCause) -> None:
+    def _await_plan_machine(
+        self, work: Work, restriction: Restriction, cause: SupersessionCause
+    ) -> None:
         if restriction.version_missing_since is None:
             restriction.version_missing_since = self._placement.now
         if self._placement.now > restriction.version_missing_since + _DECODER_VERSION_TIMEOUT_S:
@@ -280,7 +298,9 @@ class Scheduler:
 
     def _adopt_lease(self, executor: Executor, assignment: Assignment, now: float) -> None:
         if assignment.is_audit:  # Its windows have ended with the previous stream.
-            self.grants[executor.host].revocations.append((executor.session_id, assignment.lease_id))
+            self.grants[executor.host].revocations.append(
+                (executor.session_id, assignment.lease_id)
+            )
             return
         works = tuple(
             work
@@ -291,9 +311,7 @@ class Scheduler:
             lease = self._leases.add_lease(executor, assignment, works, now)
             lease.is_adopted = True
 
-    def _handle_lease_event(
-        self, lease: ActiveLease, event: LeaseEvent, now: float
-    ) -> None:
+    def _handle_lease_event(self, lease: ActiveLease, event: LeaseEvent, now: float) -> None:
         if isinstance(event, LeaseUsage):
             self._leases.record_usage(lease, event, now)
             if lease.running_count and is_straggler(lease, self._machines, now):

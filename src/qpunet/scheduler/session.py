@@ -32,7 +32,14 @@ class Session:
         reported_at: the monotonic time of the last `send_reports`.
     """
 
-    def __init__(self, gateway: Gateway, session_id: int, info: ExecutorInfo, is_worker: bool, audits_all: bool):
+    def __init__(
+        self,
+        gateway: Gateway,
+        session_id: int,
+        info: ExecutorInfo,
+        is_worker: bool,
+        audits_all: bool,
+    ):
         self.session_id = session_id
         self.info = info
         self.is_worker = is_worker

@@ -25,26 +25,37 @@ from qpunet.ledger.entries import (
     CommitBatch,
     CommitEstimateRun,
     CommitPlan,
-    EndEstimate,
     ReuseBatches,
     ReuseConfiguration,
+    SupersedePlan,
 )
 from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.model import Position
 from qpunet.ledger.reuse import can_complete, renew_reuse_key
-from qpunet.ledger.upgrades import describe_other_engine
 from qpunet.network.compression import compress_blob
 from qpunet.scheduler.committer import estimate_result_bytes
 from qpunet.scheduler.fingerprints import compute_plan_fingerprint, compute_result_fingerprint
 from qpunet.scheduler.held_results import ResultEntry
 from qpunet.scheduler.lease_builder import build_source
-from qpunet.scheduler.protocol import PLAN_INDEX, SHOTS_PER_RUN, Assignment, AuditFinished, Fingerprint, LeaseUsage, Release, ResultsHeld, SearchStarted, ShotCost
+from qpunet.scheduler.protocol import (
+    PLAN_INDEX,
+    SHOTS_PER_RUN,
+    Assignment,
+    AuditFinished,
+    Fingerprint,
+    LeaseUsage,
+    Release,
+    ResultsHeld,
+    SearchStarted,
+    ShotCost,
+)
 from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_worker_plan
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
-from qpunet.scheduler.traits import find_plan_source, get_decoder_name
+from qpunet.scheduler.traits import find_plan_source, get_decoder_name, is_plan_shareable
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
+from qpunet.spec.states import SupersessionCause
 
 if TYPE_CHECKING:
     from qpunet.scheduler.gateway import Gateway
@@ -186,8 +197,8 @@ class SessionLease:
             await self._gateway.committer.wait_for_model_space()
         self._stored_digest, self._model = digest, content
 
-    def _start_task(self, work: Coroutine[Any, Any, None]) -> None:
-        def handle_end(task: asyncio.Task[None]) -> None:
+    def _start_task(self, work: Coroutine[Any, Any, object]) -> None:
+        def handle_end(task: asyncio.Task[object]) -> None:
             self._is_starting = False
             if not task.cancelled() and (error := task.exception()):
                 self._report_failure(self.assignment.keys[0], str(error), is_transient=True)
@@ -236,9 +247,9 @@ class SessionLease:
                 await self._gateway.host.append(CommitPlan(key, renew_reuse_key(state, plan)))
 
     def _load_plan_source(self, key: ConfigurationKey) -> Plan | None:
-        """Use and return the plan of `key`, unless its configuration is disputed."""
+        """Use and return the plan of `key`, if it is shareable."""
         state = self._gateway.host.state
-        if (status := state.get_status(key)) and not status.dispute:
+        if (status := state.get_status(key)) and is_plan_shareable(status):
             self._plan_source = state.get_plan(key)
         return self._plan_source
 
@@ -261,7 +272,9 @@ class SessionLease:
             self._load_plan_source(assignment.plan_source)
         member = self._members[key] = _Member(build_source(state, key))
         search_result = self._gateway.search_results.get(assignment.search_key or "")
-        if self.session.is_worker and not (search_result or self._plan_source or assignment.is_audit):
+        if self.session.is_worker and not (
+            search_result or self._plan_source or assignment.is_audit
+        ):
             self.session.queue_event(SearchStarted(assignment.lease_id))
         self._send_order(
             PlanLease(
@@ -285,7 +298,9 @@ class SessionLease:
                 programs = gateway.get_programs(key, is_fresh=not indices)
                 if phase == "sample" or self._check_estimate(programs):
                     discard_count = gateway.get_discard_count(key)
-                    self._members[key] = _Member(programs.source, programs, set(indices), discard_count)
+                    self._members[key] = _Member(
+                        programs.source, programs, set(indices), discard_count
+                    )
                     members.append(programs)
         if not members:
             return
@@ -301,22 +316,18 @@ class SessionLease:
             self._send_order(PrepareLease(*header, members[0], phase, assignment.is_urgent))
 
     def _check_estimate(self, programs: Programs) -> bool:
-        """Return whether this version can continue the estimate. If not, the estimate fails."""
+        """Return whether this version can continue the estimate. If not, it is superseded."""
         key, plan = programs.source.key, programs.plan
         runs_key = self._gateway.host.state.active_estimates[key].runs_key
         if plan.engine_version != ENGINE_VERSION:
-            reason = describe_other_engine(key.sweep_id, plan.engine_version, ENGINE_VERSION)
+            cause = SupersessionCause.ENGINE_CHANGED
         elif runs_key not in ("", format_runs_key(key, plan)):
-            reason = (
-                "the committed runs are from another version of the estimator; request it again"
-            )
+            cause = SupersessionCause.ESTIMATOR_CHANGED
         else:
             return True
-        self._start_task(self._fail_estimate(key, reason))
+        entry = SupersedePlan(key, cause, self._gateway.get_discard_count(key))
+        self._start_task(self._gateway.host.append(entry))
         return False
-
-    async def _fail_estimate(self, key: ConfigurationKey, reason: str) -> None:
-        await self._gateway.host.append(EndEstimate(key, "failed", reason))
 
     def _handle_result(self, member: _Member, report: reports.Report) -> None:
         key, is_plan = member.source.key, self.assignment.kind == "plan"

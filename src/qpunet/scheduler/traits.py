@@ -5,6 +5,7 @@ from typing import Annotated
 import msgspec
 import xxhash
 
+from qpunet.ledger.model import ConfigurationStatus
 from qpunet.ledger.state import LedgerState
 from qpunet.scheduler.reuse_keys import compute_input_digest
 from qpunet.scheduler.work import WorkTraits
@@ -42,6 +43,11 @@ def get_decoder_name(configuration_json: str) -> str:
     return msgspec.json.decode(configuration_json, type=_DecoderChoice).decoder
 
 
+def is_plan_shareable(status: ConfigurationStatus) -> bool:
+    """Return whether others may start from this plan. Their audits would not repeat its search."""
+    return status.state != "failed" and not (status.dispute or status.is_self_audited)
+
+
 def find_plan_source(
     state: LedgerState, key: ConfigurationKey, decoder_version: str | None = None
 ) -> ConfigurationKey | None:
@@ -49,7 +55,7 @@ def find_plan_source(
     input_digest = compute_input_digest(state.get_spec(key).configuration_json, decoder_version)
     source_key = state.plan_sources.get(input_digest) if input_digest else None
     status = state.get_status(source_key) if source_key else None
-    return source_key if status and status.state != "failed" and not status.dispute else None
+    return source_key if status and is_plan_shareable(status) else None
 
 
 def _compute_family_key(settings: Document, decoder: str | None) -> str:
@@ -71,6 +77,6 @@ def derive_traits(state: LedgerState, key: ConfigurationKey) -> WorkTraits:
     return WorkTraits(
         _compute_family_key(settings, decoder),
         compute_search_key(settings) if needs_search else None,
-        f"{compute_plan_key(settings)}/{decoder}",  # Its auditor may be its own worker.
+        compute_plan_key(settings),
         decoder,
     )

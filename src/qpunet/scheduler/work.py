@@ -88,7 +88,7 @@ class Work:
         batch_seconds: the estimated CPU time of a batch that runs alone.
         link_seconds: the part of `batch_seconds` that a shared timeline saves.
         result_bytes: about the size of a batch's result; 0 before the first.
-        discard_count: that of its status when it got its plan.
+        discard_count: that of its status, which identifies its plan.
         timeline: equal for works whose batches can run together.
         machines: those that hold or compile its programs, with the number of reasons.
         restriction: the machines that cannot run it, or None if all can.

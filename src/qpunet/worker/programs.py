@@ -181,8 +181,18 @@ class ProgramBuilder:
             )
             rebuilt = await self._subprocesses.run(task, Compilation, account)
             for part, value, expected, error_type in (
-                ("the programs with digest", rebuilt.program_digest, plan.program_digest, PlanMismatchError),
-                ("the decoder model with digest", rebuilt.decoder_digest, plan.decoder_digest, ModelMismatchError),
+                (
+                    "the programs with digest",
+                    rebuilt.program_digest,
+                    plan.program_digest,
+                    PlanMismatchError,
+                ),
+                (
+                    "the decoder model with digest",
+                    rebuilt.decoder_digest,
+                    plan.decoder_digest,
+                    ModelMismatchError,
+                ),
                 ("stream_key =", rebuilt.stream_key, plan.stream_key, PlanMismatchError),
             ):
                 if value not in (None, expected):
