@@ -17,7 +17,7 @@ import shutil
 import sys
 import tarfile
 import tempfile
-from contextlib import ExitStack, closing
+from contextlib import closing
 from pathlib import Path
 
 import stim
@@ -49,11 +49,25 @@ def hash_samples(client, sweep_id):
     }
 
 
-def _run_sweeps(cluster, workers):
-    """Return the expected replies, with one sweep half run and one planned without shots.
+def _cancel_sweep_on_worker(cluster):
+    """Return the progress of a cancelled sweep, all of whose batches are a worker's."""
+    client, worker_file = cluster.client, cluster.directory.client_file.with_name("worker.toml")
+    worker_file.write_text(client.request("POST", "/v1/worker-files", json={}).json()["content"])
+    nodes = cluster.list_processes(role="decoder")
+    with RunningWorker(worker_file) as worker:
+        worker.wait_until_connected(client)
+        for node in nodes:
+            node.suspend()
+        sweep_id = client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=1 << 18, seed=7))
+        cluster.wait_for_shots(sweep_id)
+        client.cancel(sweep_id)
+    for node in nodes:
+        node.resume()
+    return client.get_progress(sweep_id)
 
-    Only a worker, which joins the `ExitStack` `workers`, runs batches of a third sweep.
-    """
+
+def _run_sweeps(cluster):
+    """Return the expected replies, with one sweep half run and one planned without shots."""
     client = cluster.client
     _, user = cluster.add_user("alice")
     _, revoked_user = cluster.add_user("bob")
@@ -77,22 +91,15 @@ def _run_sweeps(cluster, workers):
         "revoked_token": revoked_user.settings.token,
         "results": [dict(finished), dict(reused), dict(client.get_results(cancelled_id))],
         "samples": hash_samples(client, finished["sweep_id"]),
+        "on_worker": _cancel_sweep_on_worker(cluster),
     }
     half_run = _submit_sweep(user, "half-run", circuit=circuit, shots=4_000_001, batch_size=1 << 15)
     half_run["committed_shots"] = cluster.wait_for_shots(half_run["sweep_id"])["committed_shots"]
     for node in cluster.list_processes(role="decoder"):
         node.suspend()
-    worker_file = cluster.directory.client_file.with_name("worker.toml")
-    worker_file.write_text(client.request("POST", "/v1/worker-files", json={}).json()["content"])
-    worker = workers.enter_context(RunningWorker(worker_file))
-    worker.wait_until_connected(client)
-    on_worker = _submit_sweep(client, "on-worker", shots=8_000_001, batch_size=1 << 15, seed=7)
-    progress = cluster.wait_for_shots(on_worker["sweep_id"])
-    on_worker["committed_shots"] = progress["committed_shots"]
-    kill_processes(worker.list_process_tree())
     planned = _submit_sweep(user, "planned", sweep={"seed": [1, 2]}, estimate={"precision": 2})
     wait_until(lambda: "running" in user.get_progress(planned["sweep_id"])["state_counts"])
-    return expected | {"half_run": half_run, "planned": planned, "on_worker": on_worker}
+    return expected | {"half_run": half_run, "planned": planned}
 
 
 def _submit_sweep(client, idempotency_key, **keys):
@@ -126,11 +133,11 @@ def create_archive(archive_path, directory):
     live.mkdir()
     cluster = RunningCluster(live)
     cluster.directory.token_file.write_text(ADMINISTRATOR_TOKEN)
-    with cluster, ExitStack() as workers:
+    with cluster:
         [agent] = cluster.list_processes(host="host-2", role="agent")
         agent.parent().suspend()  # The watchdog would restart the agent.
         kill_processes(list_process_tree(agent))
-        expected = _run_sweeps(cluster, workers)
+        expected = _run_sweeps(cluster)
         asyncio.run(back_up_cluster(live, stored / "backup"))
         half_run, planned = (
             cluster.client.get_progress(expected[name]["sweep_id"])

@@ -34,6 +34,7 @@ ENGINE_VERSIONS = {
     "release-0.1": 1,
     "release-0.2": 2,
     "release-0.3": 3,
+    "release-0.4": 7,
 }
 
 
@@ -75,6 +76,11 @@ def assert_includes(actual, stored, path="results"):
         assert actual == (pytest.approx(stored) if isinstance(stored, float) else stored), path
 
 
+def wait_for_successor(client, sweep):
+    [successor_id] = client.get_results(sweep["sweep_id"])["successor_ids"]
+    return client.wait_for_results(successor_id)
+
+
 def assert_complete(cluster, expected):
     """Check what each host replies."""
     half_run, version = expected["half_run"], expected["engine_version"]
@@ -83,13 +89,14 @@ def assert_complete(cluster, expected):
         with Client(settings) as client:
             for stored in expected["results"]:
                 assert_includes(client.get_results(stored["sweep_id"]), stored)
-            [resumed] = client.get_results(half_run["sweep_id"]).configurations
-            assert resumed["committed_shots"] >= half_run["committed_shots"]
-            is_replaced = resumed["state"] == "completed"
-            assert resumed["engine_version"] == (ENGINE_VERSION if is_replaced else version)
-            [final] = client.wait_for_results(half_run["sweep_id"]).configurations
+            [kept] = client.get_results(half_run["sweep_id"]).configurations
+            assert (kept["state"], kept["engine_version"]) == ("superseded", version)
+            assert kept["committed_shots"] >= half_run["committed_shots"]
+            assert not kept["disputed"]
+            [final] = wait_for_successor(client, half_run).configurations
         assert (final["state"], final["engine_version"]) == ("completed", ENGINE_VERSION)
-        assert (final["committed_shots"], final["reason"]) == (final["requested_shots"], None)
+        assert (final["committed_shots"], final["reason"]) == (kept["requested_shots"], None)
+        assert final["parameters"] == kept["parameters"]
         with (
             Client(replace(settings, token=expected["user_token"])) as user,
             pytest.raises(QpunetError, match=f"planned by engine version {version}"),
@@ -116,7 +123,7 @@ def assert_queue_survives(cluster, expected):
     assert rerun.configurations[0]["parameters"] == fresh.configurations[0]["parameters"]
     submission = TypeAdapter(Submission).validate_json(json.dumps(half_run["body"]))
     [circuit_text] = half_run["body"]["circuits"].values()
-    resumed = cluster.client.get_results(half_run["sweep_id"])
+    resumed = wait_for_successor(cluster.client, half_run)
     assert get_outcomes(resumed) == get_outcomes(fresh)
     assert get_outcomes(resumed) == compute_outcomes(submission, circuit_text)
 
@@ -127,6 +134,10 @@ def test_stored_data_directory_resumes(tmp_path, expected):
         assert_complete(cluster, expected)
         if "planned" in expected:
             assert_queue_survives(cluster, expected)
+        if on_worker := expected.get("on_worker"):
+            [unaudited] = cluster.client.get_results(on_worker["sweep_id"]).configurations
+            assert (unaudited["state"], unaudited["disputed"]) == ("cancelled", True)
+            assert unaudited["committed_shots"] == on_worker["committed_shots"]
         sweep_id = expected["results"][0]["sweep_id"]
         with pytest.raises(QpunetError, match=f"qpunet rerun {sweep_id}"):
             cluster.client.estimate(sweep_id, precision=1.01)
@@ -136,7 +147,7 @@ def test_stored_data_directory_resumes(tmp_path, expected):
 
 
 @pytest.mark.parametrize(
-    "expected", ["format-1", "format-2", "release-0.2", "release-0.3"], indirect=True
+    "expected", ["format-1", "format-2", "release-0.2", "release-0.3", "release-0.4"], indirect=True
 )
 @pytest.mark.parametrize("source", ["backup", "cluster/host-2/ledger"])
 def test_stored_ledger_is_restored(tmp_path, expected, source):

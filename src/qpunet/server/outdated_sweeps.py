@@ -44,7 +44,8 @@ async def is_outdated(state: LedgerState, sweep: StoredSweep) -> bool:
             plan = state.get_plan(key)
             may_be_missing = plan is None and status.state in ("refused", "failed")
             is_installation_dependent |= may_be_missing or name.startswith(PLUGIN_PREFIX)
-            if plan and plan.decoder_version:
+            # A running plan is superseded once no machine has its version.
+            if plan and plan.decoder_version and not status.is_active:
                 versions.add((name, plan.decoder_version))
     if is_finished and is_installation_dependent:
         return True
