@@ -275,11 +275,19 @@ def test_row_of_both_bases_has_their_decoder_version():
 
 @pytest.mark.parametrize("seed", [0, 1])
 @pytest.mark.parametrize(
-    "cause", ["another machine has refuted a worker's batch", "a host cannot use a worker's plan"]
+    "cause",
+    [None, "another machine has refuted a worker's batch", "a host cannot use a worker's plan"],
 )
 def test_refuted_counts_are_neither_pooled_nor_compared(tmp_path, cause, seed):
+    """Release 0.4 had no `disputed`, and named the `cause` in `reason`."""
     refuted = run_once({"errors": 1, "shots": 9000}, seed=seed)
-    refuted.configurations[0].update(state="cancelled", reason=f"cancelled by ada; {cause}")
+    refuted.configurations[0]["disputed"] = True
+    if cause:
+        del refuted.configurations[0]["disputed"]
+        refuted.configurations[0].update(state="cancelled", reason=f"cancelled by ada; {cause}")
+        (tmp_path / "results.json").write_text(json.dumps({**refuted, "version": 1}))
+        refuted = Results.from_file(tmp_path)
+    assert refuted.merge(refuted).configurations[0]["disputed"]
     correct = run_once({"errors": 15, "shots": 1000})
     for merged in (refuted.merge(correct), correct.merge(refuted.merge(refuted))):
         assert list_counts(merged) == [(15, 1000)]
@@ -288,3 +296,28 @@ def test_refuted_counts_are_neither_pooled_nor_compared(tmp_path, cause, seed):
     for results in (refuted, refuted.merge(run_once({"errors": 2}, decoder="bposd"))):
         results.compare()
         results.write_files(tmp_path / str(len(results.configurations)))
+
+
+def test_only_the_flag_makes_a_result_disputed():
+    results = run_once({"errors": 1})
+    results.configurations[0]["reason"] = "a host cannot use a worker's plan"
+    assert [stats.errors for stats in Results(results).to_task_stats()] == [1]
+
+
+def test_a_disputed_estimate_is_neither_merged_nor_compared():
+    disputed = run_once({"errors": 1, "estimated": 1e-4})
+    disputed.configurations[0]["estimate"]["disputed"] = True
+    for results in (disputed, disputed.merge(run_once({"errors": 1}, seed=1))):
+        assert not build_row(results.configurations[0]).points["rate"].is_estimated
+    [merged] = disputed.merge(run_once({"errors": 1, "estimated": 2e-4}, seed=1)).configurations
+    assert merged["estimate"]["logical_error_rate"] == 2e-4
+
+
+@pytest.mark.parametrize("change", ["engine_version", "decoder_version", "none"])
+def test_a_superseded_result_never_pools_with_its_successor(change):
+    superseded = run_once({"errors": 3, "shots": 1000, "state": "superseded"})
+    successor = run_once({"errors": 20, "shots": 5000})
+    if change != "none":
+        superseded.configurations[0][change] = {"engine_version": 6, "decoder_version": "1"}[change]
+    expected = [(3, 1000)] * (change != "none") + [(20, 5000)]
+    assert list_counts(superseded.merge(successor)) == expected

@@ -136,3 +136,19 @@ def test_a_comparison_that_takes_a_minute_is_shown(shared_cluster, page):
     client = shared_cluster.client
     open_dashboard(page, client, f"sweep={client.run(create_sweep()).sweep_id}")
     expect(page.locator("#detail")).to_be_visible()
+
+
+def test_a_sweep_links_to_its_successor_and_back(shared_cluster, page):
+    client = shared_cluster.client
+    first_id, second_id = (client.run(create_sweep(shots=1)).sweep_id for _ in range(2))
+    changes = {"successor_ids": [second_id], "held_shots": 640, "disputed_count": 1}
+    change_reply(page, f"**/{first_id}/progress", lambda reply: reply.update(changes))
+    change_reply(page, f"**/{second_id}/progress", lambda x: x.update(predecessor_id=first_id))
+    open_dashboard(page, client, f"sweep={first_id}")
+    card = page.locator("#progress")
+    expect(card).to_contain_text("Shots awaiting an audit640")
+    expect(card).to_contain_text("Disputed configurations1")
+    card.get_by_role("link", name=second_id).click()
+    expect(card).to_contain_text(f"Successor of{first_id}")
+    card.get_by_role("link", name=first_id).click()
+    expect(card).to_contain_text(f"Superseded work continues as{second_id}")

@@ -16,6 +16,7 @@ import pytest
 
 from qpunet.deployment.client_file import POSITION_HEADER
 from tests.support.cluster import SMALL_SIZE, RunningCluster, create_sweep, is_alive, wait_until
+from tests.support.commands import read_json_output
 
 pytestmark = pytest.mark.xdist_group("shared_cluster")
 
@@ -63,6 +64,16 @@ def test_an_account_request_without_effect_is_refused(shared_cluster):
     assert session.post("/v1/users", json=account | {"is_administrator": True}).status_code == 409
     session.delete(f"/v1/users/{account['name']}")
     assert session.post("/v1/users", json=account).status_code == 409
+
+
+def test_a_worker_file_keeps_its_audit_mode(shared_cluster, tmp_path):
+    config = shared_cluster.directory.path / "client.toml"
+    command = "cluster", "worker-file", "--output", tmp_path / "worker.toml"
+    files = [read_json_output(*command, *x, config=config) for x in ([], ["--audit", "ALL"])]
+    modes = {file["id"]: file["audit"] for file in shared_cluster.client.list_worker_files()}
+    assert [modes[file["id"]] for file in files] == ["sample", "all"]
+    reply = shared_cluster.open_session().post("/v1/worker-files", json={"audit": "none"})
+    assert reply.status_code == 422 and "audit" in reply.json()["detail"]
 
 
 def test_a_worker_file_request_takes_effect_once(shared_cluster):

@@ -157,6 +157,8 @@ class _Source(TypedDict):
 class _Document(_Source):
     version: Literal[1]
     state: _State
+    predecessor_id: NotRequired[str | None]
+    successor_ids: NotRequired[list[str]]
     swept_keys: list[str]
     configurations: Annotated[list[_Result], msgspec.Meta(min_length=1)]
     merged_from: NotRequired[list[_Source]]

@@ -5,7 +5,8 @@ function listFigures(result) {
   const distance = result.plan?.circuit_distance;
   const estimate = result.estimate?.has_other_plan ? result.estimate.own_plan_estimate : result.estimate;
   return [
-    ["State", result.state],
+    ["State", result.disputed ? `${result.state}, disputed` : result.state],
+    ["Computed as", result.source ? `#${result.source.index} of sweep ${result.source.sweep_id}` : MISSING],
     ["Committed shots", formatShots(result)],
     ["Reused shots", formatNumber(result.reused_shots || null)],
     ["Decoder", result.decoder],

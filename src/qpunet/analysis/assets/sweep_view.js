@@ -61,14 +61,15 @@ function createGroupCharts({ comparison, metrics, getRow, isRanked, onSelect }, 
   return createElement("section", { id: "costs" }, createBlock("controls", scopeControl), createBlock("grid", charts));
 }
 
-function describeOrigin({ sweep_id: sweepId, state, merged_from: sources, configurations }) {
+function describeOrigin({ sweep_id: sweepId, state, merged_from: sources, successor_ids: successorIds = [], configurations }) {
   if (!sweepId && !sources) return "Plans only: every figure is a prediction.";
   const origin = sweepId ? `Sweep ${sweepId}` : `Merged from ${sources.map((source) => source.sweep_id).join(", ")}`;
   const shots = formatShots({
     committed_shots: sumValues(configurations.map((result) => result.committed_shots)),
     requested_shots: sumValues(configurations.map((result) => result.requested_shots)),
   });
-  return `${origin}: ${state}. ${shots} shots committed. Configurations: ${describeStates(configurations)}.`;
+  const successors = successorIds.map((id) => `, continued as sweep ${id}`).join("");
+  return `${origin}${successors}: ${state}. ${shots} shots committed. Configurations: ${describeStates(configurations)}.`;
 }
 
 class SweepView {
