@@ -87,14 +87,8 @@ class LedgerFeed:
             if work:
                 self._scheduler.remove_work(work)
             return
-        if (
-            work is None
-            or work.phase != phase
-            or (
-                work.batch_size
-                and work.discard_count != require_status(self._state, key).discard_count
-            )
-        ):
+        discard_count = require_status(self._state, key).discard_count
+        if work is None or work.phase != phase or work.discard_count != discard_count:
             work = self._add_work(key, phase)
             work.discard_count = discard_count
         previous_limit = work.batch_limit
