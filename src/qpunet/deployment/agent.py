@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import os
 from collections.abc import Callable, Coroutine
 from pathlib import Path
@@ -14,7 +13,6 @@ from qpunet.deployment.administrator_files import ADMINISTRATOR_NAME, read_token
 from qpunet.deployment.heartbeat import send_heartbeats
 from qpunet.deployment.machine import LOADING_KERNELS, DataDirectory
 from qpunet.deployment.process_history import ProcessEvent, ProcessHistory
-from qpunet.deployment.replay import verify_batch
 from qpunet.deployment.temporary_keys import has_temporary_keys
 from qpunet.deployment.worker_endpoint import WorkerEndpoint, WorkerStatus
 from qpunet.errors import QpunetError, UnavailableError
@@ -105,7 +103,7 @@ class Agent:
         self.subprocesses = self.runtime.subprocesses
         self._history = ProcessHistory(directory.get_log_file(name).with_suffix(".events"))
         self._dispatcher = Dispatcher(self.host)
-        self._gateway = Gateway(self.host, functools.partial(verify_batch, self))
+        self._gateway = Gateway(self.host)
         self.workers = WorkerEndpoint(self.host, self._gateway, self.runtime)
         self.host.register(_GET_STATUS, self._handle_get_status)
         self.host.register(_LIST_NODES, self._handle_list_nodes)
