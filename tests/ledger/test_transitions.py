@@ -142,6 +142,13 @@ def test_cancellation_keeps_committed_batches_and_earlier_verdicts(ledger):
     assert list(ledger.state.blob_references.rows) == [compute_digest(b"H 0")]
 
 
+def test_a_configuration_with_shots_fails_instead_of_being_refused(ledger):
+    ledger.apply(create_batch(key := ledger.start_configuration(), 0))
+    refusal = EndConfiguration(key, "refused", "the decoder is not installed")
+    assert [ledger.apply(refusal).status for _ in range(2)] == ["applied", "duplicate"]
+    assert ledger.state.get_status(key).state == "failed"
+
+
 def test_totals_exceed_64_bits(ledger):
     key = ledger.start_configuration()
     for index in range(5):

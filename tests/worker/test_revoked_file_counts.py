@@ -33,7 +33,12 @@ def test_revoking_the_last_worker_file_keeps_its_counts_in_the_results(tmp_path)
         with RunningWorker(path, environment={"PYTHONPATH": str(site_directory)}) as worker:
             worker.wait_until_connected(client)
             options = {"decoder": "plugin:zeros", "shots": ENDLESS_SHOTS, "batch_size": 1 << 14}
-            cluster.wait_for_shots(sweep_id := client.submit(create_sweep(**options)))
+            for progress in client.watch_progress(
+                sweep_id := client.submit(create_sweep(**options))
+            ):
+                if progress["committed_shots"]:
+                    break
+            assert progress["state"] == "running", progress
             client.revoke_worker_file(client.list_worker_files()[0]["id"])
             wait_until(lambda: client.get_progress(sweep_id)["state"] != "running")
         [result] = client.get_results(sweep_id).configurations

@@ -212,7 +212,7 @@ class CommitBatch(_Entry, frozen=True, gc=False):
 
 
 class EndConfiguration(_Entry, frozen=True):
-    """Refuses or fails a configuration that has not ended yet."""
+    """Refuses or fails a configuration that has not ended yet. One with shots always fails."""
 
     key: ConfigurationKey
     state: Literal["refused", "failed"]

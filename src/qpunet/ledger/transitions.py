@@ -209,10 +209,11 @@ def _cancel_sweep(state: LedgerState, entry: CancelSweep) -> Outcome:
 
 def _end_configuration(state: LedgerState, entry: EndConfiguration) -> Outcome:
     status = require_status(state, entry.key)
-    if status.state == entry.state:
+    final_state = "failed" if status.committed_shots else entry.state
+    if status.state == final_state:
         return DUPLICATE
     require_active(status)
-    finish_configuration(state, entry.key, entry.state, entry.reason)
+    finish_configuration(state, entry.key, final_state, entry.reason)
     return APPLIED
 
 

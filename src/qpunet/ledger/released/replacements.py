@@ -168,9 +168,11 @@ def cancel_replacement(state: ReleasedState, replacement: Replacement) -> None:
 
 def settle_replacements(state: ReleasedState) -> None:
     """After an entry, end the originals of ended replacements, and the replacements not needed."""
-    for _, replacement in sorted(state.replacements.rows.items()):
-        settle = _settle_estimate if replacement.keeps_counts else _settle_counts
-        settle(state, state.get_original_key(replacement.key), replacement)
+    replacements = {
+        state.get_original_key(row.key): row for row in state.replacements.rows.values()
+    }
+    for key, replacement in sorted(replacements.items(), reverse=True):
+        (_settle_estimate if replacement.keeps_counts else _settle_counts)(state, key, replacement)
 
 
 def _mark_recomputed_estimate(estimate: EstimateStatus, tally: Tally) -> EstimateStatus:
