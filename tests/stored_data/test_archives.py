@@ -81,6 +81,16 @@ def wait_for_successor(client, sweep):
     return client.wait_for_results(successor_id)
 
 
+def assert_replay(client, expected):
+    """Only the engine that planned a configuration replays it."""
+    sweep_id, version = expected["results"][0]["sweep_id"], expected["engine_version"]
+    if version == ENGINE_VERSION:
+        assert hash_samples(client, sweep_id) == expected["samples"]
+    else:
+        with pytest.raises(QpunetError, match=f"planned by engine version {version}"):
+            hash_samples(client, sweep_id)
+
+
 def assert_complete(cluster, expected):
     """Check what each host replies."""
     half_run, version = expected["half_run"], expected["engine_version"]
@@ -97,11 +107,8 @@ def assert_complete(cluster, expected):
         assert (final["state"], final["engine_version"]) == ("completed", ENGINE_VERSION)
         assert (final["committed_shots"], final["reason"]) == (kept["requested_shots"], None)
         assert final["parameters"] == kept["parameters"]
-        with (
-            Client(replace(settings, token=expected["user_token"])) as user,
-            pytest.raises(QpunetError, match=f"planned by engine version {version}"),
-        ):
-            hash_samples(user, expected["results"][0]["sweep_id"])
+        with Client(replace(settings, token=expected["user_token"])) as user:
+            assert_replay(user, expected)
         revoked_session = cluster.open_session(index, expected["revoked_token"])
         assert revoked_session.get("/v1/sweeps").status_code == 401
 
@@ -139,8 +146,9 @@ def test_stored_data_directory_resumes(tmp_path, expected):
             assert (unaudited["state"], unaudited["disputed"]) == ("cancelled", True)
             assert unaudited["committed_shots"] == on_worker["committed_shots"]
         sweep_id = expected["results"][0]["sweep_id"]
-        with pytest.raises(QpunetError, match=f"qpunet rerun {sweep_id}"):
-            cluster.client.estimate(sweep_id, precision=1.01)
+        if expected["engine_version"] != ENGINE_VERSION:
+            with pytest.raises(QpunetError, match=f"qpunet rerun {sweep_id}"):
+                cluster.client.estimate(sweep_id, precision=1.01)
         assert_includes(cluster.client.get_results(sweep_id), expected["results"][0])
         assert cluster.client.run(create_sweep()).state == "completed"
     assert not list(tmp_path.rglob("corrupt-*"))
