@@ -1,13 +1,26 @@
-"""Samples pass through a file of the host, whose errors are 503s and which no request leaks."""
+"""Samples pass through a file of the host, and are sent only with the committed digest."""
 
 import contextlib
+import os
 from dataclasses import replace
 from pathlib import Path
 
 import pytest
 import stim
 
-from tests.support.cluster import SMALL_SIZE, RunningCluster, create_sweep, wait_until
+from qpunet import QpunetError
+from tests.support.cluster import SMALL_SIZE, RunningCluster, create_sweep, get_outcomes, wait_until
+from tests.support.commands import run_qpunet
+
+WRONG_REPLAY = """
+import sys
+
+if "qpunet.server.subprocess_main" in sys.orig_argv:
+    from qpunet.worker import subprocess_operations
+
+    derive_batch_key = subprocess_operations.derive_batch_key
+    subprocess_operations.derive_batch_key = lambda key, index: derive_batch_key(key, index + 1)
+"""
 
 
 @pytest.fixture(scope="module")
@@ -59,3 +72,22 @@ def test_a_reply_leaves_no_file_even_if_its_client_disconnects(cluster):
     content = cluster.open_session().get(path).content
     assert content.count(0) + content.count(255) == len(content) == shot_count * 128
     assert content.count(0) / len(content) == pytest.approx(0.5, abs=0.01)
+
+
+def test_a_replay_with_other_shots_disputes_the_result(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text(WRONG_REPLAY)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with RunningCluster(tmp_path / "cluster", replace(SMALL_SIZE, hosts=1)) as cluster:
+        client, sweep = cluster.client, create_sweep()
+        before = client.wait_for_results(sweep_id := client.submit_or_resume(sweep))
+        with pytest.raises(QpunetError, match="so the result is now disputed"):
+            client.get_samples(sweep_id, 0, 0)
+        after = client.get_results(sweep_id)
+        assert get_outcomes(after) == get_outcomes(before)
+        assert [x.configurations[0]["disputed"] for x in (before, after)] == [False, True]
+        assert [len(x.to_task_stats()) for x in (before, after)] == [1, 0]
+        config = cluster.directory.path / "client.toml"
+        assert "disputed" in run_qpunet("watch", sweep_id, config=config, expected_code=1).stdout
+        assert "completed, 1 disputed" in run_qpunet("list", config=config).stdout
+        [repeated] = client.wait_for_results(client.submit_or_resume(sweep)).configurations
+        assert (repeated["disputed"], repeated["reused_shots"]) == (False, 0)

@@ -35,7 +35,7 @@ def replace_plan_during_read(monkeypatch, module, ledger, key):
         if entries:
             ledger.apply(entries.pop())
             plan = msgspec.structs.replace(create_plan(key).plan, engine_version=2)
-            ledger.apply(msgspec.structs.replace(create_plan(key), plan=plan, discard_count=1))
+            ledger.apply(msgspec.structs.replace(create_plan(key), plan=plan))
             for index in range(3):
                 batch = create_batch(key, index, errors=7)
                 ledger.apply(msgspec.structs.replace(batch, discard_count=1))

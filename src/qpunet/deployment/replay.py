@@ -16,12 +16,10 @@ from qpunet.spec.aliases import SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 from qpunet.worker.subprocess_tasks import PlanExport, PlanExportTask, Samples, SampleTask
-from qpunet.worker.subprocesses import CpuAccount, SubprocessUnavailableError, UnsupportedTaskError
+from qpunet.worker.subprocesses import CpuAccount, UnsupportedTaskError
 
 if TYPE_CHECKING:
     from qpunet.deployment.agent import Agent
-
-_VERIFICATION_ATTEMPT_COUNT, _VERIFICATION_RETRY_S = 60, 5.0
 
 
 @contextlib.contextmanager
@@ -86,21 +84,6 @@ async def _compute_samples(
         replay = agent.subprocesses.run(task, Samples, CpuAccount(is_urgent=False))
         samples = await directory.run_verified(replay)
         return path.open("rb"), samples
-
-
-async def verify_batch(agent: Agent, key: ConfigurationKey, batch_index: int, digest: str) -> bool:
-    """Return whether this host reproduces the shot digest `digest` of a batch."""
-    for _ in range(_VERIFICATION_ATTEMPT_COUNT):
-        try:
-            file, samples = await _compute_samples(agent, key, batch_index, "observables")
-            file.close()
-        except (UnavailableError, SubprocessUnavailableError):
-            await asyncio.sleep(_VERIFICATION_RETRY_S)
-        except QpunetError:
-            return False
-        else:
-            return samples.shot_digest == digest
-    return False
 
 
 async def export_plan(agent: Agent, key: ConfigurationKey, plan: Plan) -> PlanExport:
