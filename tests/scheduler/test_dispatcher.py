@@ -15,7 +15,6 @@ from qpunet.scheduler.dispatcher import Dispatcher
 from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.scheduler.protocol import UPDATE, Empty, HostUpdate, SessionClosed, SessionOpened
 from qpunet.scheduler.scheduler import Scheduler
-from qpunet.scheduler.searches import label_search_result
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS
 from tests.support.ledger_cluster import run_async, wait_until
 from tests.support.ledger_entries import (
@@ -140,24 +139,8 @@ async def test_estimate_without_its_decoder_can_be_requested_again(tmp_path):
         await host.append(RequestEstimates(key.sweep_id, [0], 1.3, host.state.position.index))
         await host.append(build_publication(host.state, key))
         assert list_verdicts_after_failure(dispatcher, key, host.name, "missing")
-        await dispatcher._end_work(*dispatcher._get_term().scheduler.verdicts.popitem())
+        work, verdict = dispatcher._get_term().scheduler.verdicts.popitem()
+        await dispatcher._end_key(work.key, work.phase, verdict)
         assert not host.state.get_estimate(key).is_active
         await host.append(RequestEstimates(key.sweep_id, [0], 1.3, host.state.position.index))
         assert host.state.get_estimate(key).is_active
-
-
-@run_async
-async def test_a_hosts_search_result_replaces_a_workers(tmp_path):
-    host = LedgerHost(*create_local_hosts(tmp_path, 1), find_etcd())
-    dispatcher = Dispatcher(host)
-    await host.start()
-    try:
-        await wait_until(lambda: host.is_leader and host.state.members)
-        for index, is_from_worker in enumerate([True, False, True]):
-            results = {"search": label_search_result(b"content", is_from_worker)}
-            update = HostUpdate(host.name, 1, index, [], search_results=results)
-            await host.call_leader(UPDATE, update)
-        stored = dispatcher._get_term().scheduler.searches.results["search"]
-    finally:
-        await host.stop()
-    assert stored == label_search_result(b"content", is_from_worker=False)

@@ -2,7 +2,6 @@
 
 import asyncio
 import shutil
-from unittest.mock import Mock
 
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.leases.reports import ExecutorInfo
@@ -16,7 +15,7 @@ from tests.support.ledger_cluster import TIMEOUT_S, run_async
 async def test_sessions_close_as_the_state_of_a_deleted_replica_is_replaced(tmp_path):
     [identity] = create_local_hosts(tmp_path, 1)
     host = LedgerHost(identity, find_etcd())
-    gateway = Gateway(host, Mock())
+    gateway = Gateway(host)
     await host.start()
     try:
         async with asyncio.timeout(TIMEOUT_S):

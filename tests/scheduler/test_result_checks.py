@@ -121,20 +121,10 @@ def test_a_plan_that_cannot_be_scheduled_stops_no_other_configuration(ledger):
     assert list(scheduler.queue.works) == [get_key(sweep, 1)]
 
 
-def test_only_a_hosts_differing_batch_fails_a_configuration(ledger):
-    key = start_configuration(ledger)
-    differing = create_batch(key, 0, seed=1)
-    ledger.apply(CommitResults([], [create_batch(key, 0), differing, create_batch(key, 1)]))
-    status = ledger.state.get_status(key)
-    assert (status.state, status.committed_shots) == ("running", 2 * BATCH_SIZE)
-    ledger.apply(CommitResults([differing], []))
-    assert "not reproducible" in ledger.state.get_status(key).reason
-
-
 def test_unshared_batches_count_but_are_not_offered(ledger):
     key, other_key = start_configuration(ledger), start_configuration(ledger, "other")
     for index, is_shared in enumerate([True, False]):
-        ledger.apply(CommitResults([create_batch(key, index)], [], is_shared))
+        ledger.apply(CommitResults([create_batch(key, index)], is_shared))
     assert ledger.state.get_status(key).committed_shots == 2 * BATCH_SIZE
     assert [bool(find_batch(ledger.state, other_key, index)) for index in (0, 1)] == [True, False]
 
@@ -142,7 +132,7 @@ def test_unshared_batches_count_but_are_not_offered(ledger):
 @pytest.mark.parametrize("batch_count", [0, 1])
 def test_a_discarded_plan_stays_only_with_committed_shots(ledger, batch_count):
     key = start_configuration(ledger)
-    ledger.apply(CommitResults([], [create_batch(key, 0)][:batch_count]))
+    ledger.apply(CommitResults([create_batch(key, 0)][:batch_count]))
     ledger.apply(DiscardPlan(key))
     assert ledger.state.get_status(key).state == "running"
     assert bool(ledger.state.get_plan(key)) == bool(batch_count)

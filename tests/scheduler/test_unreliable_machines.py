@@ -7,6 +7,7 @@ from qpunet.scheduler.machines import MachineTable
 from qpunet.scheduler.protocol import SessionOpened
 from qpunet.scheduler.work import WorkTraits
 from qpunet.spec.optional_decoders import MISSING_VERSION
+from qpunet.spec.states import SupersessionCause
 from tests.support.scheduling import Simulation
 
 
@@ -107,7 +108,7 @@ def test_a_configuration_that_every_worker_fails_waits_for_a_good_one(cause):
         worker.failure = lambda _: (cause, "a local defect")
     [job] = simulation.submit("ada", 1, 4, 0.5, 0.5)
     simulation.run(10)
-    assert not job.committed
+    assert len(job.committed) == 1  # The host has checked the workers' failures.
     [reason] = get_wait_reasons(simulation)
     assert "a local defect" in reason
     simulation.add_machine(2, is_worker=True)
@@ -127,14 +128,61 @@ def test_a_configuration_that_fails_everywhere_ends(host_count, worker_count, ca
     assert good.finished_at
 
 
-def test_a_host_plans_again_because_its_cached_search_result_may_be_corrupt():
-    simulation, _ = create_cluster(1, 0)
-    [[host]] = simulation.machines.values()
-    failures = iter([("failed", "a corrupt search result")])
-    host.failure = lambda _: next(failures, None)
-    [job] = simulation.submit("ada", 1, 4, 0.5, 0.5, traits=WorkTraits("family", "search"))
-    simulation.run(10)
-    assert job.finished_at and len(job.committed) == 4
+@pytest.mark.parametrize("worker_count", [1, 2, 20])
+def test_a_batch_that_fails_everywhere_ends_without_a_computing_host(worker_count):
+    simulation, _ = create_cluster(0, worker_count)
+    [job] = simulation.submit("ada", 1, 1000, 0.5, 0.5)
+    simulation.run(2)
+    for [executor] in simulation.machines.values():
+        executor.run_failure = "failed", "the decoder raised"
+    simulation.run(20)
+    assert job.verdict == ("failed", "the decoder raised")
+
+
+@pytest.mark.parametrize(("host_count", "worker_count"), [(1, 1), (1, 2), (0, 2), (0, 50)])
+@pytest.mark.parametrize("cause", ["failed", "refused"])
+def test_workers_end_what_no_host_can_run_once_they_repeat_a_failure(
+    host_count, worker_count, cause
+):
+    simulation, workers = create_cluster(host_count, worker_count, decoders=["tesseract"])
+    [host], *_ = simulation.machines.values()
+    host.failure, attempts = lambda _: ("unsupported", "it is not installed"), []
+    for worker in workers:
+        worker.failure = lambda job: attempts.append(job) or (cause, "the budget")
+    [job] = simulation.submit("ada", 1, 4, 0.5, 0.5, traits=WorkTraits(decoder="tesseract"))
+    simulation.run(30)
+    assert job.verdict == (cause, "the budget") and 2 <= len(attempts) <= 9
+
+
+def test_a_workers_retry_delay_starts_again_after_a_result():
+    simulation, [worker] = create_cluster(0, 1)
+    [job] = simulation.submit("ada", 1, 10**5, 0.5, 0.5)
+    for _ in range(10):
+        batch_count = len(job.committed)
+        simulation.run(4)
+        assert len(job.committed) > batch_count
+        worker.run_failure = "transient", "the cache was emptied"
+        simulation.run(1)
+        worker.run_failure = None
+
+
+@pytest.mark.parametrize("job_count", [1, 40])
+def test_lost_batches_run_first(job_count):
+    simulation, workers = create_cluster(0, 4)
+    for user in ("ada", "bob", "eve"):
+        simulation.submit(user, job_count, 10**4, batch_seconds=1, compile_seconds=0.5)
+    simulation.run(30)
+    lost_batches = [
+        (simulation.jobs[key], index)
+        for worker in workers[1:]
+        for lease in worker.leases.values()
+        for key in lease.assignment.keys
+        for index in lease.assignment.indices
+    ]
+    for worker in workers[1:]:
+        simulation.disconnect(worker)
+    simulation.run(3 + len(lost_batches))
+    assert lost_batches and all(job.committed[index] for job, index in lost_batches)
 
 
 def test_a_configuration_waits_for_a_worker_with_its_decoder():
@@ -160,7 +208,7 @@ def test_a_configuration_never_mixes_decoder_versions():
     simulation.run(20)
     assert len(simulation.compile_counts) == 1 and not job.verdict
     simulation.run(15)
-    assert job.verdict == ("obsolete", 'no machine can run decoder "tesseract" 1 any more')
+    assert job.verdict == SupersessionCause.DECODER_CHANGED
 
 
 def test_an_uninstalled_decoder_makes_no_plan_obsolete():

@@ -1,4 +1,7 @@
-"""Drives the scheduler with simulated executors on a simulated clock."""
+"""Drives the scheduler with simulated executors on a simulated clock.
+
+Every result counts at once. `audited_cluster` simulates the audits of workers.
+"""
 
 import itertools
 import random
@@ -51,12 +54,16 @@ class Lease:
 
 @dataclass(eq=False)
 class Executor:
-    """`failure` returns the cause and reason with which a job fails here, or None."""
+    """`failure` returns the cause and reason with which a job fails here, or None.
+
+    `run_failure` is that of every batch.
+    """
 
     info: ExecutorInfo
     is_worker: bool
     speed: float = 1.0
     failure: object = None
+    run_failure: tuple | None = None
     leases: dict = field(default_factory=dict)
     prepared: dict = field(default_factory=dict)
 
@@ -152,6 +159,9 @@ class Simulation:
                 work, verdict = self.scheduler.verdicts.popitem()
                 self.jobs[work.key].verdict = verdict
                 self.scheduler.remove_work(work)
+            while self.scheduler.supersessions:
+                work, self.jobs[work.key].verdict = self.scheduler.supersessions.popitem()
+                self.scheduler.remove_work(work)
             self.scheduler.grant_leases(self.now)
             while self.scheduler.grants:
                 name, grant = self.scheduler.grants.popitem()
@@ -241,7 +251,8 @@ class Simulation:
         for work in filter(None, map(self.scheduler.queue.works.get, assignment.keys)):
             job = self.jobs[work.key]
             shot_seconds = job.batch_seconds / BATCH_SIZE
-            if failure := executor.failure and executor.failure(job):
+            failure = executor.failure and executor.failure(job)
+            if failure := failure or (assignment.indices and executor.run_failure):
                 self._send(executor, MemberFailed(assignment.lease_id, work.key, *failure))
             elif assignment.indices:
                 costs.append(ShotCost(work.key, shot_seconds, shot_seconds * job.link_fraction))

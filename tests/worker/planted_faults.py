@@ -84,6 +84,10 @@ def corrupt_report(report, directory):
             summary = json.loads(plan.summary_json)
             summary["predicted"]["mean_duration_s"] *= 2
             return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+        case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-alternatives":
+            summary = json.loads(plan.summary_json)
+            summary["alternatives"][0]["objective"] *= 2
+            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-ebit-count":
             summary = json.loads(plan.summary_json)
             summary["ebits_per_shot"] -= 1
@@ -97,7 +101,7 @@ def corrupt_report(report, directory):
             return replace(report, result=replace(result, tally=tally))
         case reports.BatchFinished(result=result) if fault in (
             ("wrong-shots", "wrong-late-batch") if is_faulty else ("wrong-first-batch",)
-        ) or (fault, report.index, report.key.is_replacement) == ("one-wrong-batch", 0, False):
+        ) or (fault, is_faulty, report.index) == ("one-wrong-batch", True, 2):
             records = [replace(record, digest=record.digest[::-1]) for record in result.qpu_records]
             return replace(report, result=replace(result, qpu_records=records))
     return report
@@ -144,12 +148,6 @@ def plant_faults():
                 await hang(self.members[key], core_counts[self.fault])
             if self.directory.name in ("wrong-late-batch", "wrong-first-batch"):
                 await wait_for_release(self.directory, index, is_first_worker=bool(self.fault))
-            while (
-                self.fault == "one-wrong-batch"
-                and index
-                and not (self.directory / "reported-0").exists()
-            ):
-                await asyncio.sleep(0.05)
             await super()._sample_batch(key, batches, program, index)
             if self.fault:
                 (self.directory / f"reported-{index}").touch()

@@ -44,16 +44,16 @@ def _describe_results(window: Window) -> str:
 
 
 class AuditTable:
-    """A result is confirmed once two agree on it, of whom one is a host if any host has voted.
-
-    Args:
-        seed: of the choice of the audited batches.
-    """
+    """A result is confirmed once two agree on it, of whom one is a host if any host has voted."""
 
     def __init__(
-        self, machines: MachineTable, granter: Granter, reject_result: RejectResult, seed: int
+        self,
+        windows: WindowTable,
+        machines: MachineTable,
+        granter: Granter,
+        reject_result: RejectResult,
     ) -> None:
-        self.windows = WindowTable(machines, seed)
+        self.windows = windows
         self.auditors = Auditors(machines)
         self._machines = machines
         self._granter = granter

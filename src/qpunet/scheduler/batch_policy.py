@@ -98,7 +98,10 @@ def build_batch_task(
     def can_reuse(work: Work, index: int) -> bool:
         return work.group.reuse_key is not None and is_reusable(work.key, index)
 
-    index, works = _choose_batch(_list_members(machine, lead))
+    members = _list_members(machine, lead)
+    if lead.has_lost_batch():
+        members = {work: index for work, index in members.items() if index == members[lead]}
+    index, works = _choose_batch(members)
     for work in works:
         if can_reuse(work, index):
             indices = filter(work.is_pending, range(index, index + _MAX_LEASE_BATCH_COUNT))

@@ -1,8 +1,9 @@
 """Chooses a machine's next task, and thereby which machines run a configuration.
 
-A machine takes a whole family, compiles it, and then runs its batches together. It prefers what it
-holds, then a family that no machine has, and last a copy of another machine's programs. A choice
-inspects only the machine's own families and each user's foreground, never the other machines.
+A machine takes a whole family, compiles it, and then runs its batches together. It prefers lost
+batches, then what it holds, then a family that no machine has, and last a copy of another machine's
+programs. A choice inspects only the machine's own families and each user's foreground, never the
+other machines.
 """
 
 import math
@@ -53,6 +54,9 @@ _FILLING_LOAD = 0.4
 
 _SHORT_LIFETIME_S = 300.0
 """A worker with a shorter lifetime keeps its programs. Its successors serve the users who lag."""
+
+_MIN_RESUME_RATIO = 30
+"""A worker compiles for lost batches if it should live this many times as long as that takes."""
 
 _LONG_COMPILE_SECONDS = 5.0
 """A compilation is long after this CPU time, and its user is ahead after this much more."""
@@ -124,6 +128,8 @@ class Placement:
 
     def choose_task(self, machine: Machine) -> Task | None:
         """Return the next task of a machine whose load is below 1."""
+        if task := self._resume_lost_work(machine):
+            return task
         users = sorted(machine.families, key=self._queue.get_virtual_time)
         for user in users:
             task = self._start_due_user(machine, self._queue.get_virtual_time(user))
@@ -182,7 +188,7 @@ class Placement:
             if task is None and is_due and self._can_compile(machine, user):
                 task = self._start_user(machine, user, _MIN_COPY_RATIO)
             if task:
-                return task
+                return self._resume_lost_work(machine) or task
         return None
 
     def choose_batches(
@@ -226,6 +232,29 @@ class Placement:
                     return Task("prepare", (work,))
                 if not self._searches.defer_work(work):
                     return Task("plan", (work,))
+        return None
+
+    def _resume_lost_work(self, machine: Machine) -> Task | None:
+        """Lost batches come before any share, since they have had their turn."""
+        if not (lost_works := self._queue.lost_works):
+            return None
+        for work in [work for work in machine.held if work in lost_works]:
+            if work.has_lost_batch() and (task := self.choose_batches(machine, [work])):
+                return task
+        program_count = sum(machine.program_counts.values())
+        has_room = machine.has_free_slot and program_count < _MAX_PROGRAM_COUNT
+        lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
+        for work in list(islice(lost_works, _MAX_SKIPPED_FAMILY_COUNT)):
+            lost_works.move_to_end(work)
+            if not work.has_lost_batch():
+                del lost_works[work]
+            elif (
+                has_room
+                and not work.machines
+                and lifetime_s > _MIN_RESUME_RATIO * work.sweep.estimate_compile_seconds()
+                and machine.can_run(work, self.now)
+            ):
+                return Task("prepare", (work,))
         return None
 
     def _can_compile(self, machine: Machine, user: UserQueue) -> bool:

@@ -30,6 +30,7 @@ from qpunet.scheduler.protocol import (
 from qpunet.scheduler.searches import SearchTable
 from qpunet.scheduler.status import SchedulerStatus
 from qpunet.scheduler.stragglers import get_first_index, has_stalled, is_straggler
+from qpunet.scheduler.windows import WindowTable
 from qpunet.scheduler.work import Work, WorkTraits, add_count
 from qpunet.scheduler.work_queue import WorkQueue
 from qpunet.spec.plans import ConfigurationKey, Phase
@@ -75,7 +76,8 @@ class Scheduler:
         placement = self._placement = Placement(queue, searches, is_reusable)
         self._lifetime = placement.lifetime
         self._granter = Granter(queue, machines, searches, self._leases, placement, first_lease_id)
-        self._audits = AuditTable(machines, self._granter, self._reject_result, first_lease_id)
+        windows = WindowTable(queue, machines, seed=first_lease_id)
+        self._audits = AuditTable(windows, machines, self._granter, self._reject_result)
         self.grants = self._granter.grants
         self.wake_holders = machines.wake_holders
         self.verdicts: dict[Work, Verdict] = {}
@@ -288,7 +290,9 @@ class Scheduler:
 
     def _close_session(self, executor: Executor) -> None:
         while executor.leases:  # The end of a plan lease may revoke an audit of this executor.
-            self._remove_lease(next(iter(executor.leases.values())))
+            self._remove_lease(lease := next(iter(executor.leases.values())))
+            for work in lease.works:
+                self.queue.record_loss(work, lease.assignment.indices)
         self._machines.remove_executor(executor)
         self._lifetime.record_departure(executor.machine)
 

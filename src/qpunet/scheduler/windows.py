@@ -11,6 +11,7 @@ from typing import NamedTuple
 from qpunet.scheduler.machines import ActiveLease, MachineTable
 from qpunet.scheduler.protocol import PLAN_INDEX, Fingerprint, HoldId, ResultsHeld
 from qpunet.scheduler.work import Work, add_count
+from qpunet.scheduler.work_queue import WorkQueue
 from qpunet.spec.plans import ConfigurationKey
 
 MAX_WINDOW_SIZE = 64
@@ -80,16 +81,20 @@ class _Hold(NamedTuple):
 class WindowTable:
     """Withholds held batches from other leases, until their host has committed or dropped them.
 
+    Args:
+        seed: of the choice of the audited batches.
+
     Attributes:
         closed: the windows whose audits are due.
         closed_by_worker: the same, by worker ID.
         held_shots: by configuration, in windows.
     """
 
-    def __init__(self, machines: MachineTable, seed: int) -> None:
+    def __init__(self, queue: WorkQueue, machines: MachineTable, seed: int) -> None:
         self.closed: OrderedDict[Window, None] = OrderedDict()
         self.closed_by_worker: dict[str, dict[Window, None]] = {}
         self.held_shots: dict[ConfigurationKey, int] = {}
+        self._queue = queue
         self._machines = machines
         self._seed = seed
         self._holds: dict[HoldId, _Hold] = {}
@@ -172,6 +177,7 @@ class WindowTable:
             add_count(work.held_counts, hold.event.worker_id, -len(indices))
             for pending_work in work.release_batches(indices):
                 self._machines.wake_holders(pending_work)
+            self._queue.record_loss(work, indices)
             if machine := self._machines.by_worker_id.get(hold.event.worker_id):
                 self._machines.changed[machine] = None
 

@@ -85,6 +85,7 @@ class Work:
         request_index: the ledger index at which its phase was requested.
         batch_size: 0 until the plan is committed.
         batch_limit: batches from this index on are not leased.
+        lost_limit: pending batches below this index were lost with a machine or a window.
         batch_seconds: the estimated CPU time of a batch that runs alone.
         link_seconds: the part of `batch_seconds` that a shared timeline saves.
         result_bytes: about the size of a batch's result; 0 before the first.
@@ -107,6 +108,7 @@ class Work:
     has_ended: bool = False
     batch_size: int = 0
     batch_limit: int = 0
+    lost_limit: int = 0
     batch_seconds: float = 0.0
     link_seconds: float = 0.0
     result_bytes: int = 0
@@ -139,6 +141,10 @@ class Work:
             index += 1
         self._cursor = index
         return index if index < self.batch_limit else None
+
+    def has_lost_batch(self) -> bool:
+        """Return whether the lowest pending batch was lost."""
+        return (index := self.find_pending_batch()) is not None and index < self.lost_limit
 
     def is_pending(self, index: int) -> bool:
         """Return whether the batch `index` can be leased."""

@@ -1,5 +1,8 @@
 """The leader's view of unfinished work: users, their sweeps, and the sweeps' configurations."""
 
+from collections import OrderedDict
+from collections.abc import Iterable
+
 from qpunet.leases.cpu_costs import update_cost_estimate
 from qpunet.scheduler.fair_share import FairShare
 from qpunet.scheduler.protocol import ShotCost
@@ -15,12 +18,14 @@ class WorkQueue:
 
     Attributes:
         get_virtual_time: returns a user's sort key in CPU seconds. The lowest is served first.
+        lost_works: those that may have a lost batch.
     """
 
     def __init__(self) -> None:
         self.users: dict[str, UserQueue] = {}
         self.sweeps: dict[str, SweepQueue] = {}
         self.works: dict[ConfigurationKey, Work] = {}
+        self.lost_works: OrderedDict[Work, None] = OrderedDict()
         self._shares = FairShare()
         self._reuse_groups: dict[str, ReuseGroup] = {}
         self.get_virtual_time = self._shares.get_virtual_time
@@ -57,6 +62,7 @@ class WorkQueue:
             del self.works[work.key]
         sweep, user = work.sweep, work.sweep.user
         work.has_ended, work.batch_limit = True, 0
+        self.lost_works.pop(work, None)
         work.group.works.remove(work)
         if work.group.reuse_key and not work.group.works:
             del self._reuse_groups[work.group.reuse_key]
@@ -96,6 +102,12 @@ class WorkQueue:
         if reuse_key:
             work.group = self._reuse_groups.setdefault(reuse_key, ReuseGroup([], reuse_key))
             work.group.works.append(work)
+
+    def record_loss(self, work: Work, indices: Iterable[int]) -> None:
+        """Let those of `indices` that are pending again run before other work."""
+        if pending_indices := list(filter(work.is_pending, indices)):
+            work.lost_limit = max(work.lost_limit, max(pending_indices) + 1)
+            self.lost_works[work] = None
 
     def charge(self, sweep: SweepQueue, cpu_seconds: float) -> None:
         """Charge `sweep` and its user, as far as they still have work."""

@@ -1,0 +1,163 @@
+"""No audit waits for ever: who audits if the hosts cannot, keep failing or block."""
+
+import pytest
+
+from qpunet.scheduler.protocol import Fingerprint
+from tests.support.audited_cluster import AuditedCluster
+
+DECODER = "plugin:mine"
+
+
+def create_cluster_without_auditing_hosts(ledger, *worker_ids):
+    cluster = AuditedCluster(ledger, worker_ids, decoder=DECODER)
+    cluster.remove_decoder_from_hosts()
+    return cluster
+
+
+def start_host_audit(ledger, kind="run", decoder=DECODER, worker_seconds=0):
+    """Return a cluster whose only host has an audit of the worker `a:1`, and that work's key."""
+    cluster = AuditedCluster(ledger, ["a:1"], host_count=1, decoder=decoder)
+    key = cluster.submit_sweep(shots=100)
+    cluster.run_until_idle(stop=lambda: kind in [x.kind for x in cluster.list_leases("a:1")])
+    cluster.now += worker_seconds
+    cluster.finish_lease("a:1")
+    assert [lease.kind for lease in cluster.list_leases("host-0")] == [kind]
+    return cluster, key
+
+
+@pytest.mark.parametrize(
+    ("worker_ids", "auditors", "is_self_audited"),
+    [(["a:2", "b:1"], {"b:1"}, False), (["a:2"], {"a:2"}, True), ([], {"a:1"}, True)],
+)
+@pytest.mark.parametrize(("cause", "memory_bytes"), [("failed", 0), ("unsupported", 1 << 20)])
+@pytest.mark.parametrize("kind", ["plan", "run"])
+def test_the_most_independent_worker_audits_what_no_host_can(
+    ledger, kind, cause, memory_bytes, worker_ids, auditors, is_self_audited
+):
+    cluster, key = start_host_audit(ledger, kind)
+    for name in worker_ids:
+        cluster.connect_machine(name)
+
+    cluster.fail_lease("host-0", cause, "no device", memory_bytes)
+    cluster.run_until_idle()
+    assert set(cluster.list_auditors(kind)) == auditors
+    assert cluster.get_counts(key) == ("completed", 100, 0)
+    assert cluster.state.get_status(key).is_self_audited == is_self_audited
+
+
+def test_two_workers_audit_each_others_plan_and_batches(ledger):
+    cluster = create_cluster_without_auditing_hosts(ledger, "a:1", "b:1")
+    key = cluster.submit_sweep(shots=100_000)
+    cluster.run_until_idle(["a:1", "b:1"])
+    assert cluster.get_counts(key) == ("completed", 100_000, 0)
+    assert not cluster.state.get_status(key).is_self_audited
+
+
+def test_a_third_worker_decides_between_two(ledger):
+    cluster = create_cluster_without_auditing_hosts(ledger, "a:1", "b:1")
+    cluster.machines["a:1"].fault = 1
+    key = cluster.submit_sweep(shots=100)
+    cluster.run_until_idle(["a:1", "b:1"])
+    assert cluster.get_counts(key) == ("running", 0, 0) and not cluster.exclusions
+    assert "two workers differ" in cluster.get_wait_reason(key)
+    cluster.connect_machine("c:1", fault=2)
+    cluster.run_until_idle(["c:1"])
+    assert cluster.get_counts(key) == ("running", 0, 0) and not cluster.exclusions
+    cluster.connect_machine("d:1")
+    cluster.run_until_idle(["a:1", "b:1", "c:1", "d:1"])
+    assert cluster.get_counts(key) == ("completed", 100, 0)
+    assert sorted(cluster.exclusions) == ["a:1", "c:1"]
+
+
+def test_two_workers_whose_predictions_differ_commit_a_plan(ledger):
+    cluster = create_cluster_without_auditing_hosts(ledger, "a:1", "b:1")
+    cluster.machines["a:1"].plan = Fingerprint("plan", "another processor")
+    key = cluster.submit_sweep(shots=100)
+    cluster.run_until_idle(["a:1", "b:1"])
+    assert cluster.get_counts(key) == ("completed", 100, 0) and not cluster.exclusions
+
+
+def test_a_decoder_that_never_repeats_itself_fails_its_configuration(ledger):
+    cluster = create_cluster_without_auditing_hosts(ledger, "a:1")
+    machine, key = cluster.machines["a:1"], cluster.submit_sweep(shots=100)
+    while cluster.state.get_status(key).is_active:
+        machine.fault += 1
+        [name, *_] = filter(cluster.list_leases, cluster.machines)
+        if machine.name == name:
+            cluster.finish_lease(name)
+        else:
+            cluster.fail_lease(name, "unsupported", "it is not installed")
+    assert cluster.get_counts(key) == ("failed", 0, 0) and not cluster.exclusions
+    assert "is nondeterministic" in cluster.state.get_status(key).reason
+
+
+def test_results_that_no_machine_can_audit_are_computed_again(ledger):
+    cluster, key = start_host_audit(ledger)
+    cluster.disconnect_machine("a:1")
+    cluster.fail_lease("host-0", "failed", "no device")
+    assert not cluster.holds
+    cluster.connect_machine("a:2")
+    cluster.run_until_idle()
+    assert cluster.get_counts(key) == ("completed", 100, 0)
+
+
+@pytest.mark.parametrize(("outage_s", "auditor"), [(5, "host-0"), (60, "a:1")])
+def test_an_audit_leaves_a_host_that_keeps_failing_it(ledger, outage_s, auditor):
+    cluster, key = start_host_audit(ledger)
+    for second in range(outage_s + 10):
+        cluster.now += 1
+        cluster.schedule()
+        if second < outage_s and cluster.list_leases("host-0"):
+            cluster.fail_lease("host-0", "transient", "a machine is down")
+    cluster.run_until_idle([auditor])
+    assert cluster.get_counts(key) == ("completed", 100, 0)
+
+
+@pytest.mark.parametrize("cpu_fraction", [0, 0.001])
+@pytest.mark.parametrize("decoder", [None, DECODER])
+@pytest.mark.parametrize("kind", ["plan", "run"])
+def test_an_audit_leaves_a_host_on_which_it_blocks(ledger, kind, decoder, cpu_fraction):
+    cluster, key = start_host_audit(ledger, kind, decoder)
+    cluster.connect_machine("b:1")
+    cluster.advance_time(100, lambda second: (cpu_fraction * second, 0))
+    assert not cluster.list_leases("b:1")
+    cluster.advance_time(60, lambda second: (cpu_fraction * (100 + second), 0))
+    cluster.run_until_idle(["a:1", "b:1"])
+    assert cluster.get_counts(key) == ("completed", 100, 0)
+    assert not cluster.list_leases("host-0")
+
+
+@pytest.mark.parametrize("is_decoding", [False, True])
+def test_an_audit_leaves_a_busy_host_only_if_it_decodes_nothing(ledger, is_decoding):
+    cluster, _ = start_host_audit(ledger)
+    cluster.connect_machine("b:1")
+    cluster.advance_time(1200, lambda second: (second, is_decoding * (1 + second // 300)))
+    assert bool(cluster.list_leases("b:1")) != is_decoding
+
+
+@pytest.mark.parametrize("kind", ["plan", "run"])
+def test_an_audit_stays_on_a_host_if_the_worker_took_long_too(ledger, kind):
+    cluster, _ = start_host_audit(ledger, kind, worker_seconds=200)
+    cluster.connect_machine("b:1")
+    cluster.advance_time(600, lambda second: (second / 2, 0))
+    assert not cluster.list_leases("b:1")
+
+
+def test_an_audits_expected_time_includes_building_its_programs(ledger):
+    cluster, _ = start_host_audit(ledger)
+    [host] = cluster.scheduler._machines.standby_hosts
+    [lease] = host.list_leases()
+    assert lease.expected_seconds >= lease.sweep.estimate_compile_seconds() > 0
+
+
+@pytest.mark.parametrize("is_host_done", [False, True])
+def test_a_blocked_audit_moves_to_the_workers_hostname_only_much_later(ledger, is_host_done):
+    cluster, key = start_host_audit(ledger)
+    cluster.connect_machine("a:2")
+    cluster.advance_time(600)
+    assert not cluster.list_leases("a:1") and not cluster.list_leases("a:2")
+    assert "a worker with another hostname" in cluster.get_wait_reason(key)
+    cluster.advance_time(0 if is_host_done else 3000)
+    cluster.run_until_idle(["host-0"] if is_host_done else ["a:1", "a:2"])
+    assert cluster.get_counts(key) == ("completed", 100, 0)
+    assert cluster.state.get_status(key).is_self_audited != is_host_done

@@ -1,0 +1,93 @@
+"""What a host does with workers' results and with audits."""
+
+import pytest
+
+from qpunet.leases.reports import MemberFailed
+from qpunet.ledger.entries import CancelSweep
+from qpunet.scheduler.protocol import AuditFinished, HoldEnded, Release, ResultsHeld
+from tests.support.gateways import open_gateway, start_configuration
+from tests.support.ledger_cluster import run_async, wait_until
+from tests.support.ledger_entries import create_batch, create_sweep, get_key
+
+
+@pytest.mark.parametrize("decision", ["release", "discard", "cancellation"])
+@run_async
+async def test_a_workers_batches_are_committed_only_after_their_release(ledger, decision):
+    key = start_configuration(ledger)
+    async with open_gateway(ledger) as host:
+        host.finish_lease(await host.start_lease(key, indices=(0, 1)))
+        [event] = host.take_events(ResultsHeld)
+        assert list(event.fingerprints) == [0, 1] and not host.list_commits()
+        if decision == "discard":
+            host.send_grant(discards=[event.hold_id])
+        elif decision == "cancellation":
+            ledger.apply(CancelSweep(key.sweep_id))
+            host.handle_change({key})
+        host.send_grant(releases=[Release(event.hold_id)] * 2)
+        assert [x.batch_index for x in host.list_commits()] == [0, 1] * (decision == "release")
+        for call in host.gateway.committer.add_result.call_args_list:
+            assert not host.take_events(HoldEnded)
+            call.args[1](key, None)
+        assert host.take_events(HoldEnded) == [HoldEnded(event.hold_id)]
+
+
+@run_async
+async def test_the_batches_of_an_unfinished_lease_outlive_its_session(ledger):
+    key = start_configuration(ledger)
+    async with open_gateway(ledger) as host:
+        host.report_batch(await host.start_lease(key, indices=(0, 1)), 0)
+        host.session.close()
+        host.take_events(ResultsHeld)
+        host.gateway.held_results.queue_state()  # As for a new leader.
+        host.release_holds()
+        assert [entry.batch_index for entry in host.list_commits()] == [0]
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+@run_async
+async def test_a_batch_that_contradicts_the_ledger_is_audited_itself(ledger, seed):
+    key = start_configuration(ledger)
+    async with open_gateway(ledger) as host:
+        host.finish_lease(await host.start_lease(key, indices=(0, 1)), seed)
+        ledger.apply(create_batch(key, 1))
+        host.release_holds()
+        if seed:
+            [event] = host.take_events(ResultsHeld)
+            assert event.conflicting_indices == (1,) and not host.list_commits()
+            host.send_grant(releases=[Release(event.hold_id)])
+        assert len(host.list_commits()) == 2
+
+
+@pytest.mark.parametrize("is_worker", [False, True])
+@run_async
+async def test_an_audit_commits_nothing(ledger, is_worker):
+    key = start_configuration(ledger)
+    async with open_gateway(ledger, is_worker) as host:
+        for seed in (0, 0, 1):
+            host.finish_lease(await host.start_lease(key, is_audit=True), seed)
+        first, second, third = (x.fingerprints for x in host.take_events(AuditFinished))
+        assert first == second != third and not host.list_commits()
+
+
+@pytest.mark.parametrize("is_computing", [False, True])
+@run_async
+async def test_only_a_computing_host_audits_without_disk_space(ledger, is_computing):
+    key = start_configuration(ledger)
+    async with open_gateway(ledger, is_worker=False, is_computing=is_computing) as host:
+        host.gateway.host.get_status().has_space = False
+        if is_computing:
+            assert (await host.start_lease(key, is_audit=True)).indices == (0,)
+        else:
+            host.assign_lease(key, is_audit=True)
+            await wait_until(lambda: not host.session.leases)
+            assert [failure.cause for failure in host.take_events(MemberFailed)] == ["transient"]
+
+
+@pytest.mark.parametrize("is_self_audited", [False, True])
+@run_async
+async def test_no_plan_starts_from_a_self_audited_one(ledger, is_self_audited):
+    source = start_configuration(ledger, is_self_audited=is_self_audited)
+    ledger.apply(sweep := create_sweep("copy"))
+    async with open_gateway(ledger, is_worker=False) as host:
+        order = await host.start_lease(get_key(sweep), kind="plan", indices=(), plan_source=source)
+    assert (order.serialized_plan is None) == is_self_audited

@@ -1,0 +1,308 @@
+"""The scheduler and the real state machine, with simulated hosts that hold workers' results."""
+
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from qpunet.leases.reports import (
+    Availability,
+    ExecutorInfo,
+    LeaseEnded,
+    MemberFailed,
+    Prepared,
+    SearchFinished,
+)
+from qpunet.ledger.entries import (
+    CommitEstimateRun,
+    CommitPlan,
+    CommitResults,
+    EndConfiguration,
+    ReuseBatches,
+)
+from qpunet.ledger.reuse import find_batch
+from qpunet.scheduler.fingerprints import compute_result_fingerprint
+from qpunet.scheduler.ledger_feed import LedgerFeed
+from qpunet.scheduler.protocol import (
+    PLAN_INDEX,
+    AuditFinished,
+    Fingerprint,
+    HoldEnded,
+    LeaseUsage,
+    ResultsHeld,
+    SessionClosed,
+    SessionOpened,
+    ShotCost,
+)
+from qpunet.scheduler.scheduler import Scheduler
+from qpunet.spec.estimates import RunResult
+from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
+
+RATE = 1e-9
+
+
+@dataclass
+class Machine:
+    """`fault` is added to each batch's errors, for the indices that `is_affected` accepts."""
+
+    name: str
+    host: str
+    session_id: int
+    decoders: frozenset
+    audits_all: bool = False
+    leases: list = field(default_factory=list)
+    prepared: dict = field(default_factory=dict)
+    fault: int = 0
+    is_affected: object = lambda index: True
+    plan: Fingerprint = Fingerprint("plan", "prediction")  # noqa: RUF009
+
+    @property
+    def is_worker(self):
+        return self.name != self.host
+
+
+class AuditedCluster:
+    """Hosts without cores, named `host-N`, and workers. A correct batch has `error_count` errors.
+
+    Attributes:
+        audits: the auditor's name and the assignment of each finished audit.
+        exclusions: by worker, the reason. An excluded worker disconnects.
+    """
+
+    def __init__(self, ledger, worker_ids, host_count=2, decoder=None):
+        self.ledger, self.now, self.error_count, self.decoder = ledger, 0.0, 0, decoder
+        self.machines, self.holds, self.audits, self.exclusions = {}, {}, [], {}
+        self.get_reuse_key, self.timeline = str, None
+        self.hosts = [f"host-{index}" for index in range(host_count)]
+        self.elect_leader()
+        for name in (*self.hosts, *worker_ids):
+            self.connect_machine(name)
+
+    @property
+    def state(self):
+        return self.ledger.state
+
+    def elect_leader(self):
+        self.ledger.reload()
+        state, self.now = self.state, self.now + 1
+        self.scheduler = Scheduler(lambda *x: bool(find_batch(state, *x)), int(self.now) << 32)
+        add_work = self.scheduler.add_work
+        self.scheduler.add_work = lambda *x: add_work(*x[:3], self._adapt_traits(x[3]))
+        self.feed = LedgerFeed(self.scheduler, state)
+        while self.feed.update_next():
+            pass
+        for machine in self.machines.values():
+            self._describe_session(machine)
+        for host, event, _ in list(self.holds.values()):
+            self.scheduler.handle_event(host, 0, event, self.now)
+        self.schedule()
+
+    def connect_machine(self, name, has_decoder=True, **options):
+        session_id = len(self.machines) + int(1000 * self.now)
+        host = name if name in self.hosts else self.hosts[len(self.machines) % len(self.hosts)]
+        decoders = frozenset([self.decoder] * bool(self.decoder and has_decoder))
+        self.machines[name] = machine = Machine(name, host, session_id, decoders, **options)
+        self._describe_session(machine)
+        self.now += 0.01
+        self.schedule()
+        return machine
+
+    def disconnect_machine(self, name):
+        machine = self.machines.pop(name)
+        for lease in machine.leases:
+            if lease.kind == "plan":
+                self.holds.pop((lease.lease_id, lease.keys[0]), None)
+        self._send(machine, SessionClosed())
+
+    def remove_decoder_from_hosts(self):
+        for name in self.hosts:
+            self.disconnect_machine(name)
+            self.connect_machine(name, has_decoder=False)
+
+    def restart_host(self, host):
+        """Lose what `host` holds. Its workers connect again, without their leases."""
+        self.holds = {x: hold for x, hold in self.holds.items() if hold[0] != host}
+        self.scheduler.remove_host(host)
+        for machine in self.machines.values():
+            if machine.host == host:
+                machine.leases.clear()
+                self._describe_session(machine)
+        self.schedule()
+
+    def submit_sweep(self, owner="ada", **options):
+        sweep = replace(create_sweep(str(self.state.position), **options), owner=owner)
+        self.ledger.apply(sweep)
+        self.schedule()
+        return get_key(sweep)
+
+    def schedule(self):
+        """Apply the leader's decisions, until it has no more."""
+        while True:
+            self.feed.handle_change(self.state.changed_keys)
+            self.state.changed_keys.clear()
+            assert not self.feed.failures
+            self.scheduler.review_restrictions(may_gain_machines=True)
+            self.scheduler.grant_leases(self.now)
+            if self.scheduler.verdicts:
+                work, verdict = self.scheduler.verdicts.popitem()
+                self.ledger.apply(EndConfiguration(work.key, *verdict))
+            elif self.scheduler.grants:
+                self._apply_grant(*self.scheduler.grants.popitem())
+            else:
+                return
+
+    def list_leases(self, name):
+        """Return the leases that `name` still has to compute."""
+        leases = self.machines[name].leases if name in self.machines else []
+        return [x for x in leases if (x.lease_id, x.keys[0]) not in self.holds]
+
+    def run_until_idle(self, names=None, stop=lambda: False):
+        """Finish the leases of `names`, or of all machines, in turn."""
+        for _ in range(100_000):
+            busy_names = [name for name in names or self.machines if self.list_leases(name)]
+            if not busy_names or stop():
+                return
+            for name in busy_names:
+                if self.list_leases(name) and not stop():
+                    self.finish_lease(name)
+        raise AssertionError("the leases never end")
+
+    def advance_time(self, duration_s, get_usage=lambda second: (0.0, 0)):
+        """`get_usage` returns the CPU time and decoded shots of each audit so far."""
+        for second in range(0, duration_s, 5):
+            self.now += 5
+            cpu_seconds, shot_count = get_usage(second)
+            for name, machine in self.machines.items():
+                for lease in filter(lambda x: x.is_audit, self.list_leases(name)):
+                    shots = ((lease.keys[0], shot_count),) * bool(shot_count)
+                    self._send(machine, LeaseUsage(lease.lease_id, cpu_seconds, 1, (), shots))
+            self.schedule()
+
+    def fail_lease(self, name, cause, reason="a local defect", *details):
+        machine, lease = self.machines[name], self.list_leases(name)[0]
+        machine.leases.remove(lease)
+        failures = [MemberFailed(lease.lease_id, x, cause, reason, *details) for x in lease.keys]
+        self._send(machine, *failures, LeaseEnded(lease.lease_id))
+        self.schedule()
+
+    def finish_lease(self, name, offset=0):
+        machine, lease, costs = self.machines[name], self.list_leases(name)[offset], []
+        self.now += 0.1
+        if lease.is_audit:
+            self.audits.append((name, lease))
+        for key in lease.keys:
+            if self.state.get_phase(key) != lease.phase:
+                continue
+            if lease.kind == "plan":
+                self._finish_plan(machine, lease, key)
+            elif lease.kind == "reuse":
+                self.ledger.apply(ReuseBatches(key, lease.indices))
+            else:
+                machine.prepared[key] = Prepared(key, lease.phase, 2)
+                self._send(machine, machine.prepared[key])
+                if lease.indices:
+                    self._finish_batches(machine, lease, key)
+                    costs.append(ShotCost(key, 1e-4, 0))
+        self._send(machine, LeaseUsage(lease.lease_id, 0.01, 0, tuple(costs)))
+        if lease.kind != "plan" or (lease.lease_id, lease.keys[0]) not in self.holds:
+            self._end_lease(machine, lease.lease_id)
+        self.schedule()
+
+    def report_search(self, name, content):
+        self._send(self.machines[name], SearchFinished(self.list_leases(name)[0].lease_id, content))
+
+    def get_counts(self, key):
+        status = self.state.get_status(key)
+        return status.state, status.committed_shots, self.state.get_totals(key).tally.errors
+
+    def list_counts(self, key):
+        return [self.get_counts(status.key) for status in self.state.list_statuses(key.sweep_id)]
+
+    def get_wait_reason(self, key):
+        self.schedule()
+        return self.scheduler.get_status(self.now).wait_reasons.get(key)
+
+    def list_auditors(self, kind="run"):
+        return [name for name, lease in self.audits if lease.kind == kind]
+
+    def _adapt_traits(self, traits):
+        return traits._replace(decoder=self.decoder, family_key=self.timeline)
+
+    def _send(self, machine, *events):
+        self.feed.handle_change(self.state.changed_keys)
+        for event in events:
+            self.scheduler.handle_event(machine.host, machine.session_id, event, self.now)
+
+    def _describe_session(self, machine):
+        name, is_worker = machine.name, machine.is_worker
+        info = ExecutorInfo(name, name, 1, 1, 1 << 30, machine.decoders, is_computing=is_worker)
+        events = *machine.prepared.values(), Availability(True, True), *machine.leases
+        self._send(machine, SessionOpened(info, is_worker), *events)
+        for lease in machine.leases:
+            if lease not in self.list_leases(name):
+                self._send(machine, LeaseUsage(lease.lease_id, 0.01, 0))
+
+    def _end_lease(self, machine, lease_id):
+        machine.leases[:] = [lease for lease in machine.leases if lease.lease_id != lease_id]
+        self._send(machine, LeaseEnded(lease_id))
+
+    def _report_results(self, machine, lease, key, fingerprints, entries):
+        count = self.state.get_status(key).discard_count
+        if lease.is_audit:
+            self._send(machine, AuditFinished(lease.lease_id, key, count, fingerprints))
+        elif machine.is_worker:
+            hold_id, options = (lease.lease_id, key), (count, fingerprints, machine.audits_all)
+            event = ResultsHeld(hold_id, machine.name, lease.phase, *options)
+            self.holds[hold_id] = machine.host, event, entries
+            self._send(machine, event)
+        else:
+            self._commit_entries(entries, is_self_audited=False)
+
+    def _commit_entries(self, entries, is_self_audited):
+        entries = [replace(entry, is_self_audited=is_self_audited) for entry in entries]
+        is_plan = isinstance(entries[0], CommitPlan)
+        self.ledger.apply(entries[0] if is_plan else CommitResults(entries))
+
+    def _finish_plan(self, machine, lease, key):
+        plan = create_plan(key, reuse_key=self.get_reuse_key(key)).plan
+        serialized_plan = "/".join(machine.plan).encode()
+        plan = replace(plan, serialized_plan=serialized_plan, timeline_digest=self.timeline)
+        if not self.state.get_plan(key):
+            fingerprints = {PLAN_INDEX: machine.plan}
+            self._report_results(machine, lease, key, fingerprints, [CommitPlan(key, plan)])
+
+    def _finish_batches(self, machine, lease, key):
+        entries = {
+            index: self._compute_entry(machine, lease, key, index) for index in lease.indices
+        }
+        fingerprints = {i: compute_result_fingerprint(entries[i].result) for i in entries}
+        self._report_results(machine, lease, key, fingerprints, list(entries.values()))
+
+    def _compute_entry(self, machine, lease, key, index):
+        fault = machine.fault * machine.is_affected(index)
+        if lease.phase == "estimate":
+            result = RunResult(RATE * 2.0**fault, 0, 0, 1)
+            return CommitEstimateRun(key, self.state.get_estimate(key).runs_key, index, result)
+        shot_count = self.state.get_status(key).get_shot_count(index)
+        entry = create_batch(None, index, shot_count=shot_count, errors=self.error_count + fault)
+        return replace(entry, key=key)
+
+    def _apply_grant(self, host, grant):
+        sessions = {x.session_id: x for x in self.machines.values() if x.host == host}
+        for session_id, assignment in grant.assignments:
+            if session_id in sessions:
+                sessions[session_id].leases.append(assignment)
+        for session_id, lease_id in grant.revocations:
+            if machine := sessions.get(session_id):
+                machine.leases[:] = [x for x in machine.leases if x.lease_id != lease_id]
+        for hold_id, is_self_audited in [*((x, None) for x in grant.discards), *grant.releases]:
+            if hold := self.holds.pop(hold_id, None):
+                _, event, entries = hold
+                if is_self_audited is not None:
+                    self._commit_entries(entries, is_self_audited)
+                self.feed.handle_change(self.state.changed_keys)
+                self.scheduler.handle_event(host, 0, HoldEnded(hold_id), self.now)
+                if event.is_plan and event.worker_id in self.machines:
+                    self._end_lease(self.machines[event.worker_id], hold_id[0])
+        self.exclusions |= grant.exclusions
+        for name in grant.exclusions.keys() & {machine.name for machine in sessions.values()}:
+            self.disconnect_machine(name)
