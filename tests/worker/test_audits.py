@@ -1,6 +1,7 @@
 """Workers that compute wrongly after their admission, on hosts without cores."""
 
 import itertools
+import shutil
 from functools import partial
 from pathlib import Path
 
@@ -32,37 +33,42 @@ def create_faulty_sweep(directory, **keys):
 
 
 def wait_for_results(client, sweep_id):
-    """Return the final results. `committed_shots` must never fall on the way."""
-    shot_counts = []
+    """Return the final results. No count may fall on the way, and no plan may change."""
+    rows = []
 
     def has_ended():
         results = client.get_results(sweep_id)
-        shot_counts.append(results["configurations"][0]["committed_shots"])
+        rows.append(results["configurations"][0])
         return results["state"] not in ("queued", "running")
 
     wait_until(has_ended, timeout=600)
-    assert shot_counts == sorted(shot_counts)
+    for key in ("committed_shots", "errors"):
+        assert [row[key] for row in rows] == sorted(row[key] for row in rows)
+    assert all(row["plan"] in (None, rows[-1]["plan"]) for row in rows)
     return client.get_results(sweep_id)
 
 
-def run_faulty_sweep(client, start_worker, sweep, is_refuted=True):
-    """Return the results of `sweep`. A second worker starts if the first one is refuted."""
+def run_faulty_sweep(client, start_worker, sweep, is_excluded=True):
+    """Return the results of `sweep`. A second worker starts if the first one is excluded."""
     with start_worker() as faulty:
         sweep_id = client.submit(sweep)
-        if not is_refuted:
+        if not is_excluded:
             results = wait_for_results(client, sweep_id)
             assert faulty.process.poll() is None
             return results
-        wait_for_refutation(client, faulty, sweep_id, "plan")
+        wait_for_exclusion(client, faulty, sweep_id, "plan")
     with start_worker():
         return wait_for_results(client, sweep_id)
 
 
-def wait_for_refutation(client, worker, sweep_id, result_name):
-    poll = worker.process.poll
-    wait_until(lambda: poll() or client.get_progress(sweep_id)["state"] == "completed", 600)
+def has_exited_or_completed(client, worker, sweep_id):
+    return worker.process.poll() or client.get_progress(sweep_id)["state"] == "completed"
+
+
+def wait_for_exclusion(client, worker, sweep_id, result_name):
+    wait_until(partial(has_exited_or_completed, client, worker, sweep_id), 600)
     assert worker.process.wait(60) == 3
-    assert f"another machine has refuted its {result_name}" in worker.read_log()
+    assert f"agree against its {result_name}" in worker.read_log()
 
 
 def wait_for_reason(client, sweep_id, text):
@@ -70,15 +76,16 @@ def wait_for_reason(client, sweep_id, text):
 
 
 @pytest.mark.parametrize("fault", ["wrong-shots", "wrong-tally"])
-def test_wrong_batches_are_replaced_and_their_worker_exits(client, start_worker, tmp_path, fault):
+def test_wrong_batches_are_never_shown_and_their_worker_exits(
+    client, start_worker, tmp_path, fault
+):
     sweep = create_faulty_sweep(tmp_path / fault)
     sweep_id = client.submit(sweep)
     with start_worker() as faulty:
-        assert faulty.process.wait(600) == 3
-        assert "another machine has refuted its batch" in faulty.read_log()
+        wait_for_exclusion(client, faulty, sweep_id, "batch")
     [result] = client.get_results(sweep_id)["configurations"]
-    assert (result["state"], result["committed_shots"]) == ("running", 8192)
-    wait_for_reason(client, sweep_id, "will replace these counts; waiting for a worker")
+    assert (result["state"], result["committed_shots"], result["errors"]) == ("running", 0, 0)
+    wait_for_reason(client, sweep_id, "waiting for a worker")
     with start_worker():
         assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
         repeated_id = client.submit(sweep)
@@ -108,20 +115,26 @@ def test_an_extras_decoder_is_audited_exactly(client, start_worker, tmp_path, fa
 @pytest.mark.parametrize(
     "fault", ["halved-plan", "wrong-stream-key", "wrong-time-unit", "wrong-cut"]
 )
-def test_a_plan_that_only_its_worker_can_use_is_replaced(client, start_worker, tmp_path, fault):
+def test_a_plan_that_only_its_worker_can_use_is_never_committed(
+    client, start_worker, tmp_path, fault
+):
     keys = {}
     if fault == "wrong-cut":  # No other test shares a search for this circuit.
         circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "rounds": 2}
         keys["circuit"] = circuit | {"noise": 0.0021}
     sweep = create_faulty_sweep(tmp_path / fault, **keys)
-    results = run_faulty_sweep(client, start_worker, sweep, is_refuted=fault != "halved-plan")
+    results = run_faulty_sweep(
+        client,
+        start_worker,
+        sweep,
+    )
     assert get_outcomes(results) == compute_outcomes(sweep)
     assert results["configurations"][0]["plan"]["sum_unit_s"] != 0.5
     assert client.get_samples(results["sweep_id"], 0, 0).unpack_bits().any()
 
 
 @pytest.mark.parametrize("fault", ["wrong-gate-count", "wrong-decoder-name", "wrong-batch-size"])
-def test_a_plan_with_a_wrong_figure_is_replaced(client, start_worker, tmp_path, fault):
+def test_a_plan_with_a_wrong_figure_is_never_committed(client, start_worker, tmp_path, fault):
     sweep = create_faulty_sweep(tmp_path / fault, batch_size=None)
     results = run_faulty_sweep(client, start_worker, sweep)
     [result], [configuration] = results["configurations"], sweep.configurations
@@ -132,16 +145,20 @@ def test_a_plan_with_a_wrong_figure_is_replaced(client, start_worker, tmp_path, 
     assert (result["state"], result["committed_batches"]) == ("completed", batch_count)
 
 
-@pytest.mark.parametrize("fault", ["wrong-partition", "wrong-prediction"])
-def test_a_plan_with_a_wrong_list_or_table_is_replaced(client, start_worker, tmp_path, fault):
+@pytest.mark.parametrize("fault", ["wrong-partition", "wrong-prediction", "wrong-alternatives"])
+def test_a_plan_with_a_wrong_list_or_table_is_never_committed(
+    client, start_worker, tmp_path, fault
+):
     sweep = create_faulty_sweep(tmp_path / fault)
-    results = run_faulty_sweep(client, start_worker, sweep, is_refuted=fault == "wrong-partition")
+    results = run_faulty_sweep(client, start_worker, sweep, is_excluded=fault == "wrong-partition")
     expected = compile_configuration(sweep.configurations[0], None).summary
-    for key in ("partition", "predicted"):
+    for key in ("partition", "predicted", "alternatives"):
         assert results["configurations"][0]["plan"][key] == expected[key]
 
 
-def test_a_wrong_plan_whose_batches_are_all_reused_is_replaced(client, start_worker, tmp_path):
+def test_a_wrong_plan_whose_batches_are_all_reused_is_never_committed(
+    client, start_worker, tmp_path
+):
     seed = next(SEEDS)
     for name in ("correct", "wrong-ebit-count"):
         (tmp_path / name).mkdir()
@@ -151,7 +168,7 @@ def test_a_wrong_plan_whose_batches_are_all_reused_is_replaced(client, start_wor
     sweep = create_sweep(label="wrong-ebit-count", seed=seed, budget={"max_ebits": 10**6})
     with start_worker() as faulty:
         sweep_id = client.submit(sweep)
-        wait_for_refutation(client, faulty, sweep_id, "plan")
+        wait_for_exclusion(client, faulty, sweep_id, "plan")
     with start_worker():
         [result] = wait_for_results(client, sweep_id)["configurations"]
     for key in ("ebits_per_shot", "errors", "outcome_digest"):
@@ -179,14 +196,15 @@ def test_two_workers_that_differ_fail_no_configuration(client, start_worker, tmp
     with start_worker() as first:
         wait_until(lambda: list(directory.glob("held-*")), timeout=600)
         with start_worker() as second:
-            [batch] = wait_until(lambda: client.list_batches(sweep_id, 0), timeout=600)
-            (directory / f"release-{batch['batch']}").touch()
-            wait_until((directory / f"reported-{batch['batch']}").exists)
-            (directory / "release-all").touch()
-            assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
             faulty, correct = (first, second) if fault == "wrong-late-batch" else (second, first)
-            assert faulty.process.wait(120) == 3
-            assert correct.process.poll() is None
+            if faulty is first:
+                [batch] = wait_until(lambda: client.list_batches(sweep_id, 0), timeout=600)
+                (directory / f"release-{batch['batch']}").touch()
+            assert faulty.process.wait(600) == 3
+            (directory / "release-all").touch()
+            results = wait_for_results(client, sweep_id)
+            assert get_outcomes(results) == compute_outcomes(sweep)
+            assert not results["configurations"][0]["disputed"] and correct.process.poll() is None
 
 
 WRONG_MODEL_SITE = """
@@ -207,52 +225,91 @@ if "qpunet.worker.subprocess_main" in sys.orig_argv:
 
 def run_with_wrong_model(client, worker_file, sweep):
     with RunningWorker(worker_file, site_module=WRONG_MODEL_SITE) as faulty:
-        wait_for_refutation(client, faulty, sweep_id := client.submit(sweep), "plan")
+        wait_for_exclusion(client, faulty, sweep_id := client.submit(sweep), "plan")
     with RunningWorker(worker_file):
         results = wait_for_results(client, sweep_id)
     wait_until(lambda: not client.get_cluster_status()["workers"])
     return results
 
 
-def test_a_wrong_decoder_model_is_replaced(client, worker_file):
+def test_a_wrong_decoder_model_is_never_committed(client, worker_file):
     circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "rounds": 30}
     sweep = create_sweep(seed=next(SEEDS), circuit=circuit | {"noise": 0.002})
     assert get_outcomes(run_with_wrong_model(client, worker_file, sweep)) == compute_outcomes(sweep)
 
 
-def test_an_estimate_does_not_use_the_wrong_plan_of_a_cancelled_configuration(
-    client, start_worker, tmp_path
-):
-    circuit = {"generator": "repetition_code:memory", "distance": 5, "noise": 0.0001}
-    network = {"qpu_count": 1, "data_qubits": 16}
-    sweep = create_faulty_sweep(
-        tmp_path / "wrong-time-unit", circuit=circuit, network=network, shots=10**8, batch_size=512
-    )
-    with start_worker() as faulty:
-        sweep_id = client.submit(sweep)
-        wait_until(lambda: client.get_progress(sweep_id)["committed_shots"], timeout=600)
-        client.cancel(sweep_id)
-        client.estimate(sweep_id, precision=2)
-        assert faulty.process.wait(600) == 3
+def test_a_cancelled_configuration_keeps_nothing_of_a_faulty_worker(client, start_worker, tmp_path):
+    sweep = create_faulty_sweep(directory := tmp_path / "wrong-tally", shots=10**8)
     with start_worker():
-        [result] = wait_for_results(client, sweep_id)["configurations"]
-    assert (result["state"], result["estimate"]["state"]) == ("cancelled", "completed")
-    assert result["plan"]["sum_unit_s"] != 0.5 and not result["estimate"].get("has_other_plan")
-
-
-def test_a_replay_refutes_a_batch_that_no_audit_repeated(client, start_worker, tmp_path):
-    sweep = create_faulty_sweep(tmp_path / "one-wrong-batch")
-    with start_worker() as faulty:
         sweep_id = client.submit(sweep)
-        assert get_outcomes(wait_for_results(client, sweep_id)) != compute_outcomes(sweep)
-        with pytest.raises(QpunetError, match="its shots are running again"):
-            client.get_samples(sweep_id, 0, 0)
-        wait_for_refutation(client, faulty, sweep_id, "batch 0")
+        wait_until(lambda: list(directory.glob("reported-*")), timeout=600)
+        client.cancel(sweep_id)
+        [result] = wait_for_results(client, sweep_id)["configurations"]
+    assert (result["state"], result["committed_shots"], result["errors"]) == ("cancelled", 0, 0)
+
+
+def test_audits_of_all_results_find_one_wrong_batch(client, worker_file, start_worker, tmp_path):
+    worker_file.unlink()
+    client.create_worker_file(worker_file, audit="all")
+    sweep = create_faulty_sweep(tmp_path / "one-wrong-batch", shots=32 * 512, batch_size=512)
+    with start_worker() as faulty:
+        wait_for_exclusion(client, faulty, sweep_id := client.submit(sweep), "batch")
     with start_worker():
         assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
 
 
-def test_a_wrong_model_of_another_decoder_than_matching_is_replaced(client, worker_file):
+def test_a_replay_disputes_a_batch_that_no_audit_repeated(client, start_worker, tmp_path):
+    """An audit repeats the wrong batch in some attempts, and then excludes the worker."""
+    for _ in range(30):
+        directory = tmp_path / "one-wrong-batch"
+        shutil.rmtree(directory, ignore_errors=True)
+        sweep = create_faulty_sweep(directory, shots=32 * 512, batch_size=512)
+        with start_worker() as faulty:
+            sweep_id = client.submit(sweep)
+            wait_until(partial(has_exited_or_completed, client, faulty, sweep_id), 600)
+        if client.get_progress(sweep_id)["state"] == "completed":
+            break
+        client.cancel(sweep_id)
+    outcomes = get_outcomes(client.get_results(sweep_id))
+    assert outcomes[0]["state"] == "completed" and outcomes != compute_outcomes(sweep)
+    with pytest.raises(QpunetError, match="the replay of batch 2 has digest"):
+        client.get_samples(sweep_id, 0, 2)
+    results = client.get_results(sweep_id)
+    assert results["configurations"][0]["disputed"] and get_outcomes(results) == outcomes
+
+
+WRONG_SEARCH_SITE = """
+import sys
+if "qpunet.worker.subprocess_main" in sys.orig_argv:
+    from qpunet.planner import selection
+    search_candidates = selection.search_candidates
+
+    def search_worst_candidate(builders, pool):
+        candidates, refusals = search_candidates(builders, pool)
+        is_admission = builders[0].configuration.network.qpu_count == 3
+        return candidates if is_admission else candidates[-1:], refusals
+
+    selection.search_candidates = search_worst_candidate
+"""
+
+
+def test_a_host_repeats_a_search_although_it_shares_the_workers_plan_cache(client, worker_file):
+    """The hosts and the worker have this test session's `QPUNET_PLAN_CACHE`."""
+    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.00217}
+    sweep = create_sweep(seed=next(SEEDS), circuit=circuit, plan={})
+    with RunningWorker(worker_file, site_module=WRONG_SEARCH_SITE) as faulty:
+        sweep_id = client.submit(sweep)
+        wait_until(
+            lambda: faulty.process.poll() or client.get_progress(sweep_id)["committed_shots"], 600
+        )
+    with RunningWorker(worker_file):
+        [result] = wait_for_results(client, sweep_id)["configurations"]
+    wait_until(lambda: not client.get_cluster_status()["workers"])
+    expected = compile_configuration(sweep.configurations[0], None).summary
+    assert result["plan"]["alternatives"] == expected["alternatives"]
+
+
+def test_a_wrong_model_of_another_decoder_than_matching_is_never_committed(client, worker_file):
     circuit = {"generator": "surface_code:rotated_memory_z", "distance": 3, "rounds": 30}
     keys = {"circuit": circuit | {"noise": 0.002}, "decoder": "bp-ensemble", "shots": 512}
     sweep = create_sweep(seed=next(SEEDS), **keys)
@@ -273,17 +330,18 @@ if "qpunet.worker.subprocess_main" in sys.orig_argv:
 """
 
 
-def test_an_estimate_runs_although_no_machine_rebuilds_its_model(client, worker_file):
+def test_a_model_that_no_other_machine_builds_is_never_committed(client, worker_file):
     circuit = stim.Circuit(codes.generate_code_memory(codes.build_color_code(3), 2, 0.008))
     sweep = create_sweep(seed=next(SEEDS), circuit=circuit, decoder="chromobius", shots=10)
-    with RunningWorker(worker_file, site_module=OTHER_STIM_SITE):
+    with RunningWorker(worker_file, site_module=OTHER_STIM_SITE) as worker:
         outcomes = get_outcomes(wait_for_results(client, sweep_id := client.submit(sweep)))
+        assert worker.process.poll() is None
     with RunningWorker(worker_file):
         client.estimate(sweep_id, precision=2)
         results = wait_for_results(client, sweep_id)
     wait_until(lambda: not client.get_cluster_status()["workers"])
     estimate = results["configurations"][0]["estimate"]
-    assert estimate["state"] == "completed" and estimate["has_other_plan"]
+    assert estimate["state"] == "completed" and not results["successor_id"]
     assert get_outcomes(results) == outcomes
 
 
@@ -328,7 +386,7 @@ def test_workers_of_two_hostnames_do_not_confirm_their_shared_fault(client, work
                 or client.get_progress(sweep_id)["state"] == "completed"
             )
         )
-        assert "completed" not in client.get_progress(sweep_id)["state_counts"]
+        assert not client.get_progress(sweep_id)["committed_shots"]
     with start("correct-a"), start("correct-b"):
         results = wait_for_results(client, sweep_id)
     wait_until(lambda: not client.get_cluster_status()["workers"])

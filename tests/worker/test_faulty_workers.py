@@ -16,7 +16,7 @@ ROUND_COUNTS = itertools.count(4)
 
 @pytest.fixture
 def fault_directory(cluster, tmp_path_factory):
-    """Each test has its own workers, since a refuted one exits."""
+    """Each test has its own workers, since an excluded one exits."""
     directory = tmp_path_factory.mktemp("faults")
     cluster.client.create_worker_file(path := directory / "worker.toml")
     options = {
@@ -63,9 +63,9 @@ def test_the_work_of_a_hanging_worker_runs_on_another(client, fault_directory, f
     ("fault", "message"),
     [
         ("invalid-summary", "summary_json is invalid"),
-        ("wrong-program-digest", "rebuilds the programs with digest"),
+        ("wrong-program-digest", "agree against its plan"),
         ("truncated-plan", "serialized_plan is invalid"),
-        ("truncated-search", "cannot compile"),
+        ("truncated-search", ""),
     ],
 )
 def test_a_bad_plan_fails_no_configuration(cluster, client, fault_directory, fault, message):

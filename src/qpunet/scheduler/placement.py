@@ -55,8 +55,8 @@ _FILLING_LOAD = 0.4
 _SHORT_LIFETIME_S = 300.0
 """A worker with a shorter lifetime keeps its programs. Its successors serve the users who lag."""
 
-_MIN_RESUME_RATIO = 30
-"""A worker compiles for lost batches if it should live this many times as long as that takes."""
+_MIN_RESUME_RATIO = 10
+"""A worker takes a family for its lost batches if it should outlive this many of its builds."""
 
 _LONG_COMPILE_SECONDS = 5.0
 """A compilation is long after this CPU time, and its user is ahead after this much more."""
@@ -246,12 +246,13 @@ class Placement:
         lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
         for work in list(islice(lost_works, _MAX_SKIPPED_FAMILY_COUNT)):
             lost_works.move_to_end(work)
+            compile_seconds = len(work.family.works) * work.sweep.estimate_compile_seconds()
             if not work.has_lost_batch():
                 del lost_works[work]
             elif (
                 has_room
                 and not work.machines
-                and lifetime_s > _MIN_RESUME_RATIO * work.sweep.estimate_compile_seconds()
+                and lifetime_s > _MIN_RESUME_RATIO * compile_seconds
                 and machine.can_run(work, self.now)
             ):
                 return Task("prepare", (work,))
