@@ -145,11 +145,14 @@ class SimulatedExecutor:
         self._cpu_seconds[lease.lease_id] = {key: 0.0}
         if not (lease.search_result or lease.serialized_plan):
             await self._use_cores(lease.lease_id, key, 2 * simulation.compile_seconds)
-            self._queue_report(reports.SearchFinished(lease.lease_id, random.randbytes(20_000)))
+            content = random.Random(repr(key)).randbytes(20_000)
+            self._queue_report(reports.SearchFinished(lease.lease_id, content))
         await self._use_cores(lease.lease_id, key, simulation.compile_seconds)
         model = simulation.model + repr(key).encode()
-        digest, content = compute_digest(model), await asyncio.to_thread(compress_blob, model)
-        await self._channel.store_file(lease.lease_id, digest, content)
+        digest = compute_digest(model)
+        if not lease.is_audit:
+            content = await asyncio.to_thread(compress_blob, model)
+            await self._channel.store_file(lease.lease_id, digest, content)
         settings = msgspec.json.decode(lease.source.configuration_json)
         timeline = compute_digest(repr([settings[x] for x in ("seed", "network", "plan")]).encode())
         plan = replace(simulation.plan, decoder_digest=digest, timeline_digest=timeline)

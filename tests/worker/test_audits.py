@@ -278,37 +278,6 @@ def test_a_replay_disputes_a_batch_that_no_audit_repeated(client, start_worker, 
     assert results["configurations"][0]["disputed"] and get_outcomes(results) == outcomes
 
 
-WRONG_SEARCH_SITE = """
-import sys
-if "qpunet.worker.subprocess_main" in sys.orig_argv:
-    from qpunet.planner import selection
-    search_candidates = selection.search_candidates
-
-    def search_worst_candidate(builders, pool):
-        candidates, refusals = search_candidates(builders, pool)
-        is_admission = builders[0].configuration.network.qpu_count == 3
-        return candidates if is_admission else candidates[-1:], refusals
-
-    selection.search_candidates = search_worst_candidate
-"""
-
-
-def test_a_host_repeats_a_search_although_it_shares_the_workers_plan_cache(client, worker_file):
-    """The hosts and the worker have this test session's `QPUNET_PLAN_CACHE`."""
-    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.00217}
-    sweep = create_sweep(seed=next(SEEDS), circuit=circuit, plan={})
-    with RunningWorker(worker_file, site_module=WRONG_SEARCH_SITE) as faulty:
-        sweep_id = client.submit(sweep)
-        wait_until(
-            lambda: faulty.process.poll() or client.get_progress(sweep_id)["committed_shots"], 600
-        )
-    with RunningWorker(worker_file):
-        [result] = wait_for_results(client, sweep_id)["configurations"]
-    wait_until(lambda: not client.get_cluster_status()["workers"])
-    expected = compile_configuration(sweep.configurations[0], None).summary
-    assert result["plan"]["alternatives"] == expected["alternatives"]
-
-
 def test_a_wrong_model_of_another_decoder_than_matching_is_never_committed(client, worker_file):
     circuit = {"generator": "surface_code:rotated_memory_z", "distance": 3, "rounds": 30}
     keys = {"circuit": circuit | {"noise": 0.002}, "decoder": "bp-ensemble", "shots": 512}
@@ -341,7 +310,7 @@ def test_a_model_that_no_other_machine_builds_is_never_committed(client, worker_
         results = wait_for_results(client, sweep_id)
     wait_until(lambda: not client.get_cluster_status()["workers"])
     estimate = results["configurations"][0]["estimate"]
-    assert estimate["state"] == "completed" and not results["successor_id"]
+    assert estimate["state"] == "completed" and not results["successor_ids"]
     assert get_outcomes(results) == outcomes
 
 

@@ -65,7 +65,7 @@ def test_the_work_of_a_hanging_worker_runs_on_another(client, fault_directory, f
         ("invalid-summary", "summary_json is invalid"),
         ("wrong-program-digest", "agree against its plan"),
         ("truncated-plan", "serialized_plan is invalid"),
-        ("truncated-search", ""),
+        ("truncated-search", None),
     ],
 )
 def test_a_bad_plan_fails_no_configuration(cluster, client, fault_directory, fault, message):
@@ -73,5 +73,6 @@ def test_a_bad_plan_fails_no_configuration(cluster, client, fault_directory, fau
     sweep = create_faulty_sweep(fault_directory / fault, sweep=axes)
     sweep_id = client.submit(sweep)
     assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
-    assert message in read_host_logs(cluster, sweep_id)
+    logs = read_host_logs(cluster, sweep_id)
+    assert message in logs if message else "cannot compile" not in logs  # It is never shared.
     assert client.get_samples(sweep_id, 0, 0).unpack_bits().any()

@@ -121,13 +121,12 @@ class AuditTable:
                 self._lease_audit(window, now)
 
     def confirm_search(self, lease: ActiveLease, content: bytes) -> bool:
-        """Return whether a trusted pair of workers has now found the search result `content`."""
+        """Return whether workers of two hostnames have now found the search result `content`."""
         for window in lease.windows.values():
             digests, digest = window.search_digests, xxhash.xxh3_128_hexdigest(content)
             digests[lease.executor.identity] = digest
             worker_ids = [x for x in digests if digests[x] == digest]
-            is_trusted = any(self.auditors.is_verified(x, window) for x in worker_ids)
-            if is_trusted and not all(is_same_machine(x, worker_ids[0]) for x in worker_ids):
+            if not all(is_same_machine(x, worker_ids[0]) for x in worker_ids):
                 return True
         return False
 

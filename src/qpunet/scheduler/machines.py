@@ -62,7 +62,7 @@ class Executor:
     @property
     def identity(self) -> str:
         """The ID of its worker or the name of its host, which outlives a session."""
-        return self.machine.worker_id or f"host {self.host}"
+        return self.machine.worker_id or self.host
 
 
 @dataclass(eq=False, slots=True)

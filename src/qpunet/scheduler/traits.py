@@ -74,9 +74,12 @@ def derive_traits(state: LedgerState, key: ConfigurationKey) -> WorkTraits:
     if (status := state.active_statuses.get(key)) is None or "network" not in settings:
         return WorkTraits(decoder=decoder)
     needs_search = not status.batch_size and find_plan_source(state, key) is None
+    search_key = compute_search_key(settings) if needs_search else None
+    # No host may have audited what workers find for an optional decoder, so no other one uses it.
+    suffix = f"/{decoder}" if decoder else ""
     return WorkTraits(
         _compute_family_key(settings, decoder),
-        compute_search_key(settings) if needs_search else None,
-        compute_plan_key(settings),
+        search_key and search_key + suffix,
+        compute_plan_key(settings) + suffix,
         decoder,
     )

@@ -1,0 +1,123 @@
+"""One real host that lacks cores or a plug-in, or that shares a plan cache with a worker."""
+
+import contextlib
+
+import pytest
+
+from qpunet.deployment.launcher import ClusterSize
+from qpunet.pipeline.compilation import compile_configuration
+from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
+from tests.support.workers import RunningWorker
+
+PLUGIN_SOURCE = """
+import sinter
+
+def create_matching():
+    return sinter.BUILT_IN_DECODERS["pymatching"]
+
+class RaisingDecoder:
+    def compile_decoder_for_dem(self, dem):
+        return self
+
+    def decode_shots_bit_packed(self, bit_packed_detection_event_data):
+        raise IndexError("index 7 is out of bounds")
+"""
+ENTRY_POINTS = """
+[qpunet.decoders]
+matching = mine:create_matching
+raising = mine:RaisingDecoder
+[qpunet.nondeterministic_decoders]
+random = mine:create_matching
+"""
+WRONG_SEARCH_SITE = """
+import sys
+if "qpunet.worker.subprocess_main" in sys.orig_argv:
+    from qpunet.planner import selection
+    search_candidates = selection.search_candidates
+
+    def search_worst_candidate(builders, pool):
+        candidates, refusals = search_candidates(builders, pool)
+        is_admission = builders[0].configuration.network.qpu_count == 3
+        return candidates if is_admission else candidates[-1:], refusals
+
+    selection.search_candidates = search_worst_candidate
+"""
+
+
+@pytest.fixture
+def plugin_environment(tmp_path):
+    (metadata := tmp_path / "site" / "mine-1.dist-info").mkdir(parents=True)
+    (metadata / "METADATA").write_text("Name: mine\nVersion: 1\n")
+    (metadata / "entry_points.txt").write_text(ENTRY_POINTS)
+    (metadata.parent / "mine.py").write_text(PLUGIN_SOURCE)
+    return {"PYTHONPATH": str(metadata.parent)}
+
+
+@contextlib.contextmanager
+def start_host(directory, core_count):
+    """Yield a client of a new cluster, and a worker file."""
+    with RunningCluster(directory / "cluster", ClusterSize(hosts=1, cores=core_count)) as cluster:
+        cluster.client.create_worker_file(path := directory / "worker.toml")
+        yield cluster.client, path
+
+
+def get_result(client, sweep_id):
+    return client.get_results(sweep_id)["configurations"][0]
+
+
+def wait_for_result(client, sweep_id):
+    wait_until(lambda: get_result(client, sweep_id)["state"] not in ("queued", "running"), 600)
+    return get_result(client, sweep_id)
+
+
+def test_a_host_without_cores_fails_a_batch_that_fails_everywhere(
+    tmp_path, monkeypatch, plugin_environment
+):
+    monkeypatch.setenv("PYTHONPATH", plugin_environment["PYTHONPATH"], prepend=":")
+    with start_host(tmp_path, 0) as (client, worker_file), RunningWorker(worker_file):
+        result = wait_for_result(client, client.submit(create_sweep(decoder="plugin:raising")))
+    assert result["state"] == "failed" and "index 7 is out of bounds" in result["reason"]
+
+
+def test_a_plugin_that_only_a_worker_has(tmp_path, plugin_environment):
+    with (
+        start_host(tmp_path, 1) as (client, worker_file),
+        RunningWorker(worker_file, environment=plugin_environment) as worker,
+    ):
+        worker.wait_until_connected(client)
+        sweep = create_sweep(decoder="plugin:matching", budget={"min_pair_fidelity": 0.9999})
+        result = wait_for_result(client, client.submit(sweep))
+        assert result["state"] == "refused" and "min_pair_fidelity" in result["reason"]
+
+        result = wait_for_result(client, client.submit(create_sweep(decoder="plugin:matching")))
+        assert result["state"] == "completed" and "worker's own machine" in result["reason"]
+
+        sweep_id = client.submit(create_sweep(decoder="plugin:random"))
+        wait_until(lambda: "is nondeterministic" in str(get_result(client, sweep_id)["reason"]))
+        assert get_result(client, sweep_id)["state"] == "queued"
+
+
+def test_the_revocation_of_the_last_worker_file_disputes_no_counts(tmp_path, plugin_environment):
+    with (
+        start_host(tmp_path, 1) as (client, worker_file),
+        RunningWorker(worker_file, environment=plugin_environment),
+    ):
+        sweep_id = client.submit(create_sweep(decoder="plugin:matching", shots=ENDLESS_SHOTS))
+        shot_count = wait_until(lambda: get_result(client, sweep_id)["committed_shots"], 600)
+        [summary] = client.list_worker_files()
+        client.revoke_worker_file(summary["id"])
+        result = wait_for_result(client, sweep_id)
+    assert result["committed_shots"] >= shot_count and not result["disputed"]
+
+
+def test_a_host_repeats_a_search_although_it_shares_the_workers_plan_cache(tmp_path):
+    """Both have this test's `QPUNET_PLAN_CACHE`. The worker fills it if it can."""
+    sweep = create_sweep(plan={})
+    with (
+        start_host(tmp_path, 0) as (client, worker_file),
+        RunningWorker(worker_file, site_module=WRONG_SEARCH_SITE),
+    ):
+        sweep_id = client.submit(sweep)
+        plan = wait_until(lambda: get_result(client, sweep_id)["plan"], 600)
+    expected = compile_configuration(sweep.configurations[0], None).summary
+    assert plan["alternatives"] == expected["alternatives"]
