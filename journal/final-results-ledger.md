@@ -44,7 +44,7 @@ After a crash, each host's checkpoint lags its log by a different number of reco
 A record's payload now names its format. The first record of format 9 converts the state, at the same position on every host. A
 flag in the file's header would not do, because an empty host may get old records from the log.
 
-The cost is honest but unwelcome. The current ledger shrank from 4,650 lines to about 4,200, but `released/` has about 1,400, so
+The cost is honest but unwelcome. The current ledger shrank from 4,650 lines to 4,130, but `released/` has 1,420, so
 the package grew. Nothing outside `transitions.py` and `records.py` imports it. Whoever changes a step that it shares, such as the
 counting of a batch, must first move the old step there. The test below shows when.
 
@@ -52,11 +52,11 @@ counting of a batch, must first move the old step there. The test below shows wh
 
 `tests/stored_data/create_logs.py` runs under release 0.4, and draws logs of 300 records with faulty workers, refutations, upgrades,
 reuse, estimates and cancellations. It stores that release's rows at four positions. The test replays each log from the start and
-from each checkpoint, and compares every row of every table, before and after the conversion. The repository has 40 logs.
+from each checkpoint, and compares every row of every table, before and after the conversion. The repository has 50 logs.
 
-Those 40 passed at once, but 600 did not: 3 of the first 150 or so differed, in the order of one list. Release 0.4 settled the replacements
+The first 40 passed at once, but 600 did not: 3 of the first 151 differed, in the order of one list. Release 0.4 settled the replacements
 of a cancelled sweep from the last configuration to the first, and the new code went by key. The order decides which of two equal
-prefixes is offered for reuse, so it could have changed a count. With the release's order, all 600 agree.
+prefixes is offered for reuse, so hosts could have differed. With the release's order, all 600 agree.
 
 `release-0.4.tar.xz` is a real cluster after SIGKILL, with a half-run sweep, a cancelled one with an open audit, and a host
 whose checkpoint has none of them. `tests/ledger/test_finality.py` applies random and repeated entries, and checks after each that no sum

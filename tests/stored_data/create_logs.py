@@ -1,6 +1,6 @@
 """Writes random logs with the states that release 0.4 derives from them. Run it with that release.
 
-    python tests/stored_data/create_logs.py tests/stored_data/release-0.4-logs.json.xz 40
+    python tests/stored_data/create_logs.py tests/stored_data/release-0.4-logs.json.xz 50
 
 Each log has faulty workers, audits, refutations, upgrades, reuse, estimates and cancellations.
 `records` has the entries of each record, and `checkpoints` the rows after some record indices.
