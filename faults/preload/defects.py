@@ -204,6 +204,14 @@ def _plant_ignored_revocation() -> None:
     _wrap_function(WorkerCredential, "get_state", lambda *_: "valid")
 
 
+def _plant_ineffective_audit() -> None:
+    """Every audit of a batch or a run passes. It takes a worker that computes wrongly."""
+    from qpunet.scheduler import session_lease
+    from qpunet.scheduler.protocol import Fingerprint
+
+    _wrap_function(session_lease, "compute_result_fingerprint", lambda *_: Fingerprint("equal"))
+
+
 _DEFECTS = {
     "double-count": (_AGENT_MODULE, _plant_double_count),
     "lost-acknowledgement": (_AGENT_MODULE, _plant_lost_acknowledgement),
@@ -217,6 +225,7 @@ _DEFECTS = {
     "repeated-batch": (_AGENT_MODULE, _plant_repeated_batch),
     "lost-lease": (_AGENT_MODULE, _plant_lost_lease),
     "ignored-revocation": (_AGENT_MODULE, _plant_ignored_revocation),
+    "ineffective-audit": (_AGENT_MODULE, _plant_ineffective_audit),
     "clock-seeded-link": (_NODE_MODULE, _plant_clock_seeded_link),
     "shared-faults": (_NODE_MODULE, _plant_shared_faults),
     "shared-statistics": (_NODE_MODULE, _plant_shared_statistics),

@@ -12,6 +12,7 @@ from qpunet.decoding.readout import SAMPLE_KINDS, extract_samples
 from qpunet.engine.local import run_batch
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.spec.batches import combine_digests
+from qpunet.spec.configuration import hash_circuit_text
 from qpunet.worker import subprocess_operations
 from qpunet.worker.subprocess_operations import run_task
 from qpunet.worker.subprocess_tasks import CompileTask, SampleTask
@@ -73,6 +74,23 @@ def test_a_replay_needs_less_memory_than_its_measurements(tmp_path, monkeypatch)
     finally:
         tracemalloc.stop()
     assert peak_bytes < shot_count * samples.bit_count / 8
+
+
+def test_a_range_is_short_if_samples_are_larger_than_frames(tmp_path, monkeypatch):
+    monkeypatch.setattr(subprocess_operations, "_REPLAY_RANGE_BYTES", 1 << 20)
+    text, shot_count = "X_ERROR(0.5) 0\nCX 0 1\nM 0 1\n" + "DETECTOR rec[-1]\n" * 2048, 1 << 18
+    circuit = {"digest": hash_circuit_text(text), "name": "detectors"}
+    settings = json.dumps({"circuit": circuit, "network": {"qpu_count": 2, "data_qubits": 1}})
+    task = CompileTask(settings, text.encode(), str(tmp_path), str(tmp_path), None, ())
+    stream_key = run_task(task).stream_key
+    replay_batch(tmp_path, stream_key, 0, 1, "detectors")  # Loads the kernels.
+    tracemalloc.start()
+    try:
+        replay_batch(tmp_path, stream_key, 0, shot_count, "detectors")
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < (tmp_path / "samples.b8").stat().st_size / 4
 
 
 def test_a_replay_leaves_half_of_the_free_space(tmp_path, monkeypatch):

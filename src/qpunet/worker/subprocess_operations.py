@@ -58,7 +58,7 @@ from qpunet.worker.subprocess_tasks import (
 _REFERENCE_FILE_NAME = "reference.npy"
 _EVENT_BYTES = 2
 _REPLAY_RANGE_BYTES = 32 << 20
-"""The frames that a replay holds at once. Those of a whole batch may need several machines."""
+"""The frames and samples that a replay holds at once. A whole batch may need several machines."""
 
 
 def run_task(task: Task) -> Result:
@@ -211,9 +211,11 @@ def _replay_batch(task: SampleTask) -> Samples:
     reference = np.load(directory / _REFERENCE_FILE_NAME) if task.kind == "measurements" else None
     bit_count = get_bit_count(readout, task.kind)
     manifest = msgspec.json.decode((directory / MANIFEST_FILE_NAME).read_bytes(), type=Manifest)
-    tile_count = math.ceil(_REPLAY_RANGE_BYTES / TILE_SHOTS / max(manifest.qpu_shot_bytes, 1))
+    sample_bytes = math.ceil(bit_count / 8)
+    shot_bytes = max(manifest.qpu_shot_bytes + sample_bytes, 1)
+    tile_count = math.ceil(_REPLAY_RANGE_BYTES / TILE_SHOTS / shot_bytes)
     with open(task.output_path, "wb") as file:
-        _reserve_space(file, task.shot_count * math.ceil(bit_count / 8))
+        _reserve_space(file, task.shot_count * sample_bytes)
 
         def write_samples(shots: range, records: Array) -> None:
             samples = extract_samples(readout, records, len(shots), task.kind, reference)
