@@ -236,7 +236,7 @@ class Scheduler:
                 continue
             reason = restriction.describe_wait((*machines, *self._machines.standby_hosts))
             self._wait_reasons[work.key] = reason
-            if any(map(restriction.has_replacement_version, machines)):
+            if any(map(restriction.has_other_version, machines)):
                 self._await_plan_machine(work, restriction, SupersessionCause.DECODER_CHANGED)
             elif work.phase == "estimate" and restriction.has_other_model():
                 self._await_plan_machine(work, restriction, SupersessionCause.PLAN_UNUSABLE)
