@@ -40,6 +40,7 @@ If that is too much, drop the middle window before the second batch.
   takes a sweep's first batch if it has room. The sweep never waits for that, so hosts do not limit the rate of small sweeps as they did.
 - It is enough that either the worker or its auditor is verified. A new worker can then audit at once.
 - Two against one is not enough if the one is a host: two workers with one bad library would outvote it. A confirmed result must include a host if any host voted.
+- Two processes of one machine may share its fault, so they outvote no other machine.
 - One host and one worker that differ have no second opinion. The worker only loses that configuration.
 
 ### Predictions
@@ -72,4 +73,6 @@ A lost batch now goes before every share. Two first versions failed:
 - A worker that is wrong only now and then passes sampled audits, and two verified workers that get one fault during a sweep confirm each other until a host's next audit.
   [No sample can close these](bug-workers-confirm-shared-fault.md). Both have expected failures in `tests/scheduler/test_audits.py`.
 - Two workers that differ wait for a third machine. Nothing else can tell which is right.
+- Decoder models that await an audit are bounded only by two plans for each compile slot. Counting them towards the host's 512 MiB for models was tried and removed:
+  an upload that waits for space blocks that worker's downloads, which its audits need. Models should be uploaded after the audit.
 - Throughput was not measured. A hold carries one fingerprint for each batch, and a new leader starts all running audits and all trust again.

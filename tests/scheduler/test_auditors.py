@@ -69,6 +69,27 @@ def test_a_third_worker_decides_between_two(ledger):
     assert sorted(cluster.exclusions) == ["a:1", "c:1"]
 
 
+def test_two_workers_of_one_machine_do_not_outvote_another_machine(ledger):
+    cluster = create_cluster_without_auditing_hosts(ledger, "a:1", "b:1", "a:2")
+    cluster.machines["a:1"].fault = cluster.machines["a:2"].fault = 1
+    key = cluster.submit_sweep(shots=100)
+    cluster.run_until_idle(["a:1", "b:1", "a:2"])
+    assert cluster.get_counts(key) == ("running", 0, 0) and not cluster.exclusions
+    cluster.connect_machine("c:1")
+    cluster.run_until_idle(["a:1", "b:1", "a:2", "c:1"])
+    assert cluster.get_counts(key) == ("completed", 100, 0)
+    assert sorted(cluster.exclusions) == ["a:1", "a:2"]
+
+
+def test_a_host_audits_again_once_its_blocked_audit_has_ended(ledger):
+    cluster, key = start_host_audit(ledger)
+    cluster.advance_time(200)
+    cluster.fail_lease("host-0", "transient", "the subprocess was killed")
+    cluster.advance_time(5)
+    cluster.run_until_idle(["host-0"])
+    assert cluster.get_counts(key) == ("completed", 100, 0)
+
+
 def test_two_workers_whose_predictions_differ_commit_a_plan(ledger):
     cluster = create_cluster_without_auditing_hosts(ledger, "a:1", "b:1")
     cluster.machines["a:1"].plan = Fingerprint("plan", "another processor")

@@ -100,10 +100,11 @@ def test_a_plan_that_the_hosts_refuse_is_never_committed(ledger):
     cluster = AuditedCluster(ledger, ["a"])
     key = cluster.submit_sweep(shots=200)
     cluster.finish_lease("a")
-    while names := [name for name in cluster.hosts if cluster.list_leases(name)]:
+    cluster.connect_machine("b")
+    while names := list(filter(cluster.list_leases, cluster.machines)):
         cluster.fail_lease(names[0], "refused", "no plan meets max_ebits")
     assert cluster.state.get_status(key).reason == "no plan meets max_ebits"
-    assert cluster.state.get_plan(key) is None
+    assert cluster.state.get_plan(key) is None and list(cluster.exclusions) == ["a"]
 
 
 def test_one_host_excludes_no_worker_by_itself(ledger):

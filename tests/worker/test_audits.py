@@ -149,7 +149,14 @@ def test_a_plan_with_a_wrong_figure_is_never_committed(client, start_worker, tmp
 def test_a_plan_with_a_wrong_list_or_table_is_never_committed(
     client, start_worker, tmp_path, fault
 ):
-    sweep = create_faulty_sweep(tmp_path / fault)
+    keys = {}
+    if fault == "wrong-alternatives":  # The plan of no other test replaces its search.
+        keys["circuit"] = {
+            "generator": "surface_code:rotated_memory_x",
+            "distance": 3,
+            "noise": 0.0023,
+        }
+    sweep = create_faulty_sweep(tmp_path / fault, **keys)
     results = run_faulty_sweep(client, start_worker, sweep, is_excluded=fault == "wrong-partition")
     expected = compile_configuration(sweep.configurations[0], None).summary
     for key in ("partition", "predicted", "alternatives"):

@@ -6,7 +6,7 @@ import pytest
 
 from qpunet.deployment.launcher import ClusterSize
 from qpunet.pipeline.compilation import compile_configuration
-from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
+from tests.support.cluster import RunningCluster, create_sweep, wait_until
 from tests.support.workers import RunningWorker
 
 PLUGIN_SOURCE = """
@@ -102,7 +102,7 @@ def test_the_revocation_of_the_last_worker_file_disputes_no_counts(tmp_path, plu
         start_host(tmp_path, 1) as (client, worker_file),
         RunningWorker(worker_file, environment=plugin_environment),
     ):
-        sweep_id = client.submit(create_sweep(decoder="plugin:matching", shots=ENDLESS_SHOTS))
+        sweep_id = client.submit(create_sweep(decoder="plugin:matching", shots=10**9))
         shot_count = wait_until(lambda: get_result(client, sweep_id)["committed_shots"], 600)
         [summary] = client.list_worker_files()
         client.revoke_worker_file(summary["id"])

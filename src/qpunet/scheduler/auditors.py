@@ -124,10 +124,10 @@ class Auditors:
         A host decides a disagreement. If it has room, it also takes a sweep's first batch or run.
         """
         table, work = self._machines, window.work
-        hosts = self._filter_usable(window, (*table.hosts, *table.standby_hosts))
+        hosts = self._filter_usable(window, (*table.hosts, *table.standby_hosts), now)
         if hosts and window.votes:
             return hosts
-        workers = self._filter_usable(window, self._sample_workers(window))
+        workers = self._filter_usable(window, self._sample_workers(window), now)
         separate = [x for x in workers if not is_same_machine(x.identity, window.worker_id)]
         is_verified = self.is_verified(window.worker_id, window)
         if trusted := [x for x in separate if is_verified or self.is_verified(x.identity, window)]:
@@ -141,20 +141,29 @@ class Auditors:
     def _list_last_candidates(self, window: Window, now: float) -> list[Executor] | None:
         """This visits every machine, since a sample may miss the only independent one."""
         table, work = self._machines, window.work
-        workers = self._filter_usable(window, table.by_worker_id.values())
+        workers = self._filter_usable(window, table.by_worker_id.values(), now)
         if separate := [x for x in workers if not is_same_machine(x.identity, window.worker_id)]:
             return separate
         blocked = work.sweep.blocked_auditors
         deadlines = [blocked[x] for x in blocked if x[1] == work.traits.decoder]
-        if now < max(deadlines, default=now) or not (table.hosts or table.standby_hosts):
-            return []
         machines = *table.hosts, *table.standby_hosts, *table.by_worker_id.values()
+        unreliable = self._filter_usable(window, machines, now, allows_unreliable=True)
+        if now < max(deadlines, default=now) or not (table.hosts or table.standby_hosts):
+            return [  # A blocked auditor whose lease has ended tries again.
+                executor
+                for executor in unreliable
+                if (executor.identity, work.traits.decoder) in blocked
+                and not any(lease.has_timed_out for lease in executor.leases.values())
+            ]
         others = [x for x in workers if x.identity != window.worker_id]
-        unreliable = self._filter_usable(window, machines, allows_unreliable=True)
         return others or workers or unreliable or None
 
     def _filter_usable(
-        self, window: Window, machines: Iterable[Machine], allows_unreliable: bool = False
+        self,
+        window: Window,
+        machines: Iterable[Machine],
+        now: float,
+        allows_unreliable: bool = False,
     ) -> list[Executor]:
         """Those that hold the programs come first. A worker cannot settle its own disagreement."""
         work, restriction = window.work, window.work.audit_restriction
@@ -164,7 +173,7 @@ class Auditors:
 
         def is_reliable(executor: Executor) -> bool:
             is_blocked = (executor.identity, work.traits.decoder) in work.sweep.blocked_auditors
-            is_failing = restriction and restriction.has_lasting_failures(executor.machine)
+            is_failing = restriction and restriction.has_lasting_failures(executor.machine, now)
             is_ready = executor.accepts_runs or not executor.machine.is_worker
             return is_ready and not (is_blocked or is_failing)
 

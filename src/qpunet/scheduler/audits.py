@@ -27,7 +27,9 @@ _MAX_VOTE_COUNT = 3
 
 _WAIT_REASON = "waiting for a machine that can repeat a worker's result"
 _BLOCKED_REASON = f"{_WAIT_REASON}: an audit is blocked, so start a worker with another hostname"
-_DISAGREEMENT_REASON = f"{_WAIT_REASON}: two workers differ on it, so start a third one"
+_DISAGREEMENT_REASON = (
+    f"{_WAIT_REASON}: two workers differ on it, so start one with a third hostname"
+)
 
 RejectResult = Callable[[Machine, Work, str, bool], None]
 """Gets a worker whose result was not confirmed, the reason, and whether that was a plan."""
@@ -37,6 +39,10 @@ def _list_exact_digests(fingerprints: tuple[Fingerprint, ...]) -> list[str]:
     return [fingerprint.exact_digest for fingerprint in fingerprints]
 
 
+def _spans_machines(worker_ids: list[str]) -> bool:
+    return not all(is_same_machine(worker_id, worker_ids[0]) for worker_id in worker_ids)
+
+
 def _describe_results(window: Window) -> str:
     kind = "run" if window.work.phase == "estimate" else "batch"
     subject = "plan" if window.plan_lease else f"{kind} {' or '.join(map(str, window.rounds[0]))}"
@@ -44,7 +50,10 @@ def _describe_results(window: Window) -> str:
 
 
 class AuditTable:
-    """A result is confirmed once two agree on it, of whom one is a host if any host has voted."""
+    """A result is confirmed once two agree on it, of whom one is a host if any host has voted.
+
+    Two workers of one machine may share a fault, so they outvote no other machine.
+    """
 
     def __init__(
         self,
@@ -125,8 +134,7 @@ class AuditTable:
         for window in lease.windows.values():
             digests, digest = window.search_digests, xxhash.xxh3_128_hexdigest(content)
             digests[lease.executor.identity] = digest
-            worker_ids = [x for x in digests if digests[x] == digest]
-            if not all(is_same_machine(x, worker_ids[0]) for x in worker_ids):
+            if _spans_machines([x for x in digests if digests[x] == digest]):
                 return True
         return False
 
@@ -211,17 +219,22 @@ class AuditTable:
 
     def _count_votes(self, window: Window) -> None:
         """A worker that has audited itself has two votes, its claim and its repetition."""
-        claim = window.get_claim()
+        claim, votes = window.get_claim(), window.votes
         voter_ids = defaultdict[tuple[Fingerprint, ...], list[str]](list)
         voter_ids[claim].append(window.worker_id)
-        for voter_id, vote in window.votes.items():
-            if voter_id not in self.auditors.exclusions:
-                voter_ids[vote.fingerprints].append(voter_id)
-        host_results = [vote.fingerprints for vote in window.votes.values() if vote.is_from_host]
-        results = (result for result in host_results or voter_ids if len(voter_ids[result]) > 1)
-        if confirmed := next(results, None):
-            self._apply_decision(window, confirmed, voter_ids)
-        elif len(window.votes) >= _MAX_VOTE_COUNT or window.worker_id in window.votes:
+        for voter_id, vote in votes.items():
+            voter_ids[vote.fingerprints].append(voter_id)
+        host_results = [vote.fingerprints for vote in votes.values() if vote.is_from_host]
+        is_local = not (host_results or _spans_machines([window.worker_id, *votes]))
+        for result in host_results or voter_ids:
+            agreeing_ids = voter_ids[result]
+            if len(agreeing_ids) > 1 and (
+                host_results or is_local or _spans_machines(agreeing_ids)
+            ):
+                window.is_self_audited |= is_local
+                self._apply_decision(window, result, voter_ids)
+                return
+        if len(votes) >= _MAX_VOTE_COUNT or window.worker_id in votes:
             self._reject_window(window)
         elif _list_exact_digests(claim) in map(_list_exact_digests, host_results):
             self._reject_window(window)  # Only predictions differ, so the host's own plan is best.
@@ -234,7 +247,6 @@ class AuditTable:
     ) -> None:
         host_ids = {voter_id for voter_id, vote in window.votes.items() if vote.is_from_host}
         agreeing_ids = voter_ids[confirmed]
-        is_independent = bool(host_ids) or not is_same_machine(*agreeing_ids[:2])
         reason = f"{' and '.join(agreeing_ids)} agree against its {_describe_results(window)}"
         is_trusted = host_ids or any(self.auditors.is_verified(x, window) for x in agreeing_ids)
         wrong_ids = {
@@ -243,14 +255,13 @@ class AuditTable:
             if _list_exact_digests(result) != _list_exact_digests(confirmed)
             for voter_id in voter_ids[result]
         }
-        if confirmed != window.get_claim():
-            self._reject_window(window)
-        else:
-            window.is_self_audited |= not is_independent
+        if confirmed == window.get_claim():
             self._end_round(window)
-        for worker_id in sorted(wrong_ids - host_ids - set(agreeing_ids)):
+        elif window.worker_id not in wrong_ids:
+            self._reject_window(window)
+        for worker_id in sorted(wrong_ids - host_ids):
             self._exclude_worker(worker_id, reason)
-        if is_trusted and is_independent:
+        if is_trusted and not window.is_self_audited:
             self.auditors.verify_workers(set(agreeing_ids) - host_ids, window)
 
     def _settle_without_auditor(self, window: Window) -> None:
@@ -261,7 +272,8 @@ class AuditTable:
         votes, digests = window.votes.values(), _list_exact_digests(window.get_claim())
         if not votes or not is_connected or any(vote.is_from_host for vote in votes):
             self._reject_window(window)
-        elif any(_list_exact_digests(vote.fingerprints) == digests for vote in votes):
+        elif all(_list_exact_digests(vote.fingerprints) == digests for vote in votes):
+            window.is_self_audited |= not _spans_machines([window.worker_id, *window.votes])
             self._end_round(window)  # Only predictions differ, as on two kinds of processor.
         else:
             self._wait_reasons[window] = _DISAGREEMENT_REASON

@@ -147,24 +147,24 @@ class Committer:
                 return await self._host.append(entry)
             await asyncio.sleep(_RETRY_DELAY_S)
 
-    def count_model_bytes(self, change: int) -> None:
-        """Add `change` to the size of the decoder models that await their audits or commits."""
-        self._model_bytes += change
-        self._model_freed.notify()
-
     async def wait_for_model_space(self) -> None:
         """Wait until the host can hold another decoder model for `commit_plan`."""
         await self._model_freed.wait_until(lambda: self._model_bytes < _MAX_MODEL_BYTES)
 
     async def commit_plan(self, entry: CommitPlan, model: bytes, is_urgent: bool) -> Outcome:
         """Commit a plan with its compressed decoder model, or raise `UnavailableError`."""
-        async with self._plan_limits[is_urgent]:
-            while True:
-                # An outage may outlast the retention of an unreferenced blob.
-                await self._host.put_compressed_blob(entry.plan.decoder_digest or "", model)
-                try:
-                    return await self._host.append(entry)
-                except StorageFullError:  # Another host may have space.
-                    raise
-                except UnavailableError:
-                    await asyncio.sleep(_RETRY_DELAY_S)
+        self._model_bytes += len(model)
+        try:
+            async with self._plan_limits[is_urgent]:
+                while True:
+                    # An outage may outlast the retention of an unreferenced blob.
+                    await self._host.put_compressed_blob(entry.plan.decoder_digest or "", model)
+                    try:
+                        return await self._host.append(entry)
+                    except StorageFullError:  # Another host may have space.
+                        raise
+                    except UnavailableError:
+                        await asyncio.sleep(_RETRY_DELAY_S)
+        finally:
+            self._model_bytes -= len(model)
+            self._model_freed.notify()

@@ -105,10 +105,10 @@ class Restriction:
         """Return whether a machine has failed because it builds another decoder model."""
         return any(failure.has_other_model for failure in self.failures.values())
 
-    def has_lasting_failures(self, machine: Machine) -> bool:
-        """Return whether `machine` has had only transient failures for `_LASTING_FAILURE_S`."""
+    def has_lasting_failures(self, machine: Machine, now: float) -> bool:
+        """Return whether `machine` has had only transient failures for long, and one recently."""
         first_time, last_time = self.transient_spans.get(machine.name, (0, 0))
-        return last_time - first_time >= _LASTING_FAILURE_S
+        return last_time - first_time >= _LASTING_FAILURE_S and now < last_time + _MAX_DELAY_S
 
     def record_failure(self, machine: Machine, failure: MemberFailed, now: float) -> None:
         """Exclude `machine`, for good unless `failure` is transient."""

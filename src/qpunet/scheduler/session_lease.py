@@ -419,24 +419,19 @@ class SessionLease:
             self._costs.append(ShotCost(entry.key, scale * total_ns, scale * member.link_ns, size))
 
     async def _handle_plan(self, source: Source, plan: Plan) -> None:
-        committer, size = self._gateway.committer, len(self._model)
-        committer.count_model_bytes(size)
-        try:
-            if self.session.is_worker:
-                await asyncio.to_thread(check_worker_plan, plan)
-            if self._plan_source:
-                plan = _copy_alternatives(plan, self._plan_source)
-            if not (self.session.is_worker or self.assignment.is_audit):
-                await self._commit_plan(source, plan, is_self_audited=False)
-                return
-            fingerprints = {PLAN_INDEX: await asyncio.to_thread(compute_plan_fingerprint, plan)}
-            if self.assignment.is_audit:
-                lease_id = self.assignment.lease_id
-                self.session.queue_event(AuditFinished(lease_id, source.key, 0, fingerprints))
-            elif release := await self._wait_for_audit(source.key, fingerprints):
-                await self._commit_plan(source, plan, release.is_self_audited)
-        finally:
-            committer.count_model_bytes(-size)
+        if self.session.is_worker:
+            await asyncio.to_thread(check_worker_plan, plan)
+        if self._plan_source:
+            plan = _copy_alternatives(plan, self._plan_source)
+        if not (self.session.is_worker or self.assignment.is_audit):
+            await self._commit_plan(source, plan, is_self_audited=False)
+            return
+        fingerprints = {PLAN_INDEX: await asyncio.to_thread(compute_plan_fingerprint, plan)}
+        if self.assignment.is_audit:
+            lease_id = self.assignment.lease_id
+            self.session.queue_event(AuditFinished(lease_id, source.key, 0, fingerprints))
+        elif release := await self._wait_for_audit(source.key, fingerprints):
+            await self._commit_plan(source, plan, release.is_self_audited)
 
     async def _wait_for_audit(
         self, key: ConfigurationKey, fingerprints: dict[int, Fingerprint]
