@@ -11,7 +11,6 @@ from typing import Literal, NamedTuple
 
 from qpunet.leases.reports import MemberFailed
 from qpunet.scheduler.machines import Machine
-from qpunet.spec.optional_decoders import MISSING_VERSION
 
 WORKER_ATTEMPT_COUNT = 2
 _UNDELAYED_ATTEMPT_COUNT = 8
@@ -102,19 +101,14 @@ class Restriction:
         version = self.decoder_version and machine.decoder_versions.get(self.decoder or "")
         return version not in (None, self.decoder_version)
 
-    def has_replacement_version(self, machine: Machine) -> bool:
-        """Return whether `machine` could compute the work again with another `decoder_version`."""
-        is_missing = machine.decoder_versions.get(self.decoder or "") == MISSING_VERSION
-        return self.has_other_version(machine) and not is_missing
-
     def has_other_model(self) -> bool:
         """Return whether a machine has failed because it builds another decoder model."""
         return any(failure.has_other_model for failure in self.failures.values())
 
-    def has_lasting_failures(self, machine: Machine) -> bool:
-        """Return whether `machine` has had only transient failures for `_LASTING_FAILURE_S`."""
+    def has_lasting_failures(self, machine: Machine, now: float) -> bool:
+        """Return whether `machine` has had only transient failures for long, and one recently."""
         first_time, last_time = self.transient_spans.get(machine.name, (0, 0))
-        return last_time - first_time >= _LASTING_FAILURE_S
+        return last_time - first_time >= _LASTING_FAILURE_S and now < last_time + _MAX_DELAY_S
 
     def record_failure(self, machine: Machine, failure: MemberFailed, now: float) -> None:
         """Exclude `machine`, for good unless `failure` is transient."""
