@@ -17,6 +17,7 @@ from qpunet.errors import QpunetError
 from qpunet.network.identity import JOIN_FILE_NAME, list_identities
 from qpunet.network.tls import create_authority, issue_host_certificate
 from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.spec.results import RESULTS_VERSION
 from qpunet.spec.submission import Submission
 from tests.stored_data.create_archive import ADMINISTRATOR_TOKEN, hash_samples
 from tests.support.cluster import (
@@ -66,7 +67,9 @@ def write_keys(data_directory, seeds):
 
 def assert_includes(actual, stored, path="results"):
     """Later versions may add keys to a document, but keep every stored value."""
-    if isinstance(stored, dict):
+    if path == "results.version":  # A file keeps its format, and a host serves the current one.
+        assert actual in (stored, RESULTS_VERSION)
+    elif isinstance(stored, dict):
         for key, value in stored.items():
             assert_includes(actual[key], value, f"{path}.{key}")
     elif isinstance(stored, list):
@@ -161,4 +164,9 @@ def test_stored_data_directory_resumes(tmp_path, expected):
 def test_stored_ledger_is_restored(tmp_path, expected, source):
     asyncio.run(restore_backup(tmp_path / source, tmp_path / "restored"))
     with RunningCluster(tmp_path / "restored", replace(SMALL_SIZE, hosts=1)) as cluster:
+        assert (
+            cluster.open_session(token=expected["user_token"]).get("/v1/sweeps").status_code == 401
+        )
+        for user in cluster.client.request("GET", "/v1/users").json()["users"]:
+            cluster.client.enable_user(user["name"])
         assert_complete(cluster, expected)
