@@ -77,7 +77,6 @@ class _WorkerSummary(msgspec.Struct):
     partition: list[_Count | None] | None
     used_observable_count: _Count = 0
     noiseless_digest: str = ""
-    logical_operators: tuple[str, ...] = ()
 
 
 def list_expected_lengths(plan: Plan) -> tuple[int, ...]:
