@@ -3,7 +3,7 @@
 **Problem.** A mark without `strict` passes after its bug is fixed. One without `raises` passes when the test breaks before its
 assertion, as after a renamed import. A test with neither can never fail.
 
-**Decision.** `xfail_strict = true` makes every mark strict. pytest has no such option for `raises`, so a test can check the
+**Decision.** `xfail_strict = true` makes every mark strict. pytest has no such option for `raises`, so `tests/test_expected_failures.py` checks the
 collected marks. A search of the source text would miss marks in `pytest.param` and in shared constants.
 
 Each mark of the analysis, the CLI, decoding, estimation and the planner was run with `--runxfail`, and all 10 cases reached their
