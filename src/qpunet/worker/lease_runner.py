@@ -24,7 +24,6 @@ from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
 from qpunet.worker.programs import (
     ModelMismatchError,
-    PlanMismatchError,
     ProgramBuilder,
     read_compressed_model,
 )
@@ -57,7 +56,6 @@ class _Member:
     source: Source
     account: CpuAccount
     batches: BatchSequence | None = None
-    has_programs: bool = False
     task: asyncio.Task[object] = field(init=False)
 
 
@@ -130,8 +128,7 @@ class LeaseRunner:
             member.batches.close()
         self._report_member_progress(member)
         if not member.task.cancelled() and (error := member.task.exception()):
-            failure = self._describe_failure(member.source.key, error)
-            self._queue_report(msgspec.structs.replace(failure, has_programs=member.has_programs))
+            self._queue_report(self._describe_failure(member.source.key, error))
         del self.members[member.source.key]
         if not self.members:
             self._queue_report(reports.LeaseEnded(self.lease.lease_id))
@@ -149,13 +146,8 @@ class LeaseRunner:
             "estimate" if is_estimate else "run" if isinstance(self.lease, RunLease) else "compile"
         )
         reason = f"cannot {action}: {error}"
-        if isinstance(error, PlanMismatchError):
-            return create_report(
-                "unsupported",
-                reason,
-                has_other_model=isinstance(error, ModelMismatchError),
-                refutes_planner=error.refutes_planner,
-            )
+        if isinstance(error, ModelMismatchError):
+            return create_report("unsupported", reason, has_other_model=True)
         if isinstance(error, UnsupportedTaskError):
             return create_report("unsupported", reason, error.required_memory_bytes)
         if isinstance(error, TaskFailedError):
@@ -195,9 +187,11 @@ class LeaseRunner:
             lambda content: self._queue_report(reports.SearchFinished(lease.lease_id, content)),
         )
         self._resources.prepared.retain(lease.source.key, directory)
-        assert plan.decoder_digest is not None
-        model = await asyncio.to_thread(read_compressed_model, directory.path, plan.decoder_digest)
-        await self._channel.store_file(lease.lease_id, plan.decoder_digest, model)
+        if not lease.is_audit:
+            digest = plan.decoder_digest
+            assert digest is not None
+            model = await asyncio.to_thread(read_compressed_model, directory.path, digest)
+            await self._channel.store_file(lease.lease_id, digest, model)
         self._queue_report(reports.PlanFound(lease.lease_id, plan))
 
     async def _prepare_programs(
@@ -219,12 +213,7 @@ class LeaseRunner:
     async def _run_batches(self, member: _Member, programs: Programs, lease: RunLease) -> None:
         key, prepared = programs.source.key, self._resources.prepared
         self._require_decoder_version(programs)
-        if summary := lease.audited_summary:
-            self._require_decoder(programs.source)
-            builder = self._resources.builder
-            await builder.verify_plan(programs, summary, self._channel.fetch_file, member.account)
         entry = await self._prepare_programs(member, programs, lease.phase)
-        member.has_programs = True
         try:
             for index in lease.indices:
                 if member.batches:
@@ -254,7 +243,7 @@ class LeaseRunner:
     async def _sample_without_nodes(
         self, member: _Member, entry: OpenPrograms, index: int, shot_count: int
     ) -> None:
-        """Run an audit on a host without cores."""
+        """Run a batch on a host without cores."""
         task = BatchTask(str(entry.program.directory), entry.program.stream_key, shot_count, index)
         subprocesses = self._resources.subprocesses
         batch = await entry.directory.run_verified(

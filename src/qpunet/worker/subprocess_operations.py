@@ -1,10 +1,14 @@
 """What subprocesses do: compile, replay batches and run estimates."""
 
+import errno
 import json
 import math
+import os
 import secrets
+import shutil
 import tempfile
 from pathlib import Path
+from typing import BinaryIO
 
 import msgspec
 import numpy as np
@@ -17,7 +21,6 @@ from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch, run_batch_in_ranges
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
-from qpunet.leases.orders import AuditedSummary
 from qpunet.network.compression import compute_digest
 from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.pipeline.compilation import (
@@ -55,7 +58,7 @@ from qpunet.worker.subprocess_tasks import (
 _REFERENCE_FILE_NAME = "reference.npy"
 _EVENT_BYTES = 2
 _REPLAY_RANGE_BYTES = 32 << 20
-"""The frames that a replay holds at once. Those of a whole batch may need several machines."""
+"""The frames and samples that a replay holds at once. A whole batch may need several machines."""
 
 
 def run_task(task: Task) -> Result:
@@ -147,10 +150,7 @@ def _compile_programs(task: CompileTask) -> Compilation:
         raise
     checksums.write(directory)
     plan = None if task.is_committed else build_ledger_plan(compiled, decoder_digest)
-    summary = None
-    if task.needs_summary:
-        summary = AuditedSummary.from_json(msgspec.json.encode(compiled.summary))
-    return Compilation(compiled.program_digest, decoder_digest, compiled.stream_key, plan, summary)
+    return Compilation(compiled.program_digest, decoder_digest, compiled.stream_key, plan)
 
 
 def _write_files(
@@ -196,22 +196,33 @@ def _run_local_batch(task: BatchTask) -> LocalBatch:
     return LocalBatch(BatchResult(task.shot_count, qpu_records, link_statistics, tally))
 
 
+def _reserve_space(file: BinaryIO, size_bytes: int) -> None:
+    """Take at most half of the free space, since the ledger may be on the same disk."""
+    if size_bytes > (free_bytes := shutil.disk_usage(file.name).free) // 2:
+        message = f"{size_bytes:,} bytes of samples exceed half of the {free_bytes:,} free bytes"
+        raise OSError(errno.ENOSPC, message)
+    if size_bytes:
+        os.posix_fallocate(file.fileno(), 0, size_bytes)
+
+
 def _replay_batch(task: SampleTask) -> Samples:
     directory = Path(task.program_directory)
     batch_key = derive_batch_key(task.stream_key, task.batch_index)
     readout = map_arrays(directory / "readout.bin")
     reference = np.load(directory / _REFERENCE_FILE_NAME) if task.kind == "measurements" else None
     bit_count = get_bit_count(readout, task.kind)
-    samples = np.empty((task.shot_count, -(-bit_count // 8)), np.uint8)
-
-    def store_samples(shots: range, records: Array) -> None:
-        samples[shots.start : shots.stop] = extract_samples(
-            readout, records, len(shots), task.kind, reference
-        )
-
     manifest = msgspec.json.decode((directory / MANIFEST_FILE_NAME).read_bytes(), type=Manifest)
-    tile_count = math.ceil(_REPLAY_RANGE_BYTES / TILE_SHOTS / max(manifest.qpu_shot_bytes, 1))
-    digest = run_batch_in_ranges(
-        directory, batch_key, task.shot_count, tile_count * TILE_SHOTS, store_samples
-    )
-    return Samples(samples.reshape(-1).data, bit_count, digest)
+    sample_bytes = math.ceil(bit_count / 8)
+    shot_bytes = max(manifest.qpu_shot_bytes + sample_bytes, 1)
+    tile_count = math.ceil(_REPLAY_RANGE_BYTES / TILE_SHOTS / shot_bytes)
+    with open(task.output_path, "wb") as file:
+        _reserve_space(file, task.shot_count * sample_bytes)
+
+        def write_samples(shots: range, records: Array) -> None:
+            samples = extract_samples(readout, records, len(shots), task.kind, reference)
+            file.write(samples.tobytes())
+
+        digest = run_batch_in_ranges(
+            directory, batch_key, task.shot_count, tile_count * TILE_SHOTS, write_samples
+        )
+    return Samples(bit_count, digest)

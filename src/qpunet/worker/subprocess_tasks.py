@@ -4,7 +4,6 @@ from typing import Generic, Literal, TypeVar
 
 import msgspec
 
-from qpunet.leases.orders import AuditedSummary
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
@@ -42,7 +41,6 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
         is_committed: the ledger has the plan, so the result needs none.
         call_cache_directory: as in `compile_configuration`.
         model_digest: that of the decoder model that `output_directory` already holds, if any.
-        needs_summary: whether to set `Compilation.summary`.
     """
 
     configuration_json: str
@@ -57,7 +55,6 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     is_committed: bool = False
     call_cache_directory: str | None = None
     model_digest: str | None = None
-    needs_summary: bool = False
 
 
 class SearchTask(msgspec.Struct, frozen=True, tag=True):
@@ -76,13 +73,14 @@ class Search(msgspec.Struct, frozen=True, tag=True):
 
 
 class SampleTask(msgspec.Struct, frozen=True, tag=True):
-    """Replays a batch and returns its shots."""
+    """Replays a batch, and writes its shots to `output_path` in Stim's `b8` format."""
 
     program_directory: str
     stream_key: int
     batch_index: int
     shot_count: int
     kind: SampleKind
+    output_path: str
 
 
 class BatchTask(msgspec.Struct, frozen=True, tag=True):
@@ -136,18 +134,11 @@ class Compilation(msgspec.Struct, frozen=True, tag=True):
     decoder_digest: str | None
     stream_key: int
     plan: Plan | None = None
-    summary: AuditedSummary | None = None
 
 
 class Samples(msgspec.Struct, frozen=True, tag=True):
-    """The result of a `SampleTask`: `bit_count` bits a shot, in Stim's `b8` format.
+    """The result of a `SampleTask`: the bits of each shot, and the digest of the replayed batch."""
 
-    Attributes:
-        content: a view, so that decoding a reply copies nothing on the agent's event loop.
-        shot_digest: of the replayed batch.
-    """
-
-    content: memoryview
     bit_count: int
     shot_digest: str
 
