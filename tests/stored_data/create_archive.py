@@ -27,6 +27,7 @@ from qpunet.deployment.administration import back_up_cluster
 from qpunet.ledger.database import Database
 from qpunet.ledger.replica import DATABASE_NAME
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
+from tests.support.workers import RunningWorker
 
 ADMINISTRATOR_TOKEN = "administrator-token-of-the-stored-data-test"
 SAMPLE_KINDS = ("detectors", "observables", "measurements")
@@ -46,6 +47,23 @@ def hash_samples(client, sweep_id):
         kind: hashlib.sha256(client.request("GET", path, params={"kind": kind}).content).hexdigest()
         for kind in SAMPLE_KINDS
     }
+
+
+def _cancel_sweep_on_worker(cluster):
+    """Return the progress of a cancelled sweep, all of whose batches are a worker's."""
+    client, worker_file = cluster.client, cluster.directory.client_file.with_name("worker.toml")
+    worker_file.write_text(client.request("POST", "/v1/worker-files", json={}).json()["content"])
+    nodes = cluster.list_processes(role="decoder")
+    with RunningWorker(worker_file) as worker:
+        worker.wait_until_connected(client)
+        for node in nodes:
+            node.suspend()
+        sweep_id = client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=1 << 18, seed=7))
+        cluster.wait_for_shots(sweep_id)
+        client.cancel(sweep_id)
+    for node in nodes:
+        node.resume()
+    return client.get_progress(sweep_id)
 
 
 def _run_sweeps(cluster):
@@ -73,6 +91,7 @@ def _run_sweeps(cluster):
         "revoked_token": revoked_user.settings.token,
         "results": [dict(finished), dict(reused), dict(client.get_results(cancelled_id))],
         "samples": hash_samples(client, finished["sweep_id"]),
+        "on_worker": _cancel_sweep_on_worker(cluster),
     }
     half_run = _submit_sweep(user, "half-run", circuit=circuit, shots=4_000_001, batch_size=1 << 15)
     half_run["committed_shots"] = cluster.wait_for_shots(half_run["sweep_id"])["committed_shots"]
