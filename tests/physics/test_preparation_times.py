@@ -1,5 +1,7 @@
 """When qubits are reset, against a backward pass that shares no code with the compiler."""
 
+import collections
+
 import numpy as np
 import pytest
 import stim
@@ -10,8 +12,8 @@ from tests.physics.test_longest_path import (
     DURATIONS_S,
     PROTOCOL_S,
     TWO_QUBIT_S,
-    assert_longest_path,
     compute_mean_end_times,
+    compute_measurement_ends,
     evaluate_text,
     get_end_times,
 )
@@ -45,12 +47,37 @@ def compute_latest_reset_ends(text, partition, pair_time_s):
     return np.array(ends[::-1])
 
 
+def find_only_measurements(text):
+    """Return for each measurement whether it is the only one between two resets of its qubit."""
+    lifetimes, reset_counts = [], collections.Counter()
+    for instruction in stim.Circuit(text).flattened():
+        for qubit in (target.value for target in instruction.targets_copy()):
+            lifetimes += [(qubit, reset_counts[qubit])] * (instruction.name in ("M", "MR"))
+            reset_counts[qubit] += instruction.name in ("R", "MR")
+    counts = collections.Counter(lifetimes)
+    return np.array([counts[lifetime] == 1 for lifetime in lifetimes])
+
+
+def assert_only_helper_qubits_are_late(text, partition, evaluation, pair_time_s):
+    """A helper qubit of a postponed preparation may be measured later, if that saves waits."""
+    ends = get_end_times(evaluation, model.MEASURE)
+    expected = compute_measurement_ends(text, partition, pair_time_s)
+    assert (ends - expected).min() > -1e-9
+    assert ends.max() == pytest.approx(expected.max(), abs=1e-9)
+    if (is_late := ends - expected > 1e-9).any():
+        assert find_only_measurements(text)[is_late].all()
+        eager = change_options(evaluation, ScheduleOptions(0, timers=()))
+        np.testing.assert_allclose(get_end_times(eager, model.MEASURE), expected, rtol=0, atol=1e-9)
+        assert evaluation.expected_faults["data_waiting"] < eager.expected_faults["data_waiting"]
+
+
 def assert_just_in_time(text, partition, pair_time_s):
     link = {"success_probability": 1, "attempt_time": pair_time_s}
-    ends_s = get_end_times(evaluate_text(text, partition, link), model.RESET)
+    evaluation = evaluate_text(text, partition, link)
+    ends_s = get_end_times(evaluation, model.RESET)
     leads_s = compute_latest_reset_ends(text, partition, pair_time_s) - ends_s
     assert leads_s.max() < 3 * (pair_time_s + PROTOCOL_S)
-    assert_longest_path(text, partition, pair_time_s)
+    assert_only_helper_qubits_are_late(text, partition, evaluation, pair_time_s)
 
 
 CHAIN = "REPEAT 30 {;CZ 0 1;H 0 1;}"

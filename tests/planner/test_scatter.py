@@ -120,7 +120,7 @@ def test_similar_efforts_give_similar_plans_with_state_teleportation():
 def test_order_of_gates_within_a_layer_does_not_change_the_rate():
     circuit = stim.Circuit(generate_circuit_text("surface_code:rotated_memory_x", 11, 11, 0.001))
     rates = []
-    for seed in range(12):
+    for seed in range(18):
         shuffled, keys = stim.Circuit(), np.random.default_rng(seed).permutation(circuit.num_qubits)
         for item in circuit.flattened():
             if item.name == "CX":
