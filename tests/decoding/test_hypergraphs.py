@@ -1,6 +1,5 @@
 """The decoders of hypergraphs, against their libraries on Stim's model and against each other."""
 
-import importlib.util
 import re
 
 import chromobius
@@ -213,7 +212,7 @@ def test_chromobius_refuses_detectors_without_colors_or_with_wrong_ones():
 
 
 def test_only_a_named_decoder_needs_its_extra(monkeypatch):
-    monkeypatch.setattr(importlib.util, "find_spec", lambda name: None)
+    monkeypatch.setattr("qpunet.spec.optional_decoders.find_spec", lambda name: None)
     assert get_decoder_name(create_model(COLOR, "auto")) == "bp-ensemble"
     with pytest.raises(RefusalError, match=r'install "qpunet\[relay-bp\]" on every host'):
         create_model(COLOR, "relay-bp")
