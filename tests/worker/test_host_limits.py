@@ -1,4 +1,4 @@
-"""One real host that lacks cores or a plug-in, or that shares a plan cache with a worker."""
+"""One real host that lacks cores or a plug-in, and a worker that is given a plan cache."""
 
 import contextlib
 
@@ -110,14 +110,16 @@ def test_the_revocation_of_the_last_worker_file_disputes_no_counts(tmp_path, plu
     assert result["committed_shots"] >= shot_count and not result["disputed"]
 
 
-def test_a_host_repeats_a_search_although_it_shares_the_workers_plan_cache(tmp_path):
-    """Both have this test's `QPUNET_PLAN_CACHE`. The worker fills it if it can."""
-    sweep = create_sweep(plan={})
+def test_a_workers_wrong_search_reaches_no_plan_and_no_plan_cache(tmp_path):
+    """An auditor with the same `QPUNET_PLAN_CACHE` would read it instead of repeating it."""
+    sweep, cache_directory = create_sweep(plan={}), tmp_path / "plans"
+    environment = {"QPUNET_PLAN_CACHE": str(cache_directory)}
     with (
         start_host(tmp_path, 0) as (client, worker_file),
-        RunningWorker(worker_file, site_module=WRONG_SEARCH_SITE),
+        RunningWorker(worker_file, site_module=WRONG_SEARCH_SITE, environment=environment),
     ):
         sweep_id = client.submit(sweep)
         plan = wait_until(lambda: get_result(client, sweep_id)["plan"], 600)
     expected = compile_configuration(sweep.configurations[0], None).summary
     assert plan["alternatives"] == expected["alternatives"]
+    assert not list(cache_directory.glob("*"))
