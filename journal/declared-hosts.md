@@ -26,17 +26,34 @@ The leader refuses to add a host to one voter, or to go below two. Two voters to
 
 ## Images from earlier releases
 
-Release 0.4's one-host directories must open, and its early images look the same, so nothing can refuse them at the start. Without the fence, such a
-host would count as admitted, and could form a majority with a lagging member. Letting it store the caller's promise is worse: after a restart it would lead above the real
-cluster's epoch, and win. So a sole voter refuses every other host's heartbeat and promise, and stops serving. That is one check, and the operator
-then moves its state away. The loss against 0.4: it no longer repairs itself, and the record in the home directory no longer stops it at the start. The changelog says to delete those images.
+Release 0.4's one-host directories must open, and its early images equal them in every byte. The first version let both serve, and told operators to delete
+such images. That was weaker than 0.4, whose record in the home directory stopped some of them at the start.
+
+No file can tell the two apart, so the operator does. A host from `init` or `join` leads as the only voter only with a declaration, which `init --single-host` and
+`up --single-host` store. An undeclared image is then an old disk like any other: it counts as one, and catches up by itself. A directory from `cluster up` needs none, since no other machine can join it.
+
+| Where to declare | Verdict |
+|---|---|
+| `cluster recover` | No. The other hosts advise it when one is missing, so an operator would run it on the image. |
+| Refuse in the launcher, by `membership.json` | No. That file lists hosts without a vote too, and the image could not catch up. |
+| The version of `host.json` | No. The repair of a lost `identity/` would declare it by accident. |
+| A file beside `join.json`, read by the election | Chosen. |
+
+A wrongly declared image refuses every other host's heartbeat and promise, and stops serving. Letting it store the caller's promise is worse: after a restart it would
+lead above the real cluster's epoch, and win.
 
 ## Join files
 
 A join file holds a key and a certificate for one name and address, so the existing revocation of certificates also voids it. The join secret and the updates of `join.json` are gone.
-Declared hosts' certificates are in the first record, and a later host's is registered with its join request. Otherwise the removal of a host that never ran would revoke nothing.
+Declared hosts' certificates are in the first record. Otherwise the removal of a host that never ran would revoke nothing.
 
-A signing request from the new machine would keep its key from travelling, but needs a second copy step for each host. An unused file from `join-file` cannot be revoked, except by a restore.
+At first, a later host added itself with its file. An unused file could then not be revoked, and a member's spare file brought it back after its removal.
+A host that 0.4 had refused for an outdated secret would have joined after the upgrade too, since it had signed its own certificate.
+Now `join-file` adds the host without a vote and registers its certificate before it writes the file, as `etcdctl member add` precedes a start. No host of several machines adds itself.
+An expiry date was rejected, because it rests on a clock. Revoking by file was too, because a lost file is the one to revoke.
+The cost is that a declared host counts as down until it joins or is removed.
+
+A signing request from the new machine would keep its key from travelling, but needs a second copy step for each host.
 
 `init` commits all keys to one file in the data directory, hands them to `--keys-dir`, and then deletes that file. A repetition after a kill therefore
 never adopts an `authority.json` that it finds in `--keys-dir`, which after a restore could be the former cluster's.

@@ -144,6 +144,25 @@ def test_one_host_grows_only_by_backup_and_restore(tmp_path):
         assert [sweep["sweep_id"] for sweep in client.list_sweeps()] == [sweep_id]
 
 
+def test_sole_voter_of_an_earlier_release_serves_only_once_it_is_declared(tmp_path):
+    start_single_host(tmp_path)
+    with Client(tmp_path / "client.toml") as client:
+        sweep_id = client.submit(create_sweep())
+    run_cluster_command("down", tmp_path)
+    (tmp_path / "single-host.declared").unlink()
+    assert "up --single-host" in run_cluster_command("up", tmp_path, "--cores=0", expected_code=1)
+    assert "up --single-host" in run_cluster_command("recover", tmp_path, expected_code=1)
+    assert_acknowledges_nothing(tmp_path / "client.toml", "up --single-host")
+    run_cluster_command("up", tmp_path, "--cores=0", "--single-host")
+    run_cluster_command("down", tmp_path)
+    run_cluster_command("up", tmp_path, "--cores=0")
+    with Client(tmp_path / "client.toml") as client:
+        assert [sweep["sweep_id"] for sweep in client.list_sweeps()] == [sweep_id]
+    message = run_cluster_command("up", tmp_path / "new", "--single-host", expected_code=2)
+    assert "--hosts 1" in message
+    assert not (tmp_path / "new").exists()
+
+
 @pytest.mark.parametrize("options", [(), ("--host", "h0")])
 def test_leave_keeps_two_voters(tmp_path, options):
     machines = Machines(tmp_path).start_cluster(2)

@@ -6,15 +6,20 @@ import shutil
 
 import pytest
 
-from qpunet import Client
+from qpunet import Client, QpunetError
 from qpunet.deployment import launcher
 from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import UnavailableError
+from qpunet.deployment.join_files import issue_join_file, read_join_file, resolve_host
+from qpunet.errors import InvalidInputError, UnavailableError
+from qpunet.network.identity import AuthorityFile, read_document, write_document
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.protocol import messages
 from tests.support.cluster import create_sweep
+from tests.support.commands import run_qpunet
 from tests.support.ledger_cluster import run_async
 from tests.support.machines import (
+    ADDRESS,
+    PORTS,
     Machines,
     list_members,
     run_cluster_command,
@@ -28,6 +33,56 @@ def find_files_with_the_authority_key(machines):
     key_line = authority["key"].splitlines()[2].encode()
     paths = (path for path in machines.root.rglob("*") if path.suffix in (".json", ".pem"))
     return [path for path in paths if key_line in path.read_bytes()]
+
+
+def write_undeclared_file(machines, index, name):
+    """Issue a certificate that the ledger lacks, as `join` of version 0.4 or earlier did."""
+    authority = read_document(machines.keys_directory / "authority.json", AuthorityFile).authority
+    member = resolve_host(ADDRESS, PORTS[index], name).member
+    seeds = read_join_file(machines.get_join_file(1)).seeds
+    write_document(machines.get_join_file(index), issue_join_file(authority, member, seeds))
+
+
+def test_removal_revokes_an_unused_file(tmp_path):
+    machines = Machines(tmp_path).start_cluster(3)
+    for index in (3, 2):  # A new host, and a member with a second file.
+        machines.write_join_file(index)
+        run_cluster_command("leave", machines[index if index < 3 else 0], "--host", f"h{index}")
+        assert "host of this join file was removed" in machines.join_host(index, expected_code=1)
+    assert list_members(machines.client_file) == ["h0", "h1"]
+
+
+def test_host_cannot_add_itself(tmp_path):
+    machines = Machines(tmp_path).start_cluster(2)
+    write_undeclared_file(machines, 2, "h2")
+    assert "`qpunet cluster join-file` must write" in machines.join_host(2, expected_code=1)
+    assert not launcher.is_local_cluster_running(machines[2])
+    assert list_members(machines.client_file) == ["h0", "h1"]
+
+
+def test_only_an_administrator_declares_a_host_and_it_has_no_vote(tmp_path):
+    machines = Machines(tmp_path).start_cluster(2)
+    run_qpunet("user", "add", "ada", "--output", tmp_path / "ada", config=machines.client_file)
+    host = {"name": "h2", "address": ADDRESS, "port": PORTS[2], "certificate_serial": "01"}
+    with Client(tmp_path / "ada") as client, pytest.raises(QpunetError, match="administrator"):
+        client.request("POST", "/v1/hosts", json=host)
+    for index in (2, 3, 4):
+        machines.write_join_file(index)
+    machines.stop_hosts(0, 1)
+    assert [process.wait() for process in machines.start_in_background(0, 1)] == [0, 0]
+    with Client(machines.client_file) as client:
+        client.submit(create_sweep())
+        for key, value in (("name", "logs"), ("address", "name.invalid"), ("port", 0)):
+            with pytest.raises(InvalidInputError, match=key):
+                client.request("POST", "/v1/hosts", json=host | {key: value})
+
+
+def test_host_at_the_address_of_a_removed_one_joins(tmp_path):
+    machines = Machines(tmp_path).start_cluster(3)
+    run_cluster_command("leave", machines[2])
+    machines.write_join_file(2, "--name", "successor")
+    machines.join_host(2)
+    assert list_members(machines.client_file) == ["h0", "h1", "successor"]
 
 
 def test_removed_host_keeps_no_signing_key_and_needs_a_new_file(tmp_path):
@@ -80,9 +135,11 @@ def test_file_admits_no_second_host_but_replaces_a_lost_directory(tmp_path):
 
 def test_host_with_a_members_name_is_refused(tmp_path):
     machines = Machines(tmp_path).start_cluster(3)
-    assert "have the name h1" in machines.write_join_file(3, "--name", "h1", expected_code=2)
-    machines.stop_hosts(1)  # The command no longer learns its address.
-    machines.write_join_file(3, "--name", "h1")
+    machines.stop_hosts(1)
+    assert "is already a member" in machines.write_join_file(3, "--name", "h1", expected_code=1)
+    assert "uses the next three" in machines.write_join_file(3, "--port", 7432, expected_code=2)
+    assert not machines.get_join_file(3).exists()
+    write_undeclared_file(machines, 3, "h1")
     assert "is already a member" in machines.join_host(3, expected_code=1)
     assert not launcher.is_local_cluster_running(machines[3])
     run_cluster_command("leave", machines[3])

@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from qpunet import Client, QpunetError, RefusalError
+from qpunet.deployment.backup import restore_backup
 from qpunet.deployment.client_file import read_client_file
 from qpunet.worker.connection import HostConnector
 from qpunet.worker.worker_file import read_worker_file
@@ -13,6 +14,8 @@ from tests.deployment.test_data_directory import IDLE_SIZE
 from tests.support.cluster import RunningCluster, create_sweep
 from tests.support.commands import read_json_output, run_qpunet
 from tests.support.machines import (
+    Machines,
+    list_members,
     run_cluster_command,
     start_single_host,
     stop_clusters,  # noqa: F401
@@ -123,6 +126,53 @@ def test_no_file_reaches_both_the_former_and_the_restored_cluster(tmp_path):
     run_cluster_command("up", former, "--cores=0")
     with pytest.raises(QpunetError, match="CERTIFICATE_VERIFY_FAILED"):
         list_sweep_ids(user_file)
+
+
+def test_former_hosts_take_no_part_in_a_restore_at_their_addresses(tmp_path):
+    former, restored = Machines(tmp_path / "former").start_cluster(3), Machines(tmp_path / "new")
+    with Client(former.client_file) as client:
+        sweep_ids = {client.submit(create_sweep())}
+    run_cluster_command("backup", former[1], "--output", tmp_path / "backup")
+    former.stop_hosts(0)
+    run_cluster_command("restore", restored[0], tmp_path / "backup")
+    assert "waits for h1, h2" in restored.declare_hosts(3)  # The former majority runs there.
+    assert "at least 2 are required" in run_cluster_command("recover", restored[0], expected_code=1)
+    former.stop_hosts(1)
+    restored.join_host(1)
+    run_cluster_command("recover", restored[0])
+    with Client(restored.client_file) as client:
+        sweep_ids.add(client.submit(create_sweep(seed=1)))
+        assert client.get_cluster_status()["hosts"][2]["state"] == "unreachable"
+    former.stop_hosts(2)
+    restored.join_host(2)
+    assert list_members(restored.client_file) == ["h0", "h1", "h2"]
+    assert set(list_sweep_ids(restored.client_file)) == sweep_ids
+
+
+def test_restores_of_surviving_disks_keep_sweeps_users_and_revocations(tmp_path, monkeypatch):
+    """Each source has a damaged identity, and the user has no home directory."""
+    source, sweep_ids = tmp_path / "former", set()
+    with RunningCluster(source, IDLE_SIZE) as cluster:
+        tokens = [cluster.add_user(name, True)[1].settings.token for name in ("admin-2", "bob")]
+        tokens.append(cluster.settings.token)
+        cluster.client.request("DELETE", "/v1/users/bob")
+    for seed, name in enumerate(("host.json", "ca.pem")):
+        (source / "identity" / "host-0" / name).write_bytes(b"\xff")
+        ledger, source = source / "host-0" / "ledger", tmp_path / f"restored-{seed}"
+        with monkeypatch.context() as environment:
+            for variable in ("HOME", "XDG_STATE_HOME"):
+                environment.delenv(variable, raising=False)
+            environment.setattr("pwd.getpwuid", {}.__getitem__)
+            asyncio.run(restore_backup(ledger, source))
+        with RunningCluster(source, IDLE_SIZE) as cluster:
+            assert get_status_codes(cluster, tokens) == [401] * len(tokens)
+            cluster.client.enable_user("admin-2")
+            with pytest.raises(QpunetError, match="no user has name"):
+                cluster.client.enable_user("bob")
+            assert get_status_codes(cluster, tokens) == [200] + [401] * (len(tokens) - 1)
+            tokens.append(cluster.settings.token)
+            sweep_ids.add(cluster.client.submit(create_sweep(seed=seed)))
+            assert set(list_sweep_ids(cluster.directory.client_file)) == sweep_ids
 
 
 @pytest.mark.parametrize(

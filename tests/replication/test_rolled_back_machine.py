@@ -1,13 +1,19 @@
 """A host whose whole machine is rolled back to an earlier membership serves nothing by itself."""
 
+import asyncio
 import shutil
+import signal
 
 import pytest
 
 from qpunet.deployment.administration import change_member
+from qpunet.deployment.backup import restore_backup
+from qpunet.deployment.bootstrap import _append_bootstrap_record
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.errors import QpunetError, UnavailableError
-from qpunet.network.identity import KnownMembership, write_known_membership
+from qpunet.ledger.entries import SetMembers
+from qpunet.ledger.replica import DATABASE_NAME
+from qpunet.network.identity import JOIN_FILE_NAME, KnownMembership, write_known_membership
 from qpunet.replication.protocol import messages
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
@@ -72,3 +78,69 @@ async def test_sole_voter_of_an_earlier_release_stops_once_a_member_calls(tmp_pa
         cluster.start(0)
         await cluster.wait_until_ready(0)
         assert await cluster.count_batches(0) == 1
+
+
+async def save_sole_voter_and_grow(cluster):
+    """Grow to three hosts as version 0.4 could. Return a key with a batch that the image lacks."""
+    key = await cluster.start_configuration()
+    cluster.save_machine(0)
+    cluster.kill(0)
+    cluster.identities = create_local_hosts(cluster.directory, 3)
+    entry = SetMembers({host.name: host.member for host in cluster.identities})
+    _append_bootstrap_record(cluster.identities[0].ledger_directory / DATABASE_NAME, [entry])
+    (cluster.directory / JOIN_FILE_NAME).touch()  # The directory of one of several machines.
+    cluster.start(0, 1, 2)
+    await cluster.wait_until_ready()
+    await cluster.append(1, create_batch(key, 0))
+    return key
+
+
+def start_image(cluster):
+    cluster.roll_back_machine(0)
+    cluster.reboot(0)
+    cluster.start(0)
+
+
+@run_async
+async def test_image_of_a_sole_voter_serves_neither_alone_nor_with_a_lagging_member(tmp_path):
+    async with LedgerCluster(tmp_path, 1) as cluster:
+        key = await save_sole_voter_and_grow(cluster)
+        await cluster.read(2)
+        cluster.send_signal(signal.SIGSTOP, 2)
+        await cluster.append(1, create_batch(key, 1))
+        cluster.kill(0, 1)
+        start_image(cluster)
+        status = await cluster.wait_for_status(0, lambda s: s.is_ready or "one voter" in s.reason)
+        assert not status.is_ready
+        cluster.send_signal(signal.SIGCONT, 2)  # It is still admitted, but may lack batch 1.
+        reads = [cluster.read(index, timeout=3) for index in (0, 2)]
+        for result in await asyncio.gather(*reads, return_exceptions=True):
+            assert "the ledger is unavailable" in str(result)
+        cluster.start(1)
+        assert [await cluster.count_batches(index) for index in range(3)] == [2, 2, 2]
+
+
+@run_async
+async def test_wrongly_declared_image_shares_no_position_and_keeps_its_ledger(tmp_path):
+    async with LedgerCluster(tmp_path / "real", 1) as cluster:
+        key = await save_sole_voter_and_grow(cluster)
+        real_position = (await cluster.read(1)).client_position
+        cluster.kill(0, 1, 2)
+        (cluster.directory / "single-host.declared").touch()
+        start_image(cluster)
+        await cluster.wait_until_ready(0)
+        for index in range(40):  # Enough for a higher index than the cluster's.
+            await cluster.append(0, create_batch(key, 100 + index))
+        image_position = (await cluster.read(0)).client_position
+        with pytest.raises(UnavailableError, match="which this ledger lacks"):
+            await cluster.read(0, minimum=real_position)
+        cluster.kill(0)
+        moved_directory = cluster.identities[0].state_directory.rename(tmp_path / "moved")
+        cluster.start(0, 1, 2)
+        await cluster.wait_until_ready()
+        assert [await cluster.count_batches(index) for index in range(3)] == [1, 1, 1]
+        with pytest.raises(UnavailableError, match="which this ledger lacks"):
+            await cluster.read(1, minimum=image_position)
+    await restore_backup(moved_directory / "ledger", tmp_path / "restored")
+    async with LedgerCluster(tmp_path / "restored", 1) as restored:
+        assert await restored.count_batches(0) == 40

@@ -110,15 +110,24 @@ def start_cluster(
     foreground: Annotated[
         bool, typer.Option("--foreground", help="Run until SIGTERM, for a service manager.")
     ] = False,
+    is_single_host: Annotated[
+        bool,
+        typer.Option(
+            "--single-host",
+            help="Declare that a cluster from `init` of release 0.4 or earlier has no other host.",
+        ),
+    ] = False,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Start every process on this machine, and return when they are ready.
 
     A new directory gets a whole cluster and its client.toml. An existing one resumes its sweeps.
     """
-    from qpunet.deployment.launcher import run_in_foreground
+    from qpunet.deployment.launcher import declare_single_host, run_in_foreground
 
     size = _build_size(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_mib, request_rate)
+    if is_single_host:
+        declare_single_host(data_directory)
     if foreground:
         run_in_foreground(data_directory, size, port=port, etcd_path=etcd)
     _start_hosts(data_directory, size, etcd, output_format, port)

@@ -3,7 +3,6 @@
 import dataclasses
 from pathlib import Path
 from typing import Annotated
-from urllib.parse import urlsplit
 
 import msgspec
 import typer
@@ -113,11 +112,14 @@ def write_join_file(
     port: MemberPortOption = DEFAULT_MEMBER_PORT,
     name: NameOption = None,
 ) -> None:
-    """Write a secret file that admits one host to the cluster of your client file."""
+    """Declare a host in the cluster of your client file, and write the secret file that admits it.
+
+    `cluster leave --host` revokes the file, also if it was never used.
+    """
     from qpunet.deployment import join_files
     from qpunet.network.identity import AuthorityFile, read_document
     from qpunet.network.members import Member
-    from qpunet.replication.protocol.membership import SINGLE_HOST
+    from qpunet.network.tls import read_serial
 
     authority = read_document(authority_file, AuthorityFile).authority
     host = join_files.resolve_host(address, port, name)
@@ -128,17 +130,16 @@ def write_join_file(
             raise InvalidInputError(
                 f"--authority is {authority_file}, which is not that of the client file's cluster"
             )
-        hosts = client.get_cluster_status()["hosts"]
-    if len(hosts) == 1:
-        raise InvalidInputError(SINGLE_HOST)
-    urls = {row["host"]: urlsplit(row["endpoint"]) for row in hosts if row["endpoint"]}
-    seeds = [
-        Member(seed_name, str(url.hostname), (url.port or 0) + 1) for seed_name, url in urls.items()
-    ]
-    seeds = [seed for seed in seeds if seed != host.member]  # A member may need a new file.
-    for seed in seeds:
-        join_files.require_distinct_hosts([seed, host.member])
-    join_file = join_files.issue_join_file(authority, host.member, seeds, host.client_address)
+        join_file = join_files.issue_join_file(authority, host.member, [], host.client_address)
+        declaration = {
+            "name": host.member.name,
+            "address": host.member.address,
+            "port": port,
+            "certificate_serial": read_serial(join_file.key_pair.certificate),
+        }
+        rows = client.request("POST", "/v1/hosts", json=declaration).json()["hosts"]
+    seeds = [Member(row["name"], row["address"], row["port"] + 1) for row in rows]
+    join_file = msgspec.structs.replace(join_file, seeds=seeds)
     _write_file(output, msgspec.json.format(msgspec.json.encode(join_file).decode()))
     print_message(f"move it to {address}, and run there:")
     print_message(f"  qpunet cluster join {output.name} --data-dir DIR")

@@ -30,14 +30,15 @@ from qpunet.deployment.machine import (
     MachineSettings,
     lock_directory,
 )
-from qpunet.deployment.member_hosts import repair_member
+from qpunet.deployment.member_hosts import repair_member, write_single_host_declaration
 from qpunet.deployment.ports import PortReservations
 from qpunet.errors import InvalidInputError, QpunetError
 from qpunet.file_locks import FileLock
 from qpunet.gangs.node_options import NodeCounts
-from qpunet.network.identity import load_identity
+from qpunet.network.identity import SINGLE_HOST_FILE_NAME, load_identity
 from qpunet.processes.supervisor import build_module_command
 from qpunet.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
+from qpunet.replication.protocol.membership import UNDECLARED_SOLE_VOTER
 from qpunet.replication.protocol.poll import MISSING_HOSTS
 from qpunet.resource_limits import append_limits, require_file_limit
 
@@ -195,6 +196,19 @@ def create_joining_member(data_directory: Path, join_file: Path) -> None:
         removal.finish_removals(directory)
         provisioning.upgrade_join_file(directory)
         provisioning.provision_joining_member(directory, join_file)
+
+
+def declare_single_host(data_directory: Path) -> None:
+    """Let the host of `data_directory` serve as its cluster's only voter, from its next start."""
+    if not (settings := DataDirectory(data_directory).read_settings()) or settings.is_standalone:
+        raise InvalidInputError(
+            f"--single-host needs a directory of `qpunet cluster init`, which {data_directory} is "
+            "not; a new cluster of one machine takes --hosts 1"
+        )
+    with lock_directory(data_directory) as directory:
+        if not (directory.path / SINGLE_HOST_FILE_NAME).exists():
+            directory.stop_watchdog()
+            write_single_host_declaration(directory.path)
 
 
 def stop_local_cluster(data_directory: Path) -> None:
@@ -401,6 +415,8 @@ def _choose_timeout(reasons: dict[str, str], is_standalone: bool) -> tuple[float
     for name, reason in others.items():
         if reason.startswith(MISSING_HOSTS) and not is_standalone:
             return _MISSING_HOSTS_TIMEOUT_S, name
+        if UNDECLARED_SOLE_VOTER in reason:
+            return _OPERATOR_TIMEOUT_S, name
     if is_standalone and not any(reason.startswith(_NO_ANSWER) for reason in others.values()):
         for name, reason in others.items():
             if "cluster recover" in reason or ETCD_FAILURE in reason:

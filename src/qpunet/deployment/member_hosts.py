@@ -28,12 +28,13 @@ from qpunet.deployment.join_files import (
     resolve_host,
 )
 from qpunet.deployment.machine import MachineSettings
-from qpunet.durable_files import create_private_directory, delete_durably
+from qpunet.durable_files import create_private_directory, delete_durably, write_durably
 from qpunet.errors import InvalidInputError
 from qpunet.ledger.entries import Entry, RegisterCertificate
 from qpunet.network.identity import (
     AUTHORITY_FILE_NAME,
     JOIN_FILE_NAME,
+    SINGLE_HOST_FILE_NAME,
     AuthorityFile,
     HostIdentity,
     JoinFile,
@@ -111,6 +112,12 @@ def validate_declaration(
         _require_unused_keys_directory(keys_directory, None)
 
 
+def write_single_host_declaration(data_directory: Path) -> None:
+    """Store the operator's statement that the directory's cluster has no other host."""
+    text = b"qpunet reads only the name of this file.\n"  # Some copy tools omit empty files.
+    write_durably(data_directory / SINGLE_HOST_FILE_NAME, text)
+
+
 def create_first_host(
     data_directory: Path,
     host: HostAddress,
@@ -147,6 +154,8 @@ def create_first_host(
     if keys:
         if keys_directory:
             _export_keys(keys, keys_directory)
+        if not peers:
+            write_single_host_declaration(data_directory)
         write_document(own_path, own_file)
         for path in data_directory.glob("tmp*.partial"):  # A killed write may have left the keys.
             delete_durably(path)

@@ -3,6 +3,7 @@
 DATA_DIRECTORY/
   authority.json       in a cluster of one machine: its `AuthorityFile`
   join.json            in a cluster of several machines: the `JoinFile` of this machine's host
+  single-host.declared   the operator has declared that the host of `join.json` has no peer
   identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json, revoked.*
   <name>/              the host's state, which it can rebuild from the other hosts
   <name>.fork-<position>/   a backup of a ledger with records that the cluster's lacks
@@ -28,6 +29,7 @@ Document = TypeVar("Document")
 
 JOIN_FILE_NAME = "join.json"
 AUTHORITY_FILE_NAME = "authority.json"
+SINGLE_HOST_FILE_NAME = "single-host.declared"
 _MEMBERSHIP_FILE_NAME = "membership.json"
 PORTS_PER_HOST = 3
 """The agents' RPC port, then etcd's client and peer ports."""
@@ -112,6 +114,16 @@ class HostIdentity:
     def ledger_directory(self) -> Path:
         """The directory of the replica and the blobs."""
         return self.state_directory / "ledger"
+
+    @property
+    def has_join_file(self) -> bool:
+        """Whether the host is from `cluster init` or `join`, so that other machines may exist."""
+        return (self.data_directory / JOIN_FILE_NAME).exists()
+
+    @property
+    def may_lead_alone(self) -> bool:
+        """Whether a ledger with one voter is known not to predate the hosts of other machines."""
+        return not self.has_join_file or (self.data_directory / SINGLE_HOST_FILE_NAME).exists()
 
     @property
     def credentials(self) -> Credentials:

@@ -82,6 +82,7 @@ class Driver:
             settings.log_retention_s,
             ENGINE_VERSION,
             self.mark.progress,
+            identity.may_lead_alone,
         )
         self.machine = StateMachine(
             host_settings, self.replica, self.blobs, random.SystemRandom(), time.monotonic()

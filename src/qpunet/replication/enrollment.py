@@ -41,7 +41,12 @@ class Enrollment:
         if identity.name in self._membership.names:
             return  # The leader calls a member.
         serial = identity.credentials.read_serial()
-        change = messages.MemberChange("join", identity.member, certificate_serial=serial)
+        change = messages.MemberChange(
+            "join",
+            identity.member,
+            certificate_serial=serial,
+            requires_declaration=identity.has_join_file,
+        )
         seeds = [seed for seed in identity.seeds if seed.name != identity.name]
         for seed in itertools.cycle(random.sample(seeds, len(seeds))):
             if driver.replica.is_intact:

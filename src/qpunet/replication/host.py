@@ -85,7 +85,7 @@ class LedgerHost:
         self._changed = driver.changed
         self.register(messages.APPEND, self._serve_append)
         self.register(messages.APPEND_BATCH, self._serve_append)
-        self.register(messages.CHANGE_MEMBER, self._serve_change_member)
+        self.register(messages.CHANGE_MEMBER, self.change_member)
         self.register(messages.SYNCHRONIZE, lambda _: self._confirm_with_leader())
         self.register(messages.RECOVER, lambda _: self.recover())
 
@@ -404,16 +404,13 @@ class LedgerHost:
         if not is_stored:
             raise UnavailableError(f"the blob does not have the digest {digest:.64}")
 
-    async def _serve_change_member(self, change: MemberChange) -> Outcome:
-        outcome = await self.change_member(change)
-        if change.certificate_serial and outcome.status != "rejected":
-            await self.append(RegisterCertificate(change.member.name, change.certificate_serial))
-        return outcome
-
     async def change_member(self, change: MemberChange, timeout: float = 10) -> Outcome:
         """Join, drain, resume or remove a host."""
         method = messages.LEADER_CHANGE_MEMBER
-        return await self._retry(lambda: self.call_leader(method, change, timeout), timeout)
+        outcome = await self._retry(lambda: self.call_leader(method, change, timeout), timeout)
+        if change.certificate_serial and outcome.status != "rejected":
+            await self.append(RegisterCertificate(change.member.name, change.certificate_serial))
+        return outcome
 
     async def recover(self) -> Position:
         """Resume service from a bare majority of intact hosts, if the cluster is waiting."""

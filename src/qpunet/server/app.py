@@ -15,6 +15,7 @@ from qpunet.server import (
     analysis_routes,
     cluster_routes,
     dashboard,
+    host_routes,
     models,
     sweep_routes,
     user_routes,
@@ -67,6 +68,7 @@ class _Application(FastAPI):
                     models.RerunOptions,
                     models.NewAccount,
                     worker_routes.WorkerFileRequest,
+                    host_routes.NewHost,
                 )
             ],
             ref_template=SCHEMA_REFERENCE,
@@ -99,6 +101,7 @@ def create_app(agent: Agent) -> FastAPI:
         analysis_routes,
         user_routes,
         worker_routes,
+        host_routes,
         cluster_routes,
         dashboard,
     ):

@@ -15,7 +15,7 @@ from qpunet.replication.protocol.etcd_layout import get_etcd_size, list_etcd_hos
 from qpunet.replication.protocol.host_state import UNWRITABLE_DISK, HostState
 from qpunet.replication.protocol.leader import Leader
 from qpunet.replication.protocol.log_writer import LogWriter
-from qpunet.replication.protocol.membership import REMOVED, Membership
+from qpunet.replication.protocol.membership import REMOVED, UNDECLARED_SOLE_VOTER, Membership
 from qpunet.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     POLL_TIMEOUT_S,
@@ -165,6 +165,8 @@ class Election:
             raise UnavailableError(self._host.rollback_reason)
         if self._name not in (voter.name for voter in list_voters(poll.members)):
             raise UnavailableError("this host is not a voting member of the cluster")
+        if len(list_voters(poll.members)) == 1 and not self._host.settings.may_lead_alone:
+            raise UnavailableError(UNDECLARED_SOLE_VOTER)
         if not self._host.health.is_writable:
             raise UnavailableError(UNWRITABLE_DISK)
         self._host.require_usable_disk(poll.reports)

@@ -82,6 +82,8 @@ class HostSettings(msgspec.Struct, frozen=True):
         membership_index: a ledger index that was durable before this host started.
         engine_version: goes into the first record of each term, and so precedes all scheduling.
         previous_progress: the last `HostState.progress` of the previous run, if that is known.
+        may_lead_alone: if false, a ledger with one voter is an old disk. Up to version 0.4 a
+            cluster grew from one voter.
     """
 
     member: Member
@@ -90,6 +92,7 @@ class HostSettings(msgspec.Struct, frozen=True):
     log_retention_s: float
     engine_version: int | None = None
     previous_progress: DiskProgress | None = None
+    may_lead_alone: bool = True
 
 
 class HostState:
@@ -185,11 +188,12 @@ class HostState:
     def require_known_caller(self, caller: Member) -> None:
         """Raise, and stop leading, if another host leads although this one is the only voter.
 
-        Up to version 0.4 a cluster grew from one voter, and this disk may be from that time.
+        `may_lead_alone` was then wrong, and this ledger may hold records that the cluster's lacks.
         """
         name = self.member.name
         if (
             caller.name != name
+            and self.settings.may_lead_alone
             and get_voter_names(self.replica.members) == {name}
             and self.replica.is_intact
         ):

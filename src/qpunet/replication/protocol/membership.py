@@ -21,6 +21,10 @@ from qpunet.replication.protocol.procedures import Signal
 DUPLICATE_NAME = "is already a member"
 REMOVED = "the host of this join file was removed, so `qpunet cluster join-file` must write another"
 SINGLE_HOST = "a cluster of one host grows only by `qpunet cluster backup` and `restore`"
+UNDECLARED_SOLE_VOTER = (
+    "the ledger has one voter, and may predate other hosts; start those or, if this cluster has "
+    "no other host, run `qpunet cluster up --single-host` once"
+)
 
 
 class Membership:
@@ -78,6 +82,8 @@ class Membership:
         existing = self._replica.members.get(name)
         if change.action == "join":
             if existing is None:
+                if change.requires_declaration:
+                    return Outcome("rejected", REMOVED)
                 if len(list_voters(self._replica.members)) < MIN_VOTER_COUNT:
                     return Outcome("rejected", SINGLE_HOST)
                 return await self._set_member(

@@ -246,12 +246,14 @@ class MemberChange(msgspec.Struct, frozen=True):
     Attributes:
         request_id: only one change with this ID takes effect.
         certificate_serial: of a joining host, so that even an early removal revokes it.
+        requires_declaration: the join is refused unless `member` is already a member.
     """
 
     action: MemberAction
     member: Member
     request_id: str | None = None
     certificate_serial: str | None = None
+    requires_declaration: bool = False
 
 
 REPORT = Method("ledger.report", NoneType, ReplicaReport)
