@@ -6,9 +6,11 @@ from qpunet.circuit.model import GATE2, PAULI_Z
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.hardware import Hardware
+from qpunet.compiler.lowering.link_sites import lower_link_program
 from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.compiler.serialized_plans import serialize_plan
+from qpunet.engine.fault_format import PACKED_SITE
 from qpunet.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD
 from qpunet.errors import RefusalError
 from qpunet.pipeline.compilation import compile_configuration
@@ -227,3 +229,12 @@ def test_prefetch_timer_that_is_early_in_only_some_shots_is_refused():
     sections = {"network": {"qpu_count": 3}, "link": FAST_LINKS | {"cutoff": "10us"}}
     with pytest.raises(RefusalError, match=r"prefetch_timers\[0\].*expire more than 10,000"):
         compile_plan_file(TWO_SLOW_PAIRS, plan | {"schedule": schedule}, sections)
+
+
+def test_fast_pair_that_outlasts_its_memory_is_a_packed_site():
+    """A sparse site costs one candidate for each coherence time that its pair waits."""
+    link = FAST_LINKS | {"cutoff": "inf", "memory_t2": "1ms"}
+    sections = {"link": link, "plan": {"prefetch_depth": 4}}
+    evaluation = evaluate_text(TWO_SLOW_PAIRS, [0, 0, 1, 1, 2], sections)
+    (request,) = np.flatnonzero(evaluation.routes.pair_times < 0.01)
+    assert lower_link_program(evaluation)[0]["pairs"]["site_kind"][request] == PACKED_SITE

@@ -10,7 +10,13 @@ from qpunet.compiler.evaluation import Evaluation
 from qpunet.compiler.lowering.link_registers import reuse_registers
 from qpunet.compiler.pilot import Pilot
 from qpunet.engine.fault_format import IDLE_SITE, PACKED_SITE, PAIR_CLASS, SPARSE_SITE, LinkFaults
-from qpunet.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, Timeline
+from qpunet.engine.timeline_format import (
+    LANE_COUNT,
+    SEGMENT_STEPS,
+    TRACE_CONSUME,
+    TRACE_HERALD,
+    Timeline,
+)
 from qpunet.kernels.jit import kernel
 from qpunet.kernels.sorting import sort_by_key
 
@@ -115,9 +121,14 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
         sites[f"{end}_address"] = zero_address + groups[end] * LANE_COUNT
     sites["offset"], sites["decay_class"] = groups["offset"] / pilot.tick, groups["decay_class"]
     segments = _build_segments(pilot, sites, groups["stop"] - 1)
-    pair_ticks = evaluation.routes.pair_times[aged_requests] / pilot.tick_s
+    # A pair's age is about its own time, unless its gate waits for a slower link.
+    trace = pilot.trace[aged_requests]
+    age_ticks = np.maximum(
+        (trace[:, TRACE_CONSUME] - trace[:, TRACE_HERALD]).mean(axis=1),
+        evaluation.routes.pair_times[aged_requests] / pilot.tick_s,
+    )
     has_packed_age = (
-        pair_ticks * pilot.faults.decay_classes[PAIR_CLASS]["error_rate"] >= _MIN_PACKED_CANDIDATES
+        age_ticks * pilot.faults.decay_classes[PAIR_CLASS]["error_rate"] >= _MIN_PACKED_CANDIDATES
     )
     is_packed = np.append(
         segments["is_packed"][(groups["stop"] - 1) // SEGMENT_STEPS] > 0, has_packed_age
