@@ -68,8 +68,25 @@ A lost batch now goes before every share. Two first versions failed:
 - Letting any worker build a lost work's programs raised the compilations of short-lived workers in `test_short_lived_workers_compile_few_programs` from at most 37 to 44 and 48.
   A limit by the cost of one compilation gave 50 and 67, since the rest of the family follows. The limit is now by the family's cost.
 
+### An independent check
+
+A second model, which had written none of this, found six faults by reading the code, and reproduced each in a test first.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A correct worker planned for ever, and each plan was discarded | A paused host reported the worker's former session after its current one. The end of that session deleted the worker from the index by ID. | The index falls back to the worker's other session. |
+| A fault that lasts could pass an audit | The "latest" batch was that of the last lease to end. A stalled lease ends last, with the oldest batches. | Holds are ordered by the time of their last result. |
+| One host contradicted a worker, whose other wrong batches were then committed | One host excludes nobody, and the audits went on sampling. | All of that worker's results are repeated, those in closed windows too. |
+| A configuration that no host could run ended as `failed` when one of two hostnames was faulty | Three auditors of one hostname used up a window's three votes, for correct workers too. | One hostname counts once for each result, so the window waits for a third. |
+| A random plug-in that did not declare itself could exclude every worker | Two hosts often agree on a small error count by chance. | A plug-in's counts go into the second digest. They are still compared exactly, but blame no worker. |
+| An audit could start from other inputs than its worker | It looked up the plan to reuse again, and a running configuration's plan may be an earlier release's. | It gets the worker's `plan_source`. |
+
+A randomized test of 150 schedules with hostnames, plug-ins, transient failures and elections found none of them, since each needs one particular order or topology.
+
 ## Open
 
+- 0.4 replaced all batches of a refuted worker. Now those that it committed before its exclusion stay, unflagged. They are right if its fault lasted from its start.
+  Disputing them all would flag mostly correct results, and repeating them needs leases for ended configurations.
 - A worker that is wrong only now and then passes sampled audits, and two verified workers that get one fault during a sweep confirm each other until a host's next audit.
   [No sample can close these](bug-workers-confirm-shared-fault.md). Both have expected failures in `tests/scheduler/test_audits.py`.
 - Two workers that differ wait for a third machine. Nothing else can tell which is right.

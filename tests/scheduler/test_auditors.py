@@ -1,8 +1,12 @@
 """No audit waits for ever: who audits if the hosts cannot, keep failing or block."""
 
+from functools import partial
+
 import pytest
 
+from qpunet.scheduler.fingerprints import compute_result_fingerprint
 from qpunet.scheduler.protocol import Fingerprint
+from tests.support import audited_cluster
 from tests.support.audited_cluster import AuditedCluster
 
 DECODER = "plugin:mine"
@@ -12,6 +16,16 @@ def create_cluster_without_auditing_hosts(ledger, *worker_ids):
     cluster = AuditedCluster(ledger, worker_ids, decoder=DECODER)
     cluster.remove_decoder_from_hosts()
     return cluster
+
+
+def run_without_hosts(cluster):
+    """Finish all leases. The hosts lack the decoder."""
+    while names := list(filter(cluster.list_leases, cluster.machines)):
+        for name in filter(cluster.list_leases, names):
+            if name in cluster.hosts:
+                cluster.fail_lease(name, "unsupported", "it is not installed")
+            else:
+                cluster.finish_lease(name)
 
 
 def start_host_audit(ledger, kind="run", decoder=DECODER, worker_seconds=0):
@@ -182,3 +196,44 @@ def test_a_blocked_audit_moves_to_the_workers_hostname_only_much_later(ledger, i
     cluster.run_until_idle(["host-0"] if is_host_done else ["a:1", "a:2"])
     assert cluster.get_counts(key) == ("completed", 100, 0)
     assert cluster.state.get_status(key).is_self_audited != is_host_done
+
+
+@pytest.mark.parametrize("faulty_hostname", "ab")
+def test_a_disagreement_of_two_hostnames_waits_however_many_workers_they_have(
+    ledger, faulty_hostname
+):
+    worker_ids = [f"{hostname}:{index}" for hostname in "ab" for index in range(4)]
+    cluster = create_cluster_without_auditing_hosts(ledger, *worker_ids)
+    for name in worker_ids:
+        cluster.machines[name].fault = name.startswith(faulty_hostname)
+    key = cluster.submit_sweep(shots=100)
+    for _ in range(24):
+        run_without_hosts(cluster)
+        cluster.advance_time(5)
+    assert cluster.get_counts(key) == ("running", 0, 0)
+    assert "two workers differ" in cluster.get_wait_reason(key)
+    cluster.connect_machine("c:1")
+    run_without_hosts(cluster)
+    assert cluster.get_counts(key) == ("completed", 100, 0)
+    assert all(name.startswith(faulty_hostname) for name in cluster.exclusions)
+
+
+@pytest.mark.parametrize("has_hosts", [False, True])
+def test_counts_of_a_plugin_that_differ_are_not_committed_and_exclude_no_worker(
+    ledger, monkeypatch, has_hosts
+):
+    """The plug-in may be random without declaring it, so two machines can agree by chance."""
+    compute_fingerprint = partial(compute_result_fingerprint, has_plugin=True)
+    monkeypatch.setattr(audited_cluster, "compute_result_fingerprint", compute_fingerprint)
+    cluster = AuditedCluster(ledger, ["a:1", "b:1"], decoder=DECODER)
+    if not has_hosts:
+        cluster.remove_decoder_from_hosts()
+    cluster.machines["a:1"].fault, cluster.machines["b:1"].fault = 1, 2
+    run_leases = AuditedCluster.run_until_idle if has_hosts else run_without_hosts
+    key = cluster.submit_sweep(shots=1000)
+    run_leases(cluster)
+    assert not cluster.get_counts(key)[2] and not cluster.exclusions
+    for name in ("c:1", "d:1"):
+        cluster.connect_machine(name)
+    run_leases(cluster)
+    assert cluster.get_counts(key) == ("completed", 1000, 0) and not cluster.exclusions

@@ -10,6 +10,7 @@ from qpunet.scheduler.estimate_publisher import build_publication
 from qpunet.scheduler.protocol import Fingerprint, SearchStarted
 from qpunet.scheduler.windows import MAX_WINDOW_SIZE
 from tests.support.audited_cluster import RATE, AuditedCluster
+from tests.support.ledger_entries import create_plan
 
 OTHER_PLAN = Fingerprint("another plan", "prediction")
 OTHER_PREDICTION = Fingerprint("plan", "another prediction")
@@ -312,3 +313,90 @@ def test_max_errors_ends_at_the_shortest_prefix_despite_workers_that_drop_errors
         cluster.finish_lease(name, generator.randrange(len(cluster.list_leases(name))))
     expected = [("completed", 100 * count, count) for count in (1, 2, 2, 7)]
     assert list(map(cluster.get_counts, keys)) == expected
+
+
+def test_a_worker_continues_after_a_late_report_of_its_former_session(ledger):
+    """The host of that session was paused while the worker connected to another one."""
+    cluster = AuditedCluster(ledger, ["a"])
+    current = cluster.machines.pop("a")
+    cluster.connect_machine("a")
+    cluster.disconnect_machine("a")
+    cluster.machines["a"] = current
+    key = cluster.submit_sweep(shots=200)
+    for _ in range(100):
+        for name in filter(cluster.list_leases, list(cluster.machines)):
+            cluster.finish_lease(name)
+    assert cluster.get_counts(key) == ("completed", 200, 0)
+
+
+@pytest.mark.parametrize("is_audit_late", [False, True])
+def test_a_worker_that_one_host_has_contradicted_has_all_results_audited(ledger, is_audit_late):
+    """One host excludes no worker. This one is wrong in batch 0, and then in batch 5 alone."""
+    cluster = AuditedCluster(ledger, ["a"], host_count=1)
+    machine, keys = cluster.machines["a"], [commit_plan(cluster, shots=100)]
+    machine.fault = 1
+    cluster.run_until_idle(["a"])
+    if not is_audit_late:
+        cluster.run_until_idle()
+    machine.is_affected = lambda index: index == 5
+    for _ in range(4):
+        keys.append(key := cluster.submit_sweep(shots=2000))
+        ledger.apply(create_plan(key, reuse_key=str(key)))
+        cluster.schedule()
+    cluster.run_until_idle(["a"])
+    cluster.run_until_idle()
+    assert not any(cluster.get_counts(key)[2] for key in keys) and not cluster.exclusions
+    cluster.connect_machine("b")
+    cluster.run_until_idle()
+    assert [cluster.get_counts(key) for key in keys[1:]] == [("completed", 2000, 0)] * 4
+
+
+def test_an_audit_starts_from_the_same_plan_as_its_worker(ledger):
+    """That plan may be an earlier release's, which a new search would not find again."""
+    cluster = AuditedCluster(ledger, ["a"])
+    adapt_traits = cluster._adapt_traits
+    cluster._adapt_traits = lambda traits: adapt_traits(traits)._replace(plan_key="plan")
+    source = commit_plan(cluster, shots=100)
+    cluster.run_until_idle()
+    cluster.submit_sweep(shots=100)
+    assert [lease.plan_source for lease in cluster.list_leases("a")] == [source]
+    cluster.scheduler.searches.plan_sources.clear()  # As after any machine's failure.
+    cluster.finish_lease("a")
+    assert [x.plan_source for host in cluster.hosts for x in cluster.list_leases(host)] == [source]
+
+
+@pytest.mark.parametrize("is_short_batch_wrong", [False, True])
+def test_a_short_last_batch_and_a_full_one_are_both_audited(ledger, is_short_batch_wrong):
+    cluster = AuditedCluster(ledger, ["a"])
+    machine, key = cluster.machines["a"], commit_plan(cluster, shots=401)
+    cluster.run_until_idle(stop=lambda: cluster.holds)
+    machine.fault = 1
+    machine.is_affected = lambda index: (index == 4) == is_short_batch_wrong
+    cluster.run_until_idle(["a"])
+    cluster.run_until_idle()
+    assert list(cluster.exclusions) == ["a"] and not cluster.get_counts(key)[2]
+
+
+def test_an_exclusion_makes_hosts_audit_the_verified_workers_again(ledger):
+    cluster = AuditedCluster(ledger, "abc")
+    cluster.submit_sweep(shots=100, configuration_count=60)
+    cluster.run_until_idle(stop=lambda: set("abc") <= set(cluster.list_auditors()))
+    cluster.machines["c"].fault = 1
+    cluster.run_until_idle(stop=lambda: cluster.exclusions)
+    auditors = cluster.scheduler._audits.auditors
+    verified_ids = [x for x in "ab" if x in auditors._verified["sample", None]]
+    assert list(cluster.exclusions) == ["c"] and len(verified_ids) < 2
+
+
+@pytest.mark.xfail(reason="the ledger names no worker", strict=True, raises=AssertionError)
+def test_an_exclusion_disputes_the_batches_of_its_worker_that_no_audit_repeated(ledger):
+    cluster = AuditedCluster(ledger, ["a"])
+    machine, key = cluster.machines["a"], commit_plan(cluster, shots=2000)
+    machine.fault, machine.is_affected = 1, lambda index: index == 5
+    cluster.run_until_idle()
+    machine.is_affected = lambda index: True
+    cluster.submit_sweep(shots=100)
+    cluster.run_until_idle()
+    if list(cluster.exclusions) != ["a"] or cluster.get_counts(key) != ("completed", 2000, 1):
+        raise RuntimeError(f"counts = {cluster.get_counts(key)}, exclusions = {cluster.exclusions}")
+    assert cluster.state.get_status(key).dispute

@@ -4,8 +4,10 @@ import pytest
 
 from qpunet.leases.reports import MemberFailed
 from qpunet.ledger.entries import CancelSweep
+from qpunet.scheduler.ledger_feed import LedgerFeed
 from qpunet.scheduler.protocol import AuditFinished, HoldEnded, Release, ResultsHeld
-from tests.support.gateways import open_gateway, start_configuration
+from qpunet.scheduler.scheduler import Scheduler
+from tests.support.gateways import commit_plan, open_gateway, start_configuration
 from tests.support.ledger_cluster import run_async, wait_until
 from tests.support.ledger_entries import create_batch, create_sweep, get_key
 
@@ -91,3 +93,22 @@ async def test_no_plan_starts_from_a_self_audited_one(ledger, is_self_audited):
     async with open_gateway(ledger, is_worker=False) as host:
         order = await host.start_lease(get_key(sweep), kind="plan", indices=(), plan_source=source)
     assert (order.serialized_plan is None) == is_self_audited
+
+
+@run_async
+async def test_a_windows_latest_batch_is_the_last_one_reported(ledger):
+    """The lease of batch 0 stalls, so it ends after the others, when the worker is lost."""
+    ledger.apply(sweep := create_sweep("sweep", shots=3300))
+    commit_plan(ledger, key := get_key(sweep), "1")
+    async with open_gateway(ledger) as host:
+        host.report_batch(await host.start_lease(key, indices=(0, 1)), 0)
+        host.finish_lease(await host.start_lease(key, indices=tuple(range(2, 33))))
+        host.session.close()
+        events = host.take_events(ResultsHeld)
+    scheduler = Scheduler()
+    LedgerFeed(scheduler, ledger.state).update_key(key)
+    for event in events:
+        scheduler.handle_event("host", 0, event, now=0)
+    scheduler.grant_leases(now=0)
+    [window] = scheduler.queue.works[key].windows
+    assert 32 in window.rounds[0]

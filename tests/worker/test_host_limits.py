@@ -10,6 +10,8 @@ from tests.support.cluster import RunningCluster, create_sweep, wait_until
 from tests.support.workers import RunningWorker
 
 PLUGIN_SOURCE = """
+import os
+import numpy
 import sinter
 
 def create_matching():
@@ -21,11 +23,17 @@ class RaisingDecoder:
 
     def decode_shots_bit_packed(self, bit_packed_detection_event_data):
         raise IndexError("index 7 is out of bounds")
+
+class MachineDependentDecoder(RaisingDecoder):
+    def decode_shots_bit_packed(self, bit_packed_detection_event_data):
+        shape = len(bit_packed_detection_event_data), 1
+        return numpy.full(shape, "PREDICTS_FLIP" in os.environ, numpy.uint8)
 """
 ENTRY_POINTS = """
 [qpunet.decoders]
 matching = mine:create_matching
 raising = mine:RaisingDecoder
+undeclared = mine:MachineDependentDecoder
 [qpunet.nondeterministic_decoders]
 random = mine:create_matching
 """
@@ -54,9 +62,11 @@ def plugin_environment(tmp_path):
 
 
 @contextlib.contextmanager
-def start_host(directory, core_count):
+def start_host(directory, core_count, host_count=1):
     """Yield a client of a new cluster, and a worker file."""
-    with RunningCluster(directory / "cluster", ClusterSize(hosts=1, cores=core_count)) as cluster:
+    with RunningCluster(
+        directory / "cluster", ClusterSize(hosts=host_count, cores=core_count)
+    ) as cluster:
         cluster.client.create_worker_file(path := directory / "worker.toml")
         yield cluster.client, path
 
@@ -95,6 +105,27 @@ def test_a_plugin_that_only_a_worker_has(tmp_path, plugin_environment):
         sweep_id = client.submit(create_sweep(decoder="plugin:random"))
         wait_until(lambda: "is nondeterministic" in str(get_result(client, sweep_id)["reason"]))
         assert get_result(client, sweep_id)["state"] == "queued"
+
+
+def test_a_plugin_that_does_not_declare_its_nondeterminism_excludes_no_worker(
+    tmp_path, monkeypatch, plugin_environment
+):
+    """The hosts agree with each other, as two runs of a random decoder do by chance."""
+    monkeypatch.setenv("PYTHONPATH", plugin_environment["PYTHONPATH"], prepend=":")
+    with (
+        start_host(tmp_path, 0, host_count=3) as (client, worker_file),
+        RunningWorker(worker_file, environment={"PREDICTS_FLIP": "1"}) as worker,
+    ):
+        sweep_id = client.submit(create_sweep(decoder="plugin:undeclared", shots=10**6))
+
+        def is_rejected():
+            assert worker.process.poll() is None
+            return "is nondeterministic" in str(get_result(client, sweep_id)["reason"])
+
+        wait_until(is_rejected, 600)
+        result = get_result(client, sweep_id)
+        assert result["errors"] <= result["committed_shots"] / 2
+        assert wait_for_result(client, client.submit(create_sweep()))["state"] == "completed"
 
 
 def test_the_revocation_of_the_last_worker_file_disputes_no_counts(tmp_path, plugin_environment):

@@ -26,9 +26,14 @@ _MIN_SPINNING_S, _SPINNING_FACTOR = 480.0, 100
 """So is one that decodes no shot for this time, and this multiple of the worker's time."""
 
 
+def get_hostname(worker_id: str) -> str:
+    """Return the part of a worker's ID that names its machine."""
+    return worker_id.partition(":")[0]
+
+
 def is_same_machine(first_id: str, second_id: str) -> bool:
     """Return whether two workers' IDs have one hostname."""
-    return first_id.partition(":")[0] == second_id.partition(":")[0]
+    return get_hostname(first_id) == get_hostname(second_id)
 
 
 def has_timed_out(lease: ActiveLease, window: Window, now: float) -> bool:

@@ -8,7 +8,7 @@ import xxhash
 from msgspec.structs import replace
 
 from qpunet.leases.reports import MemberFailed
-from qpunet.scheduler.auditors import Auditors, can_audit, has_timed_out, is_same_machine
+from qpunet.scheduler.auditors import Auditors, can_audit, get_hostname, has_timed_out
 from qpunet.scheduler.failures import Restriction
 from qpunet.scheduler.fingerprints import REFUSAL
 from qpunet.scheduler.grants import Granter
@@ -40,7 +40,15 @@ def _list_exact_digests(fingerprints: tuple[Fingerprint, ...]) -> list[str]:
 
 
 def _spans_machines(worker_ids: list[str]) -> bool:
-    return not all(is_same_machine(worker_id, worker_ids[0]) for worker_id in worker_ids)
+    return len(set(map(get_hostname, worker_ids))) > 1
+
+
+def _count_independent_votes(window: Window) -> int:
+    """Without a host's vote, the workers of one hostname count once for each of their results."""
+    if any(vote.is_from_host for vote in window.votes.values()):
+        return len(window.votes)
+    results = {(get_hostname(x), vote.fingerprints) for x, vote in window.votes.items()}
+    return len(results - {(get_hostname(window.worker_id), window.get_claim())})
 
 
 def _describe_results(window: Window) -> str:
@@ -181,7 +189,8 @@ class AuditTable:
         """One lease serves the worker's windows that need the same batches of one timeline."""
         windows, work = {lead.work.key: lead}, lead.work
         if lead.plan_lease:
-            task, is_urgent = Task("plan", (work,), (), True), lead.plan_lease.assignment.is_urgent
+            audited = lead.plan_lease.assignment
+            task, is_urgent = Task("plan", (work,), (), True, audited), audited.is_urgent
         else:
             can_share = work.timeline and not lead.votes
             for window in self.windows.closed_by_worker[lead.worker_id] if can_share else ():
@@ -234,10 +243,10 @@ class AuditTable:
                 window.is_self_audited |= is_local
                 self._apply_decision(window, result, voter_ids)
                 return
-        if len(votes) >= _MAX_VOTE_COUNT or window.worker_id in votes:
+        if _count_independent_votes(window) >= _MAX_VOTE_COUNT or window.worker_id in votes:
             self._reject_window(window)
         elif _list_exact_digests(claim) in map(_list_exact_digests, host_results):
-            self._reject_window(window)  # Only predictions differ, so the host's own plan is best.
+            self._reject_window(window)  # Only predictions differ, so the host's result is best.
 
     def _apply_decision(
         self,
@@ -272,7 +281,9 @@ class AuditTable:
         votes, digests = window.votes.values(), _list_exact_digests(window.get_claim())
         if not votes or not is_connected or any(vote.is_from_host for vote in votes):
             self._reject_window(window)
-        elif all(_list_exact_digests(vote.fingerprints) == digests for vote in votes):
+        elif window.plan_lease and all(
+            _list_exact_digests(x.fingerprints) == digests for x in votes
+        ):
             window.is_self_audited |= not _spans_machines([window.worker_id, *window.votes])
             self._end_round(window)  # Only predictions differ, as on two kinds of processor.
         else:
@@ -296,9 +307,14 @@ class AuditTable:
         elif work.traits.decoder:
             reason += f'; if decoder "{work.traits.decoder}" is nondeterministic, it must say so'
         digests = _list_exact_digests(window.get_claim())
-        if any(_list_exact_digests(x.fingerprints) != digests for x in window.votes.values()):
-            self.auditors.withdraw_verifications()
+        is_contradicted = any(
+            not window.plan_lease or _list_exact_digests(vote.fingerprints) != digests
+            for vote in window.votes.values()
+        )
         self._discard_window(window)
+        if is_contradicted:
+            self.auditors.withdraw_verifications()
+            self.windows.audit_all_results(window.worker_id, work.traits.decoder)
         if machine := self._machines.by_worker_id.get(window.worker_id):
             reason = f"worker {window.worker_id}: {reason}"
             self._reject_result(machine, work, reason, window.plan_lease is not None)

@@ -30,13 +30,27 @@ def _hash_values(*values: object) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.json.encode(values, order="deterministic"))
 
 
-def compute_result_fingerprint(result: BatchResult | RunResult) -> Fingerprint:
-    """Cover everything but the measured costs."""
+def _hash_result(result: BatchResult | RunResult) -> str:
     if isinstance(result, RunResult):
-        return Fingerprint(_hash_values(result))
+        return _hash_values(result)
     outcome_counts = sorted(result.tally.outcome_counts.items())
     tally = replace(result.tally, outcome_counts={})
-    return Fingerprint(_hash_values(replace(result, tally=tally, costs={}), outcome_counts))
+    return _hash_values(replace(result, tally=tally, costs={}), outcome_counts)
+
+
+def compute_result_fingerprint(
+    result: BatchResult | RunResult, has_plugin: bool = False
+) -> Fingerprint:
+    """Cover everything but the measured costs.
+
+    With `has_plugin` the decoder may be random without declaring it, so its counts blame no worker.
+    """
+    if not has_plugin:
+        return Fingerprint(_hash_result(result))
+    if isinstance(result, RunResult):
+        return Fingerprint("", _hash_result(result))
+    tally = replace(result.tally, errors=0, discards=0, observable_errors=[])
+    return Fingerprint(_hash_result(replace(result, tally=tally)), _hash_result(result))
 
 
 def compute_plan_fingerprint(plan: Plan) -> Fingerprint:

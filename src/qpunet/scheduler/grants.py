@@ -84,9 +84,11 @@ class Granter:
         if task.kind == "plan":
             search_key = work.traits.search_key
             plan_source = self._searches.plan_sources.get(work.traits.plan_key or "")
+            if task.audited_plan:  # A plan of an earlier release may differ from a new search's.
+                plan_source = task.audited_plan.plan_source
             if self._searches.needs_search(work):
                 thread_count = self._count_threads(executor.machine, work.sweep, is_urgent)
-            elif search_key and plan_source is None:
+            elif search_key and search_key in self._searches.results and plan_source is None:
                 grant.search_results[search_key] = self._searches.results[search_key]
         assignment = Assignment(
             next(self._lease_ids),

@@ -31,12 +31,13 @@ _MAX_HELD_BATCH_COUNT = 256
 
 
 class Task(NamedTuple):
-    """What a policy proposes to lease."""
+    """What a policy proposes to lease. `audited_plan` is the plan lease that an audit repeats."""
 
     kind: LeaseKind
     works: tuple[Work, ...]
     indices: tuple[int, ...] = ()
     is_audit: bool = False
+    audited_plan: Assignment | None = None
 
 
 @dataclass(eq=False, slots=True)
@@ -260,7 +261,7 @@ class MachineTable:
 
     Attributes:
         sessions: by host name and session ID.
-        by_worker_id: the latest session of each worker.
+        by_worker_id: the last reported of each worker's open sessions.
         hosts: the machines that are no workers.
         standby_hosts: the hosts that do no computing. They are in no other index.
         changed: those that may get a lease because of a change of their own.
@@ -277,6 +278,8 @@ class MachineTable:
         self.changed: dict[Machine, None] = {}
         self.idle: OrderedDict[Machine, None] = OrderedDict()
         self.underloaded: OrderedDict[Machine, None] = OrderedDict()
+        self._worker_sessions = defaultdict[str, list[Machine]](list)
+        """A host that was paused may report a worker's former session after its current one."""
 
     def add_executor(self, host: str, session_id: int, event: SessionOpened) -> Executor:
         """Add a session. A worker's is a machine of its own, whatever it claims."""
@@ -297,6 +300,7 @@ class MachineTable:
                 self.core_count += machine.core_count
             if machine.is_worker:
                 self.by_worker_id[info.machine] = machine
+                self._worker_sessions[info.machine].append(machine)
             else:
                 (self.hosts if info.is_computing else self.standby_hosts)[machine] = None
         machine.executors.append(Executor(host, session_id, info, machine))
@@ -312,8 +316,12 @@ class MachineTable:
         else:
             if self.by_name.pop(machine.name, None):
                 self.core_count -= machine.core_count
-            if machine.worker_id and self.by_worker_id.get(machine.worker_id) is machine:
-                del self.by_worker_id[machine.worker_id]
+            if (worker_id := machine.worker_id) is not None:
+                (sessions := self._worker_sessions[worker_id]).remove(machine)
+                if sessions:
+                    self.by_worker_id[worker_id] = sessions[-1]
+                else:
+                    del self.by_worker_id[worker_id], self._worker_sessions[worker_id]
             for index in (
                 self.hosts,
                 self.standby_hosts,

@@ -41,7 +41,8 @@ class Fingerprint(NamedTuple):
 
     Attributes:
         exact_digest: of the values that every correct machine reproduces.
-        prediction_digest: of a plan's values that may depend on the processor or on Stim's build.
+        prediction_digest: of those that a correct machine may not reproduce: a plan's values that
+            depend on the processor or on Stim's build, and the counts of a decoder plug-in.
     """
 
     exact_digest: str
@@ -142,6 +143,7 @@ class ResultsHeld(_Event, frozen=True):
         discard_count: identifies the plan of batches or runs.
         fingerprints: by index, in the order of their computation.
         audits_all: the worker's file asks for an audit of every result.
+        reported_at: the host's monotonic time of the last of them. Leases end in another order.
         conflicting_indices: the results that differ from committed ones.
         is_released: the host is committing them.
     """
@@ -152,6 +154,7 @@ class ResultsHeld(_Event, frozen=True):
     discard_count: int
     fingerprints: dict[int, Fingerprint]
     audits_all: bool = False
+    reported_at: float = 0.0
     conflicting_indices: tuple[int, ...] = ()
     is_released: bool = False
 

@@ -54,6 +54,7 @@ from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
 from qpunet.scheduler.traits import find_plan_source, get_decoder_name, is_plan_shareable
 from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.spec.optional_decoders import PLUGIN_PREFIX
 from qpunet.spec.plans import ConfigurationKey, Plan
 from qpunet.spec.states import SupersessionCause
 
@@ -81,6 +82,7 @@ class _Member:
     Attributes:
         indices: those that lack a result so far.
         entries, fingerprints: by index, a worker's results and what an audit compares.
+        reported_at: the monotonic time of the last of them.
     """
 
     source: Source
@@ -89,6 +91,7 @@ class _Member:
     discard_count: int = 0
     entries: dict[int, ResultEntry] = field(default_factory=dict)
     fingerprints: dict[int, Fingerprint] = field(default_factory=dict)
+    reported_at: float = 0.0
     shot_count: int = 0
     link_ns: int = 0
     other_ns: int = 0
@@ -376,7 +379,9 @@ class SessionLease:
             self._pending_count += 1
             self._gateway.committer.add_result(entry, self._handle_commit)
             return
-        member.fingerprints[report.index] = compute_result_fingerprint(report.result)
+        has_plugin = get_decoder_name(member.source.configuration_json).startswith(PLUGIN_PREFIX)
+        member.fingerprints[report.index] = compute_result_fingerprint(report.result, has_plugin)
+        member.reported_at = self.session.reported_at
         if not self.assignment.is_audit:
             member.entries[report.index], self._unaudited_members[key] = entry, member
         elif not member.indices:
@@ -388,6 +393,7 @@ class SessionLease:
         members, self._unaudited_members = self._unaudited_members, {}
         for key, member in members.items():
             event = self._describe_hold(key, member.fingerprints, member.discard_count)
+            event = replace(event, reported_at=member.reported_at)
             self._gateway.held_results.add_hold(event, member.entries)
 
     def _describe_hold(

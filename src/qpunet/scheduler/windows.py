@@ -37,7 +37,7 @@ class Window:
     """Results of one worker process for one configuration, or its plan, which `host` holds.
 
     Attributes:
-        fingerprints: by index, in the order of their computation. A plan's may still be missing.
+        fingerprints: by index. A plan's may still be missing.
         worker_seconds: the longest elapsed time of one of its leases, times the worker's cores.
         rounds: once it is closed, the indices that remain to be audited. One lease runs one item.
         votes: the auditors' results for the first of `rounds`, by `Executor.identity`.
@@ -101,6 +101,8 @@ class WindowTable:
         self._open: dict[tuple[str, str, Work], Window] = {}
         self._changed: dict[Window, None] = {}
         self._next_scan_time = -math.inf
+        self._suspects: set[tuple[str, str | None]] = set()
+        """The ID of each worker that an audit has contradicted, with that optional decoder."""
 
     def open_plan_window(self, lease: ActiveLease, now: float) -> Window:
         """Return the window of a worker's plan lease, whose audit is due at once."""
@@ -141,6 +143,14 @@ class WindowTable:
         for window in windows:
             if self._is_due(window, now):
                 self._close_window(window)
+
+    def audit_all_results(self, worker_id: str, decoder: str | None) -> None:
+        """Stop sampling the worker's results: those with the optional `decoder`, or all of them."""
+        if (worker_id, decoder) not in self._suspects:
+            self._suspects.add((worker_id, decoder))
+            for window in self.closed_by_worker.get(worker_id, ()):
+                if not window.plan_lease and decoder in (None, window.work.traits.decoder):
+                    window.rounds[1:] = self._choose_rounds(window)
 
     def remove_window(self, window: Window) -> None:
         """Forget a decided window. Its batches stay withheld until `remove_hold`."""
@@ -221,10 +231,14 @@ class WindowTable:
         A short last batch may have too few shots to show a fault, so it stands only for itself.
         Equal windows get equal indices, so that one lease can audit a family.
         """
-        work = window.work
-        full = [i for i in window.fingerprints if work.get_shot_count(i) == work.batch_size]
+        work, holds = window.work, sorted(window.holds, key=lambda event: event.reported_at)
+        indices = (index for event in holds for index in event.fingerprints)
+        full = [index for index in indices if work.get_shot_count(index) == work.batch_size]
         short = window.fingerprints.keys() - full
-        if len(full) > 2 and not any(event.audits_all for event in window.holds):
+        is_suspect = any(
+            (window.worker_id, x) in self._suspects for x in (None, work.traits.decoder)
+        )
+        if len(full) > 2 and not (is_suspect or any(event.audits_all for event in holds)):
             earlier = sorted(full[:-1])
             full = [random.Random(f"{self._seed} {earlier}").choice(earlier), full[-1]]
             full += [index for event in window.holds for index in event.conflicting_indices]
