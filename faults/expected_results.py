@@ -49,7 +49,7 @@ _CATALOG: dict[str, dict[str, Any]] = {
     "cutoff": {"link": {"cutoff": "30 ms"}, "budget": {"min_pair_fidelity": 0.96}},
     "early_stop": {"max_errors": 2500, "seed": 2},
     "few_shots": {"shots": 300, "seed": 3},
-    "estimated": {"shots": 2 * BATCH_SIZE, "estimate": {"precision": 1.03}},
+    "estimated": {"shots": 2 * BATCH_SIZE, "estimate": {"precision": 1.045}},
     "over_budget": {"link": {"fidelity": 0.9}, "budget": {"min_pair_fidelity": 0.95}},
 }
 CONFIGURATION_NAMES = tuple(_CATALOG)

@@ -12,6 +12,14 @@ from faults.worker_scenarios import inject_worker_faults
 pytestmark = pytest.mark.xdist_group("outages")
 
 
+def test_estimate_of_the_workload_has_a_fixed_size(expected_results_by_name):
+    """One core must end it within the liveness timeout, but its length depends on the random bits.
+
+    If the engine's or the estimator's version changes it, restore it with the catalog's precision.
+    """
+    assert 30 <= len(expected_results_by_name["estimated"].estimates) <= 40
+
+
 @pytest.mark.parametrize(
     ("actions", "defect", "expected_rules"),
     [
