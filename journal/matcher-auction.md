@@ -1,5 +1,8 @@
 # An auction and explicit vectors in the matcher
 
+The work is from commit 07e0bb3, which 0.4 left out. All sections but [the last](#the-port-to-05) were measured then, and their intermediate
+commits were not kept.
+
 ## Problem
 
 With shared timelines, exact matching took 138 of the reference sweep's 190 us a shot. Timer samples at 70e37eb:
@@ -16,8 +19,8 @@ Versions therefore alternated in one process, 47 to 96 times over 64 shots. Diff
 ## Result
 
 Ten cuts of the reference sweep that no tuning used, two at each fidelity. 32 processes decoded different graphs at the same time,
-from mapped files. Three alternations of 70e37eb and 42732ab gave **1.58, 1.60 and 1.57 times the speed**: 163 against 103 us a shot.
-Single graphs gained 1.55 to 1.63. One process on a half-busy machine gained 1.40 to 1.54, and 1.49 in total, at 697a2cc.
+from mapped files. Three alternations of 70e37eb and the final version gave **1.58, 1.60 and 1.57 times the speed**: 163 against 103 us a shot.
+Single graphs gained 1.55 to 1.63. One process on a half-busy machine gained 1.40 to 1.54, and 1.49 in total, at an intermediate commit.
 
 | Other graph (defects a shot) | Time against 70e37eb |
 |---|--:|
@@ -70,7 +73,7 @@ removing those, and prefetching the node table instead, took distance 101 from 0
 
 | Design | Time against the version without it |
 |---|---|
-| All bids of a block computed before any is applied, so that latencies overlap (commit 84985ab) | 1.01 to 1.03: half as many instructions again |
+| All bids of a block computed before any is applied, so that latencies overlap | 1.01 to 1.03: half as many instructions again |
 | The event queue's minimum as a vector reduction | 1.00 to 1.04: the load waits for scalar stores |
 | LLVM's own lane compression without AVX-512 | 1.4 to 1.6 against a table of permutations |
 | Near rows of 8 or 10 entries | 0.99 to 1.10 |
@@ -109,3 +112,36 @@ Searching from 32 sources in 16-bit lanes, instead of 16, was expected to gain 1
 because 38% of the groups get fewer than eight sources. Taking sources from farther away, or by lowest index, gave 0.91 to 1.16.
 
 Readout wrote one word to each of 512 shots, and so fetched every line of the syndromes eight times. Writing whole lines took that step from 6.2 to 3.9 us a shot.
+
+## The port to 0.5
+
+The matcher had one fix after 70e37eb, the [contraction of edges of weight 0](bug-matching-zero-weights.md), which is kept. The tables become
+version 2. Every start builds them from the decoder model, whose format is unchanged. qpunet itself still builds them in one thread.
+
+The machine was an AMD EPYC with AVX2 only, **busy** with a load of 33 to 38 on 32 vCPUs. Release 0.4.0 planned three cuts and sampled 16,384 shots of each.
+Both versions loaded its decoder models and tallied the same records, alternating three times on one core. CPU us a shot, in the order of the runs:
+
+| Cut (defects) | Matcher and defect lists, 0.4.0 | Port | Readout, 0.4.0 | Port | Gain of the sum |
+|---|---|---|---|---|---|
+| Z, 44 QPUs, fidelity 0.99 (829) | 28.4, 29.2, 28.5 | 26.6, 25.8, 29.9 | 2.0, 2.3, 2.1 | 2.8, 2.7, 3.2 | 1.04, 1.11, 0.92 |
+| X, 40 QPUs, 0.97 (1,772) | 98.5, 100.2, 115.3 | 79.5, 76.6, 105.5 | 2.3, 2.3, 2.7 | 2.8, 2.4, 4.4 | 1.22, 1.30, 1.07 |
+| X, 52 QPUs, 0.95 (2,497) | 223.8, 221.5, 218.1 | 171.8, 166.5, 182.8 | 2.3, 2.2, 2.3 | 2.9, 2.8, 3.4 | 1.29, 1.32, 1.18 |
+
+Alternating on 16 blocks of 1,024 other shots, which follows the load more closely, `Matcher.decode` alone gained 1.20 (1.17 to 1.22), 1.26 (1.17 to 1.50) and
+1.31 (1.15 to 1.52). Deep tables took 0.86 to 0.93 s instead of 1.42 to 1.46. On eight lattices far above threshold and four small circuits,
+the best of three runs took 0.33 to 1.01 of the time, and the same number of shots went to PyMatching.
+
+**Readout is slower on this processor**, by about 0.5 us a shot. It stays, because it gained 2.3 us on the Xeon. The tile's stride of 4,096 bytes looked like a conflict
+in the L1 cache, which was a wrong guess. Time of `scan_parities` against 0.4.0, in three runs of 80 alternations:
+
+| Variant | Time |
+|---|---|
+| As ported | 1.04 to 1.08 |
+| A cache line of padding between the tile's squares | 1.05 to 1.07 |
+| Reading each line of the tile once, by exchanging two loops | 1.06 to 1.11 |
+| Both | 1.10 to 1.14 |
+| Unsigned indices | 1.00 to 1.05; not taken, for 0.1 us |
+
+The weights equal PyMatching's on 49,152 shots of the three cuts, and on 5,100,000 shots of 30,000 new graphs from `create_random_problem` with up to 500 nodes.
+Code for AVX2 and for a generic processor gave identical tables, predictions and tallies on the three cuts, and identical tables and predictions on 1,500 random graphs.
+The port has not run on a processor with AVX-512.
