@@ -1,7 +1,7 @@
 """What a QPU node runs: one QPU's Pauli frames through one batch."""
 
 import array
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from operator import itemgetter
 from typing import Any
 
@@ -26,6 +26,7 @@ from qpunet.spec.batches import QpuRecord
 
 Correction = tuple[int, int, Array]
 """A message: its peer, its sequence number, and a uint8 array that is never modified."""
+Allocator = Callable[[int], Array | None]
 
 _LINE_BYTES = 8 * BLOCK_WORDS
 _get_local_tables = itemgetter("streams", "blocks", "scales", "thresholds")
@@ -76,6 +77,7 @@ class FrameRun:
     Args:
         link_events: this QPU's buffers from the link nodes, in shot order.
         first_shot: the index in the batch of the run's first shot, a multiple of `TILE_SHOTS`.
+        allocate_output: returns aligned memory of a size for the messages or the records, or None.
     """
 
     def __init__(
@@ -85,12 +87,15 @@ class FrameRun:
         shot_count: int,
         link_events: Sequence[Array],
         first_shot: int = 0,
+        allocate_output: Allocator | None = None,
     ) -> None:
         self._program, self._shot_count = program, shot_count
         self._tile_count = -(-shot_count // TILE_SHOTS)
         self._row_size = row_size = self._tile_count * ROW_BYTES
-        self._outbox, outbox = _allocate_lines(program.correction_bit_count * row_size)
-        self._records, records = _allocate_lines(program.record_count * row_size)
+        self._outbox, outbox = _allocate_lines(
+            program.correction_bit_count * row_size, allocate_output
+        )
+        self._records, records = _allocate_lines(program.record_count * row_size, allocate_output)
         self._workspace = _allocate_lines(program.sizes["correction_rows"] * row_size)
         ports = [0] * (1 + len(program.incoming))
         ports += [outbox + row[2] * row_size for messages in program.outgoing for row in messages]
@@ -178,8 +183,10 @@ class FrameRun:
         return QpuRecord(digest, self._shot_count, bit_count)
 
 
-def _allocate_lines(size: int) -> tuple[Array, int]:
+def _allocate_lines(size: int, allocate: Allocator | None = None) -> tuple[Array, int]:
     """Return `size` uninitialized bytes that start at a cache line, and their address."""
+    if allocate is not None and (memory := allocate(size)) is not None:
+        return memory, get_address(memory)
     padded = np.empty(size + _LINE_BYTES, np.uint8)
     address = get_address(padded)
     start = -address % _LINE_BYTES

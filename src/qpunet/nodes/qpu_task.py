@@ -114,7 +114,10 @@ class QpuTask(Task):
         state, header = self._states[qpu], self.header
         batch_key = derive_batch_key(header.stream_key, header.batch_index)
         events = [state.events.pop(first_shot) for first_shot in sorted(state.events)]
-        state.run = FrameRun(self._gang.get_program(qpu), batch_key, header.shot_count, events)
+        program, allocate = self._gang.get_program(qpu), self._transport.allocate_payload
+        state.run = FrameRun(
+            program, batch_key, header.shot_count, events, allocate_output=allocate
+        )
         for peer, sequence, payload in state.early_corrections:
             state.run.deliver(peer, sequence, payload)
         state.early_corrections.clear()
