@@ -22,4 +22,14 @@ The tester's circuit now gives 0.0102 in 200,000 shots.
 
 **Cost.** The detectors of such an export move up by two, so the engine's samples need two more columns. Other exports are unchanged.
 
-**Still open.** A model that is flattened but not decomposed keeps Stim's order. PyMatching and sinter decompose the models that they build. The case is an expected failure.
+**The limit.** A model that is flattened but not decomposed keeps Stim's order. That is not an error of the export: its distribution and Stim's model of it are exact,
+and the same reader gives 0.200 on the tester's circuit without any cut. PyMatching documents that it keeps the first edge's observables, and it also ignores the hyperedges of such a model,
+so no export with two-qubit noise can be right for that reader. Three more ways were worked out on paper:
+
+| Option | Why it fails |
+|---|---|
+| Enough extra observables that every real parallel edge has one, and a negligible edge without any | The merged edge then mispredicts the extra observables. |
+| A detector that is the observable plus a random bit | Every inner edge that flips the observable becomes a hyperedge. |
+| A flag qubit that is entangled across the unchanged channel | It flags 8 of 15 faults, and not only the unlikely one. |
+
+Only rewriting the noise channels remains, which would make the export differ from the circuit that was simulated. The case stays an expected failure and a known issue.

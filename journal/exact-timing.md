@@ -41,7 +41,8 @@ A kept qubit no longer has an infinite end in its pool. It shifts a static index
 The arbiter is the better policy, and costs hundreds of times more, because every shot has its own order of events. Sharing one of its timelines among
 many shots would hide rare late pairs. So the order stays static.
 
-In the 1,270 random circuits no qubit now waits over twice as long as under the arbiter, plus one pair's time. The worst ratio was 1.21.
+In 8 of the 1,270 random circuits a qubit waits over twice as long as under the arbiter, plus one pair's time, by up to 18.7 times. All 8 vanish if preparations
+that hold remote gates are not postponed. With an earlier version of the timers there were none, and the worst ratio was 1.21.
 
 ## What it costs
 
@@ -65,6 +66,8 @@ need a tick of 10 us, and a pair can take 460 ms. That no longer fits 16 bits, s
 
 Not built: requests that start on a grid of 100 us could keep their pools in 16 bits, for an estimated 125 us. Rounding every join to 100 us would lengthen a local round by 2%.
 Evaluating only the waits of candidate errors would make the shared part cheaper and each configuration's own part dearer.
+
+A sweep of 12 reference configurations at fidelity 0.95, which share no timeline, took 104.1, 102.0 and 101.6 s on 32 idle cores, alternating with 96.8, 85.8 and 86.0 s for release 0.4.
 
 Compilation samples three to six more groups of 64 shots, to compare orders and timers.
 

@@ -27,7 +27,7 @@ On 16 smaller workloads no variant won everywhere. Against release 0.4, the tota
 On a grid they had 1.06 and 1.15. So both run, with 0.75 of the lag, and 64 sampled shots choose. The result is between 0.95 and 1.07 times the waits of release 0.4, the worst being purified links.
 
 Circuit order as a third candidate was tried twice. A guard on each qubit's total wait rejected it on the reference circuit, where about 90 ancillas wait over twice as long.
-A guard on each single wait let 8 of 1,270 random circuits starve, by up to 19 times, because fresh qubits' waits are measured before they get their timers. It was dropped.
+A guard on each single wait let 8 of 1,270 random circuits starve, by up to 19 times, and it was dropped. That was probably the wrong cause: the final version without it has the same count and ratio, from its timers.
 
 ## Deadlock
 
