@@ -1,5 +1,7 @@
 # Frame programs as bit-level dataflow
 
+This entry describes engine versions 1 to 7. [frame-parts.md](frame-parts.md) continues it.
+
 ## Problem
 
 Merging each CX layer per directed QPU pair leaves about 61,000 messages a reference batch on 64 QPUs.

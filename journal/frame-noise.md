@@ -1,5 +1,7 @@
 # Sampling and applying noise on QPU nodes
 
+This entry describes engine versions 2 to 7. [frame-parts.md](frame-parts.md) continues it.
+
 ## Problem
 
 Fresh pair errors moved from the link nodes to the QPU nodes, which raised the QPUs from 62-73 to

@@ -29,7 +29,7 @@ that is 5 ms of 3 s or more. Raw sockets stayed for what they allow:
 
 Agents use asyncio for their few control frames.
 
-Shared memory was not built. It would remove the system time below, about 15 us of a 190 us shot
+Shared memory was not built [at first](#shared-memory). It would remove the system time below, about 15 us of a 190 us shot
 without decoding and 2% of the main job, but gangs across machines need the socket path anyway, and
 `/dev/shm` is 64 MB in a default container. `vmsplice` was rejected because the sender could reuse a
 page that the receiver has not read.
@@ -82,3 +82,46 @@ These did not help, on 8 vCPUs of Zen 4 in alternating runs:
 | `SCHED_BATCH` with time slices of 20 ms | 236 | 234 |
 
 So the guess that nodes lose time by evicting each other's caches was wrong.
+
+## Shared memory
+
+The first section rejected shared memory at 2% of the main job. With faster links, sockets had become a quarter of the QPU nodes'
+time: the kernel zeroes a buffer, and the bytes are copied into it, out of it, and once more to their rows.
+
+A QPU node now computes its messages and records in an *arena*, a memory file of up to 256 MiB that `/dev/shm` does not limit. Its first
+frame to each peer carries the file's descriptor, and later frames carry offsets. The receiver clears a flag in the arena when its last view of a
+payload is gone, so a release costs no message. Small payloads, other machines, a full arena and a `ulimit -v` or `-f` use the socket as before.
+
+| Default reference plan on 52 QPU nodes, single runs on a loaded Ice Lake Xeon | Sockets | Arena |
+|---|---|---|
+| System time of QPU nodes, us a shot | 11.1 | 2.3 |
+| The same in the first six batches | 26.4 | 10.5 |
+| System time of decoder nodes | 2.7 | 1.6 |
+
+The second column also has the smaller workspace of [the frames in two parts](frame-parts.md), which affects the second row.
+
+| Decision | Rejected, and why |
+|---|---|
+| The receiver maps the arena | `sendfile` from it, with `SIOCOUTQ` to learn when a page is free, keeps one copy. |
+| One arena for each node | A file for each buffer needs thousands of descriptors and mappings in each decoder. |
+| A closed connection replaces the whole arena | Clearing its flags could overwrite records that a live receiver still decodes. |
+
+[frame-parts.md](frame-parts.md) also corrects the last guess of the previous section in part. Scheduling classes still change nothing, but
+batches that share their wake-ups do cost less.
+
+The figures above are from commit 07e0bb3. A review for the port to engine 8 changed four things:
+
+| Defect | Change |
+|---|---|
+| A cancelled attempt's queued references kept their flags, and pinned their regions until the node was idle. | Discarding a frame clears its flag. |
+| A page that the system refused would raise SIGBUS, and a failure to create an arena would end the node. | Pages are allocated first. Either failure selects the sockets. |
+| Arenas escape the limit on a batch's private memory, but add to the resident size by which a killed node is blamed. | A host's arenas share an eighth of its memory limit. |
+| An idle node kept its connections to a paused peer. | It closes them, as before. |
+
+The arena alone, in the [pool of the port](frame-parts.md#the-port-to-engine-8), alternating on a busy machine. The digests were equal.
+
+| CPU us a shot | Sockets | Arena |
+|---|---|---|
+| QPU nodes | 26.1, 22.8, 25.1 | 20.7, 18.2, 23.3 |
+| Their system time | 8.2, 5.4, 6.9 | 1.4, 1.1, 1.7 |
+| Decoder nodes, without a decoder | 5.4, 4.9, 6.1 | 3.6, 2.8, 4.4 |

@@ -6,6 +6,7 @@ import stim
 
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.compiler.lowering.link_sites import lower_link_program
+from qpunet.engine.frame_format import EVENT_SITE_SHIFT, MAX_BLOCK_SITES
 from qpunet.engine.links import LinkMember, LinkProgram, LinkRun
 from qpunet.engine.streams import TILE_SHOTS
 from qpunet.engine.timeline_format import INPUT, WIDE_INPUT
@@ -97,12 +98,14 @@ def test_occupancy_and_stall_time_of_one_deterministic_pair():
 
 def count_sparse_events(buffer, packed_count, sparse_count):
     """Return the number of events of each sparse site in a QPU's buffer."""
-    counts, position = 0, 0
+    counts, position = np.zeros(sparse_count, int), 0
     while position < len(buffer):
         position += packed_count * TILE_SHOTS // 4
-        offsets = np.ndarray(sparse_count + 1, np.int32, buffer, position)
-        position += 8 * (sparse_count // 2 + 1 + (offsets[-1] + 3) // 4)
-        counts += np.diff(offsets)
+        offsets = np.ndarray(-(-sparse_count // MAX_BLOCK_SITES) + 1, np.int64, buffer, position)
+        events = np.ndarray(offsets[-1], np.uint32, buffer, position + offsets.nbytes)
+        position += offsets.nbytes + 8 * -(-offsets[-1] // 2)
+        for index, block in enumerate(np.split(events, offsets[1:-1])):
+            np.add.at(counts, index * MAX_BLOCK_SITES + (block[:-1] >> EVENT_SITE_SHIFT), 1)
     return counts
 
 

@@ -8,12 +8,15 @@ from qpunet.engine.streams import (
     derive_batch_key,
     derive_key,
     draw_bits,
+    draw_line,
     fill_exponentials,
+    seed_generator,
+    store_generator,
     to_exponential,
     to_uniform,
 )
 from qpunet.kernels.jit import leaf_kernel
-from qpunet.kernels.simd import VECTOR_LANES, get_lane_indices, load, store
+from qpunet.kernels.simd import LINE_LANES, VECTOR_LANES, get_lane_indices, load, store
 
 
 @leaf_kernel
@@ -85,6 +88,25 @@ def test_batch_keys_are_distinct_and_fit_int64():
     keys = {derive_batch_key(stream_key, batch) for stream_key in range(50) for batch in range(50)}
     assert len(keys) == 2500
     assert max(keys) < 1 << 63
+
+
+@leaf_kernel
+def fill_lines(initial_state, lines):
+    generator = seed_generator(np.uint64(7), 3)
+    store_generator(initial_state, 0, generator)
+    for start in range(0, lines.size, LINE_LANES):
+        bits, generator = draw_line(generator)
+        store(lines, start, bits)
+
+
+def test_each_lane_of_a_generator_equals_numpys_sfc64():
+    state, lines = np.empty((4, LINE_LANES), np.uint64), np.empty((100, LINE_LANES), np.uint64)
+    fill_lines(state, lines)
+    assert len(np.unique(state)) == state.size
+    for lane in range(LINE_LANES):
+        reference = np.random.SFC64()
+        reference.state = reference.state | {"state": {"state": state[:, lane].copy()}}
+        assert np.array_equal(lines[:, lane], reference.random_raw(len(lines)))
 
 
 def test_block_of_exponentials_follows_xoshiro128_plus():

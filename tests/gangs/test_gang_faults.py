@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -387,3 +388,36 @@ def test_idle_time_before_a_probe_is_not_busy_time(tmp_path):
 
     first, second = asyncio.run(run())
     assert second.busy_ns - first.busy_ns < 1e9 + second.queued_ns - first.queued_ns
+
+
+def list_mapped_arenas(pid):
+    """Return the inodes of the arenas that process `pid` maps."""
+    lines = Path(f"/proc/{pid}/maps").read_text().splitlines()
+    return {line.split()[4] for line in lines if "memfd:arena" in line}
+
+
+@pytest.mark.parametrize("role", ["qpu", "decoder"])
+def test_a_node_killed_with_shared_payloads_changes_no_result_and_leaks_no_arena(tmp_path, role):
+    program = build_program(tmp_path / "program", distance=5, rounds=10, batch_size=1 << 16)
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 1)) as pool:
+            results = [await pool.run_batch(program, 0, 1 << 16)]
+            assert len(list_mapped_arenas(list_pids(pool, "decoder")[0])) == 4
+            pid = list_pids(pool, role)[0]
+            old_arenas = list_mapped_arenas(pid)
+            assert len(old_arenas) > 1
+            batches = asyncio.gather(*(pool.run_batch(program, 0, 1 << 16) for _ in range(4)))
+            await asyncio.sleep(0.02)
+            os.kill(pid, signal.SIGKILL)
+            results += await batches
+            await wait_until(
+                lambda: len(set(list_pids(pool, role)) - {pid}) == (4 if role == "qpu" else 1)
+            )
+            results.append(await pool.run_batch(program, 0, 1 << 16))
+            pids = list_pids(pool, "qpu") + list_pids(pool, "decoder")
+            await wait_until(lambda: not old_arenas & set().union(*map(list_mapped_arenas, pids)))
+            return results
+
+    expected = compute_expected_result(program, 0, 1 << 16)
+    assert [remove_costs(result) for result in asyncio.run(run())] == [expected] * 6

@@ -15,9 +15,9 @@ from qpunet.arrays import Array, Row
 from qpunet.circuit.model import PAULI_X, PAULI_Z
 from qpunet.engine import error_samplers as rows
 from qpunet.engine.fault_format import IDLE_SITE, SEGMENT
+from qpunet.engine.frame_format import EVENT_SITE_SHIFT, OUTCOME_BITS
 from qpunet.engine.streams import (
     IDLE_STREAMS,
-    TILE_BITS,
     TILE_SHOTS,
     compute_decay,
     derive_key,
@@ -150,9 +150,9 @@ def accept_candidates(sampler: Row, draw_count: int) -> None:
         drawn = values[rows.INTENSITIES + position] * decay.error_rate
         flip_limit = decay.relaxation * np.float32(0.25)
         pauli = PAULI_X * (drawn < flip_limit + flip_limit) | PAULI_Z * (drawn >= flip_limit)
-        event = sites[position].site << 16 | pauli << TILE_BITS
+        event = sites[position].site << EVENT_SITE_SHIFT | pauli
         events[min(event_count, sampler.event_capacity)] = (
-            event | sampler.shot_in_tile + shots[position]
+            event | sampler.shot_in_tile + shots[position] << OUTCOME_BITS
         )
         accepted, event_count = accepted & accepted - 1, event_count + 1
     sampler.event_count = event_count

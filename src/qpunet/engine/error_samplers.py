@@ -8,12 +8,15 @@ import numpy as np
 
 from qpunet.arrays import Array, Row
 from qpunet.engine.fault_format import LinkFaults
+from qpunet.engine.frame_format import EVENT_SITE_SHIFT, MAX_BLOCK_SITES
 from qpunet.engine.streams import TILE_WORDS
 from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.intrinsics import to_pointer
 from qpunet.kernels.jit import kernel, leaf_kernel
-from qpunet.kernels.simd import allocate_aligned
+from qpunet.kernels.simd import allocate_aligned, prefetch
+
+_PREFETCH_DISTANCE = 24
 
 SAMPLER = np.dtype(
     [(name, "i8") for name in LinkFaults._fields]
@@ -29,7 +32,8 @@ SAMPLER = np.dtype(
 `masks`, `site_offsets` and `site_events` point at the current tile, and `shot_in_tile` starts the
 current lane group. `masks` has the X and the Z bits of each packed site, lane group by lane group.
 `events` is the tile's sparse errors so far, each an int64:
-`site << 16 | pauli << TILE_BITS | shot`. Those beyond `event_capacity` are counted and dropped."""
+an event of `frame_format` with the site's full number. Those beyond `event_capacity` are counted
+and dropped."""
 
 BUDGETS, EXPOSURES, AGEING_SUMS, MAX_INFIDELITIES = range(0, 4 * LANE_COUNT, LANE_COUNT)
 """Offsets of the float32 rows of `lanes`, which have an element for each shot of a lane group."""
@@ -62,7 +66,7 @@ class ErrorSampler:
             "events": np.empty(event_capacity + 1, np.int64),
             "masks": np.zeros((tile_count, TILE_WORDS, 2 * site_counts[0]), np.uint64),
             "site_offsets": np.zeros((tile_count, site_counts[1] + 2), np.int32),
-            "site_events": np.empty((tile_count, event_capacity), np.uint16),
+            "site_events": np.empty((tile_count, event_capacity), np.uint32),
         }
         row = self.initial_row = np.zeros(1, SAMPLER)
         for name, array in self._arrays.items():
@@ -87,21 +91,25 @@ def finish_tile(sampler: Row) -> bool:
         to_pointer(sampler.events, np.int64),
         to_pointer(sampler.site_offsets, np.int32),
     )
-    site_events, event_count = to_pointer(sampler.site_events, np.uint16), sampler.event_count
+    site_events, event_count = to_pointer(sampler.site_events, np.uint32), sampler.event_count
     for index in range(event_count):
-        offsets[(events[index] >> 16) + 2] += 1
+        offsets[(events[index] >> EVENT_SITE_SHIFT) + 2] += 1
     total = 0
     for index in range(2, sampler.sparse_site_count + 2):
         total += offsets[index]
         offsets[index] = total
     for index in range(event_count):
-        row = (events[index] >> 16) + 1
+        distant = events[min(index + 2 * _PREFETCH_DISTANCE, event_count - 1)] >> EVENT_SITE_SHIFT
+        upcoming = events[min(index + _PREFETCH_DISTANCE, event_count - 1)] >> EVENT_SITE_SHIFT
+        prefetch(offsets, distant + 1)
+        prefetch(site_events, offsets[upcoming + 1])
+        row = (events[index] >> EVENT_SITE_SHIFT) + 1
         position = offsets[row]
         site_events[position], offsets[row] = events[index], position + 1
     sampler.event_count = 0
     sampler.masks += 8 * sampler.packed_site_count * 2 * TILE_WORDS
     sampler.site_offsets += 4 * (sampler.sparse_site_count + 2)
-    sampler.site_events += 2 * sampler.event_capacity
+    sampler.site_events += 4 * sampler.event_capacity
     return True
 
 
@@ -113,26 +121,30 @@ def _serialize_tiles(
     packed: tuple[int, int],
     sparse: tuple[int, int],
 ) -> Array:
-    mask_words, offset_count = (packed[1] - packed[0]) * 2 * TILE_WORDS, sparse[1] - sparse[0] + 1
-    offset_words, word_count = (offset_count + 1) // 2, 0
+    mask_words = (packed[1] - packed[0]) * 2 * TILE_WORDS
+    block_count, word_count = -((sparse[0] - sparse[1]) // MAX_BLOCK_SITES), 0
     for offsets in site_offsets:
-        word_count += mask_words + offset_words + (offsets[sparse[1]] - offsets[sparse[0]] + 3) // 4
-    buffer, position = np.zeros(word_count, np.uint64), 0
+        event_count = offsets[sparse[1]] - offsets[sparse[0]] + block_count
+        word_count += mask_words + block_count + 1 + (event_count + 1) // 2
+    buffer, position = np.empty(word_count, np.uint64), 0
     for tile, offsets in enumerate(site_offsets):
-        for word in range(TILE_WORDS):
+        for word in range(TILE_WORDS if mask_words else 0):
             for row, bits in enumerate(masks[tile, word, 2 * packed[0] : 2 * packed[1]]):
                 buffer[np.uint64(position + row * TILE_WORDS + word)] = bits
         position += mask_words
-        start, stop, target = (
-            offsets[sparse[0]],
-            offsets[sparse[1]],
-            buffer[position:].view(np.int32),
-        )
-        for index, offset in enumerate(offsets[sparse[0] : sparse[1] + 1]):
-            target[index] = offset - start
-        position += offset_words
-        events = buffer[position:].view(np.uint16)
-        for index, event in enumerate(site_events[tile, start:stop]):
-            events[index] = event
-        position += (stop - start + 3) // 4
+        events, count = buffer[position + block_count + 1 :].view(np.uint32), 0
+        for block, site in enumerate(range(sparse[0], sparse[1], MAX_BLOCK_SITES)):
+            buffer[position + block] = count
+            source = site_events[
+                tile, offsets[site] : offsets[min(site + MAX_BLOCK_SITES, sparse[1])]
+            ]
+            target = events[count:]
+            for index in range(len(source)):  # The site is right modulo 2**16.
+                target[index] = source[index] - (site << EVENT_SITE_SHIFT)
+            target[len(source)] = MAX_BLOCK_SITES << EVENT_SITE_SHIFT
+            count += len(source) + 1
+        buffer[position + block_count] = count
+        if count % 2:
+            events[count] = 0
+        position += block_count + 1 + (count + 1) // 2
     return buffer.view(np.uint8)

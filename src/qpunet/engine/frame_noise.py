@@ -1,154 +1,126 @@
-"""Kernels that list the noise events of one QPU in one batch.
-
-In tile t, site s has the events `events[t, offsets[t, s]:offsets[t, s + 1]]`. Each is a uint16,
-`outcome << TILE_BITS | shot in tile`. At least `SHORT_LANES` unused elements follow a tile's last.
-"""
+"""Kernels that draw the noise events (`frame_format`) of one QPU in one tile, and apply them."""
 
 from typing import Any
 
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.engine.frame_format import MAX_BLOCK_SITES, OUTCOME_COUNT, THRESHOLD_SCALE
-from qpunet.engine.frame_kernels import copy_row
+from qpunet.engine.frame_format import (
+    EVENT_SITE_SHIFT,
+    FLIP_BIT_MASK,
+    FLIP_ROW_SHIFT,
+    MAX_BLOCK_SITES,
+    OUTCOME_BITS,
+    OUTCOME_COUNT,
+    THRESHOLD_SCALE,
+)
 from qpunet.engine.streams import (
     NOISE_STREAMS,
-    TILE_BITS,
     TILE_SHOTS,
-    TILE_WORDS,
     derive_key,
-    draw_vector,
+    draw_line,
+    seed_generator,
     to_exponential,
 )
-from qpunet.kernels.jit import inline_kernel, kernel, leaf_kernel
+from qpunet.kernels.hints import keep_loops_rolled
+from qpunet.kernels.intrinsics import to_pointer
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, leaf_kernel
 from qpunet.kernels.simd import (
     SHORT_LANES,
-    broadcast_short,
+    accumulate_lanes,
     convert,
-    get_short_lane_indices,
+    get_lane,
+    reinterpret,
     select,
     store,
-    sum_lanes,
 )
 
 _MAX_BLOCK_TRIALS = MAX_BLOCK_SITES * TILE_SHOTS
-_MAX_BLOCK_DRAWS = _MAX_BLOCK_TRIALS + SHORT_LANES
+_SELECTOR_MASK = FLIP_BIT_MASK | OUTCOME_COUNT - 1
+_FLIPPED_BITS = np.array(
+    [outcome.bit_count() % 2 << bit for bit in range(8) for outcome in range(OUTCOME_COUNT)],
+    np.uint8,
+)
+"""By the low bits of `event & flip`: the bits to invert in the byte that holds the event's shot."""
 
 
-@kernel
-def read_link_tiles(
-    buffer: Array,
-    site_counts: tuple[int, int],
-    tile: int,
-    ports: Array,
-    offsets: Array,
-    events: Array,
-) -> int:
-    """Copy the tiles in a buffer of `engine.links`, which start at `tile`.
+@inline_int64_kernel
+def _apply_flips(cursor: int, site_count: int, flips: int, width: int, rows: int) -> int:
+    while True:
+        event = np.int64(to_pointer(cursor, np.uint32)[0])
+        if event >= site_count << EVENT_SITE_SHIFT:
+            return cursor
+        site_flips = to_pointer(flips + 4 * width * (event >> EVENT_SITE_SHIFT), np.uint32)
+        column = to_pointer(rows + ((event >> OUTCOME_BITS & TILE_SHOTS - 1) >> 3), np.uint8)
+        for index in range(width):
+            flip = np.int64(site_flips[index])
+            selector = np.uint64(event & _SELECTOR_MASK & flip)
+            column[flip & -1 << FLIP_ROW_SHIFT] ^= _FLIPPED_BITS[selector]
+        cursor += 4
 
-    Packed sites go to the first rows of `ports`, and sparse sites become the first sites.
 
-    Returns:
-        The tile after the last one, or -1 if the rows of `events` are too short.
+@inline_int64_kernel
+def apply_events(cursor: int, site_count: int, flips: int, width: int, rows: int) -> int:
+    """Apply a block's events before site `site_count`, and return the address of the next one.
+
+    `cursor`, `flips` and `rows` are the addresses of the first event, the block's `width` flips for
+    each site, and the workspace. The usual widths have their own unrolled loops.
     """
-    (packed_count, sparse_count), words, position = site_counts, buffer.view(np.uint64), 0
-    while position < len(words):
-        masks = words[position:]
-        link_offsets = masks[2 * packed_count * TILE_WORDS :].view(np.int32)
-        position += 2 * packed_count * TILE_WORDS + sparse_count // 2 + 1
-        link_events = words[position:].view(np.uint16)
-        if (
-            tile == len(offsets)
-            or position > len(words)
-            or link_offsets[sparse_count] > len(link_events)
-        ):
-            raise ValueError("the size of link_events does not match the program and shot_count")
-        event_count = link_offsets[sparse_count]
-        if event_count + SHORT_LANES > events.shape[1]:
-            return -1
-        for row in range(2 * packed_count):
-            copy_row(ports, row * ports.shape[1] + tile * TILE_WORDS, masks, row * TILE_WORDS)
-        for site in range(sparse_count + 1):
-            offsets[tile, site] = link_offsets[site]
-        for index in range(event_count):
-            events[tile, index] = link_events[index]
-        position += (event_count + 3) // 4
-        tile += 1
-    return tile
+    if width == 1:
+        return _apply_flips(cursor, site_count, flips, 1, rows)
+    if width == 2:
+        return _apply_flips(cursor, site_count, flips, 2, rows)
+    if width == 3:
+        return _apply_flips(cursor, site_count, flips, 3, rows)
+    if width == 4:
+        return _apply_flips(cursor, site_count, flips, 4, rows)
+    return _apply_flips(cursor, site_count, flips, width, rows)
 
 
 @inline_kernel
-def _draw_gaps(
-    key: Any, tile: int, trial_count: int, channel: tuple[float, Array], draws: Array
+def _draw_block(
+    generator: Any, trial_count: int, channel: tuple[float, Array], events: Array, count: int
 ) -> int:
-    """Draw geometric gaps that pass `trial_count`, and their outcomes. Returns their number."""
-    (scale, thresholds), count, total = channel, 0, 0
-    while total <= trial_count:
-        bits = draw_vector(key, tile * _MAX_BLOCK_DRAWS + count, get_short_lane_indices(np.uint64))
-        gaps = convert(min(to_exponential(bits >> 32) * scale, _MAX_BLOCK_TRIALS), np.int32) + 1
-        choices = convert(bits, np.int32) & (THRESHOLD_SCALE - 1)
-        outcomes = broadcast_short(np.int32(0))
-        for outcome in range(OUTCOME_COUNT - 1):
-            outcomes = select(choices >= thresholds[outcome], outcomes + 1, outcomes)
-        store(draws, count, gaps)
-        store(draws, _MAX_BLOCK_DRAWS + count, outcomes * TILE_SHOTS)
-        total += sum_lanes(gaps)
+    """Append a block's events to the first `count`. Returns the new count, or -1 on overflow."""
+    (scale, thresholds), last_trial, last_outcome = channel, -1, 0
+    while last_outcome < OUTCOME_COUNT - 1 and thresholds[last_outcome] < THRESHOLD_SCALE:
+        last_outcome += 1
+    while last_trial < trial_count:
+        if count + SHORT_LANES > len(events):
+            return -1
+        bits, generator = draw_line(generator)
+        gaps = min(to_exponential(reinterpret(bits, np.int32)) * scale, _MAX_BLOCK_TRIALS)
+        trials = accumulate_lanes(convert(gaps, np.int32) + 1) + last_trial
+        last_trial = get_lane(trials, SHORT_LANES - 1)
+        bits, generator = draw_line(generator)
+        choices = reinterpret(bits, np.int32) & THRESHOLD_SCALE - 1
+        drawn = (min(trials, _MAX_BLOCK_TRIALS) << OUTCOME_BITS) + last_outcome
+        for outcome in range(last_outcome):
+            drawn = select(choices < thresholds[outcome], drawn - 1, drawn)
+        store(events, count, drawn)
         count += SHORT_LANES
     return count
 
 
 @leaf_kernel
-def _sample_tile(
-    noise: tuple[Array, Array, Array],
-    batch_key: int,
-    tile: int,
-    output: tuple[Array, Array],
-    draws: Array,
+def draw_events(
+    noise: tuple[Array, Array, Array], batch_key: int, tile: int, events: Array, cursors: Array
 ) -> bool:
-    (blocks, scales, thresholds), (offsets, events) = noise, output
-    first_site, count = 0, np.int64(offsets[0])
-    for block in blocks:
-        key = derive_key(batch_key, NOISE_STREAMS + block.stream)
-        trial_count = block.site_count * TILE_SHOTS
-        channel = (scales[block.channel], thresholds[block.channel])
-        if count + _draw_gaps(key, tile, trial_count, channel, draws) + SHORT_LANES > len(events):
-            return False
-        stops = offsets[first_site + 1 : first_site + 1 + block.site_count]
-        for site in range(len(stops)):
-            stops[site] = 0
-        trial, start = draws[0, 0] - 1, count
-        while trial < trial_count:
-            events[np.uint64(count)] = draws[1, np.uint64(count - start)] | trial & TILE_SHOTS - 1
-            count += 1
-            stops[np.uint64(trial >> TILE_BITS)] = count
-            trial += draws[0, np.uint64(count - start)]
-        for site in range(len(stops)):
-            start = stops[site] = max(start, stops[site])
-        first_site += block.site_count
-    return True
-
-
-@kernel
-def sample_local_noise(
-    noise: tuple[Array, Array, Array],
-    batch_key: int,
-    first_tile: int,
-    first_site: int,
-    offsets: Array,
-    events: Array,
-) -> bool:
-    """Append the sites from `first_site` on. Returns False if the rows of `events` are too short.
+    """Fill int32 `events`, and `cursors` with each block's address. False if `events` is too short.
 
     A block is one sequence of trials, site by site and shot by shot, in which the sampler skips
     from one occurrence to the next.
 
     Args:
         noise: the program's `blocks`, `scales` and `thresholds`.
-        first_tile: the index in the batch of the first tile of `offsets`.
     """
-    draws = np.empty((2, _MAX_BLOCK_DRAWS), np.int32)
-    for tile in range(len(offsets)):
-        output = (offsets[tile][first_site:], events[tile])
-        if not _sample_tile(noise, batch_key, first_tile + tile, output, draws):
+    keep_loops_rolled()
+    (blocks, scales, thresholds), count = noise, 0
+    for index, block in enumerate(blocks):
+        cursors[index] = np.int64(events.ctypes.data) + 4 * count
+        generator = seed_generator(derive_key(batch_key, NOISE_STREAMS + block.stream), tile)
+        channel = (scales[block.channel], thresholds[block.channel])
+        count = _draw_block(generator, block.site_count * TILE_SHOTS, channel, events, count)
+        if count < 0:
             return False
     return True

@@ -3,8 +3,9 @@
 The buffer for one QPU holds, for each tile in turn and with each part padded to 8 bytes:
 
 - its packed sites: uint64, shape (site_count, 2, TILE_WORDS), the X bits and the Z bits;
-- where each sparse site's events start: int32, shape (site_count + 1,), from 0;
-- the events: uint16, `pauli << TILE_BITS | shot in tile`. An event that occurs twice cancels.
+- where the events of each block of `MAX_BLOCK_SITES` sparse sites start: int64, shape
+  (block_count + 1,), from 0;
+- the events, as `frame_format` describes them. An event that occurs twice cancels.
 """
 
 import itertools

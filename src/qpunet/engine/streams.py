@@ -14,6 +14,7 @@ from qpunet.arrays import Array
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.kernels.simd import (
+    LINE_LANES,
     SHORT_LANES,
     VECTOR_LANES,
     Vector,
@@ -21,6 +22,8 @@ from qpunet.kernels.simd import (
     convert,
     get_half_lane_indices,
     get_lane,
+    get_line_lane_indices,
+    load_line,
     load_short,
     multiply_add,
     reinterpret,
@@ -35,6 +38,11 @@ TILE_WORDS = TILE_SHOTS // 64
 
 # Disjoint ranges of stream numbers under one batch key.
 FRAME_STREAMS, NOISE_STREAMS, PAIR_STREAMS, IDLE_STREAMS = (index << 56 for index in range(4))
+
+Generator = tuple[Vector, Vector, Vector, Vector]
+"""The state of `LINE_LANES` SFC64 generators. They need no multiplication, and so serve the long
+sequences of draws. A stream seeds them."""
+GENERATOR_WORDS = 4 * LINE_LANES
 
 _INCREMENT = np.uint64(0x9E3779B97F4A7C15)
 _FIRST_MULTIPLIER = np.uint64(0xBF58476D1CE4E5B9)
@@ -100,6 +108,45 @@ def draw_words(key: Any, index: int) -> Vector:
 def derive_key(key: Any, stream: int) -> Any:
     """Return the uint64 key of the numbered child stream of `key`."""
     return draw_bits(np.uint64(key), np.uint64(stream))
+
+
+@inline_kernel
+def seed_generator(key: Any, index: int) -> Generator:
+    """Return generator number `index` of the stream with `key`."""
+    lanes, start = get_line_lane_indices(np.uint64), index * GENERATOR_WORDS
+    return (
+        draw_vector(key, start, lanes),
+        draw_vector(key, start + LINE_LANES, lanes),
+        draw_vector(key, start + 2 * LINE_LANES, lanes),
+        lanes,
+    )
+
+
+@inline_kernel
+def draw_line(generator: Generator) -> tuple[Vector, Generator]:
+    """Return `LINE_LANES` random uint64, and the generator's next state."""
+    a, b, c, counter = generator
+    bits = a + b + counter
+    return bits, (b ^ b >> 11, c + (c << 3), (c << 24 | c >> 40) + bits, counter + 1)
+
+
+@inline_kernel
+def load_generator(states: Any, index: int) -> Generator:
+    """Return generator `index` of uint64 `states`, which has `GENERATOR_WORDS` for each."""
+    start = index * GENERATOR_WORDS
+    return (
+        load_line(states, start),
+        load_line(states, start + LINE_LANES),
+        load_line(states, start + 2 * LINE_LANES),
+        load_line(states, start + 3 * LINE_LANES),
+    )
+
+
+@inline_kernel
+def store_generator(states: Any, index: int, generator: Generator) -> None:
+    """The inverse of `load_generator`."""
+    for part in range(len(generator)):
+        store(states, index * GENERATOR_WORDS + part * LINE_LANES, generator[part])
 
 
 @inline_kernel

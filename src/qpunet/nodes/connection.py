@@ -1,5 +1,7 @@
 """Frames over one non-blocking stream socket."""
 
+import array
+import os
 import socket
 import ssl
 import struct
@@ -7,17 +9,26 @@ import time
 from collections import deque
 from collections.abc import Callable
 from itertools import islice
+from typing import Any
 
 import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.network.framing import FrameReader
+from qpunet.nodes.arena import Arena, PeerArena
 from qpunet.nodes.messages import FRAME_HEADER, FRAME_SIZE_FIELD, MAX_PAYLOAD_SIZE, Label
 
 _HEADER_SIZE = FRAME_HEADER.size
 _SEND_TIME = struct.Struct("<Q")
 _MAX_FRAMES_PER_SEND = 256
 _TLS_RECORD_SIZE = 16384
+
+MIN_SHARED_SIZE = 1 << 14
+"""A smaller payload costs less to copy than to share."""
+_IS_REFERENCE = 1 << 31
+"""Added to the kind of a frame whose payload is a reference into the sender's arena."""
+_ARENA_FRAME = FRAME_HEADER.pack(0, 0, 0, _IS_REFERENCE, 0, 0, 0)
+"""Carries the arena's file descriptor. Only a connection's first frame can."""
 
 FrameHandler = Callable[["Connection", int, Label, memoryview], None]
 """Takes the connection, attempt ID, label and payload. See `retain_payload` for its lifetime."""
@@ -27,7 +38,7 @@ def retain_payload(payload: memoryview) -> Array:
     """Return a received payload as an aligned uint8 array that outlives the frame handler.
 
     Small frames are views of a buffer that the next read overwrites, and are copied. Large frames
-    were received into their own array.
+    have their own array, which may be in the sender's arena.
     """
     return payload.obj if isinstance(payload.obj, np.ndarray) else np.array(payload)
 
@@ -38,6 +49,7 @@ class Connection:
     Attributes:
         first_send_ns: the peer's send time of the first frame of the last `read`, or 0.
         is_waiting_for_input: whether writing can only continue after a read.
+        arena: the sender's arena, if the peer maps it.
     """
 
     _has_buffered_input = False
@@ -49,6 +61,9 @@ class Connection:
         self.is_waiting_for_input = False
         self._frames: deque[tuple[int, bytearray, memoryview]] = deque()
         self._sent_size = 0  # Of the first frame in `_frames`.
+        self.arena: Arena | None = None
+        self._peer_arena: PeerArena | None = None
+        self._may_receive_arena = stream.family == socket.AF_UNIX
         self._reader = FrameReader(
             FRAME_HEADER,
             FRAME_SIZE_FIELD,
@@ -56,21 +71,37 @@ class Connection:
             lambda size: np.empty(size, np.uint8).data,
         )
 
-    def enqueue(self, attempt_id: int, label: Label, payload: memoryview) -> None:
-        """Queue a frame. `payload` is a view of bytes that do not change afterwards."""
+    def share_arena(self, arena: Arena) -> None:
+        """Before the first frame, let the peer map `arena`. Payloads in it are then not copied."""
+        socket.send_fds(self.socket, [_ARENA_FRAME], [arena.descriptor])
+        self.arena = arena
+
+    def enqueue(self, attempt_id: int, label: Label, payload: memoryview) -> int:
+        """Queue a frame, and return how many bytes of `payload` the socket has to copy.
+
+        `payload` is a view of bytes that do not change afterwards.
+        """
+        if (
+            len(payload) >= MIN_SHARED_SIZE
+            and self.arena is not None
+            and (reference := self.arena.create_reference(payload))
+        ):
+            label, payload = (label[0] + _IS_REFERENCE, *label[1:]), memoryview(reference)
         header = bytearray(FRAME_HEADER.pack(0, len(payload), attempt_id, *label))
         self._frames.append((attempt_id, header, payload))
+        return len(payload)
 
     def has_output(self, attempt_id: int) -> bool:
         return any(frame[0] == attempt_id for frame in self._frames)
 
     def discard_output(self, attempt_id: int) -> None:
         """Drop the queued frames of `attempt_id`, but for the first, which may be partly sent."""
-        self._frames = deque(
-            frame
-            for index, frame in enumerate(self._frames)
-            if index == 0 or frame[0] != attempt_id
-        )
+        frames, self._frames = self._frames, deque()
+        for index, frame in enumerate(frames):
+            if index == 0 or frame[0] != attempt_id:
+                self._frames.append(frame)
+            elif self.arena is not None and FRAME_HEADER.unpack(frame[1])[3] >= _IS_REFERENCE:
+                self.arena.cancel_reference(frame[2])
 
     def write(self) -> bool:
         """Send as much as the socket takes, and return whether the queue is empty."""
@@ -106,7 +137,7 @@ class Connection:
         size = self._receive_bytes(buffer)
         for header, payload in self._reader.split_frames(buffer[:size]):
             self.first_send_ns = self.first_send_ns or header[0]
-            handle_frame(self, header[2], header[3:], payload)
+            self._deliver_frame(header, payload, handle_frame)
         if partial_frame := self._reader.partial_frame:
             self.first_send_ns = self.first_send_ns or partial_frame[0][0]
         return size == len(buffer)
@@ -114,8 +145,19 @@ class Connection:
     def _read_payload(self, target: memoryview, handle_frame: FrameHandler) -> bool:
         if frame := self._reader.advance_payload(self._receive_bytes(target)):
             header, payload = frame
-            handle_frame(self, header[2], header[3:], payload)
+            self._deliver_frame(header, payload, handle_frame)
         return frame is not None
+
+    def _deliver_frame(
+        self, header: tuple[Any, ...], payload: memoryview, handle_frame: FrameHandler
+    ) -> None:
+        if header[3] < _IS_REFERENCE:
+            handle_frame(self, header[2], header[3:], payload)
+        elif payload:  # `_ARENA_FRAME` has none.
+            if self._peer_arena is None:
+                raise ConnectionError("a frame refers to an arena that this node has not received")
+            label = (header[3] - _IS_REFERENCE, *header[4:])
+            handle_frame(self, header[2], label, self._peer_arena.resolve_reference(payload).data)
 
     def _get_unsent_part(self) -> list[bytearray | memoryview]:
         _, header, payload = self._frames[0]
@@ -131,9 +173,25 @@ class Connection:
         return self.socket.sendmsg(buffers)
 
     def _receive_bytes(self, target: memoryview) -> int:
-        if size := self.socket.recv_into(target):
+        receive = self._receive_first_bytes if self._may_receive_arena else self.socket.recv_into
+        if size := receive(target):
             return size
         raise ConnectionResetError("the peer closed the connection")
+
+    def _receive_first_bytes(self, target: memoryview) -> int:
+        descriptors = array.array("i")
+        size, messages, _, _ = self.socket.recvmsg_into(
+            [target], socket.CMSG_LEN(descriptors.itemsize)
+        )
+        self._may_receive_arena = False
+        for _, _, data in messages:
+            descriptors.frombytes(data)
+        for descriptor in descriptors:
+            try:
+                self._peer_arena = PeerArena(descriptor)
+            finally:
+                os.close(descriptor)
+        return size
 
 
 class TlsConnection(Connection):

@@ -14,6 +14,7 @@ from qpunet.decoding import tally
 from qpunet.engine import frames, links
 from qpunet.logs import configure_logging
 from qpunet.nodes import process
+from qpunet.nodes.arena import choose_arena_bytes
 from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.nodes.messages import Crash
 from qpunet.nodes.node import Node, NodeIdentity
@@ -83,7 +84,20 @@ class _NodeGroup:
         os.nice(_NICENESS)
         process.raise_oom_score()
         reservations = ReservationTable(self._directory, self._settings.memory_limit_bytes)
-        Node(slot.identity, self._directory, self._tls, slot.crash, slot.marker, reservations).run()
+        arena_bytes = 0
+        if slot.identity.role == "qpu":
+            arena_bytes = choose_arena_bytes(
+                reservations.limit_bytes, self._settings.node_counts["qpu"]
+            )
+        Node(
+            slot.identity,
+            self._directory,
+            self._tls,
+            slot.crash,
+            slot.marker,
+            reservations,
+            arena_bytes,
+        ).run()
 
     async def _fork_node(self, slot: _Slot, reaper: ChildReaper) -> None:
         slot.marker.clear()

@@ -69,6 +69,7 @@ class Node:
 
     Args:
         crash: the end of the process that this one replaces.
+        arena_bytes: the size of its shared memory for payloads, or 0.
     """
 
     def __init__(
@@ -79,8 +80,9 @@ class Node:
         crash: Crash | None,
         marker: TaskMarker,
         reservations: ReservationTable,
+        arena_bytes: int,
     ) -> None:
-        transport = Transport(directory, tls, self._handle_frame, self._handle_close)
+        transport = Transport(directory, tls, self._handle_frame, self._handle_close, arena_bytes)
         self._transport = transport
         self._address = NodeAddress(
             identity.id,

@@ -81,7 +81,7 @@ class QpuTask(Task):
                     self._has_ready_qpu, self.needs_admission = True, self._is_large(qpu)
                 self._runnable_qpus[qpu] = None
         else:
-            self._deliver_correction(*label[1:], payload)
+            self._deliver_correction(*label[1:], retain_payload(payload))
 
     def run_step(self) -> None:
         qpu = next(iter(self._runnable_qpus))
@@ -89,7 +89,7 @@ class QpuTask(Task):
         run = self._states[qpu].run or self._start_run(qpu)
         for peer, sequence, payload in run.advance():
             if peer in self._states:
-                self._deliver_correction(peer, qpu, sequence, payload.data)
+                self._deliver_correction(peer, qpu, sequence, payload)
             else:
                 label = (CORRECTION_FRAME, peer, qpu, sequence)
                 self._send(self._gang.peer_nodes[peer], label, payload, "correction")
@@ -101,10 +101,10 @@ class QpuTask(Task):
         run_bytes = program.row_count * self.header.shot_count // 8
         return run_bytes >= _MIN_ADMISSION_BYTES_PER_PHASE * len(program.phase_stops)
 
-    def _deliver_correction(self, qpu: int, peer: int, sequence: int, payload: memoryview) -> None:
+    def _deliver_correction(self, qpu: int, peer: int, sequence: int, payload: Array) -> None:
         state = self._states[qpu]
         if state.run is None:
-            state.early_corrections.append((peer, sequence, retain_payload(payload)))
+            state.early_corrections.append((peer, sequence, payload))
         else:
             state.run.deliver(peer, sequence, payload)
             if state.run.can_advance:
@@ -114,9 +114,12 @@ class QpuTask(Task):
         state, header = self._states[qpu], self.header
         batch_key = derive_batch_key(header.stream_key, header.batch_index)
         events = [state.events.pop(first_shot) for first_shot in sorted(state.events)]
-        state.run = FrameRun(self._gang.get_program(qpu), batch_key, header.shot_count, events)
+        program, allocate = self._gang.get_program(qpu), self._transport.allocate_payload
+        state.run = FrameRun(
+            program, batch_key, header.shot_count, events, allocate_output=allocate
+        )
         for peer, sequence, payload in state.early_corrections:
-            state.run.deliver(peer, sequence, payload.data)
+            state.run.deliver(peer, sequence, payload)
         state.early_corrections.clear()
         return state.run
 

@@ -4,6 +4,7 @@ A node always reads what arrives and never waits for a socket to take its output
 full buffers can form. Queues are bounded because coordinators bound the batches in flight.
 """
 
+import contextlib
 import logging
 import resource
 import select
@@ -15,7 +16,9 @@ from pathlib import Path
 
 import msgspec
 
-from qpunet.nodes.connection import Connection, FrameHandler, TlsConnection
+from qpunet.arrays import Array
+from qpunet.nodes.arena import Arena
+from qpunet.nodes.connection import MIN_SHARED_SIZE, Connection, FrameHandler, TlsConnection
 from qpunet.nodes.messages import Label, NodeAddress, TlsFiles
 from qpunet.nodes.sockets import SocketDirectory, configure_tcp_socket, create_tls_context
 from qpunet.resource_limits import HANDSHAKE_FILE_FRACTION, get_limit
@@ -60,6 +63,7 @@ class Transport:
         tls: TlsEndpoint | None,
         handle_frame: FrameHandler,
         handle_close: Callable[[Connection], None],
+        arena_bytes: int = 0,
     ) -> None:
         self._directory = directory
         self._tls = tls
@@ -73,7 +77,10 @@ class Transport:
         self._unflushed: dict[Connection, None] = {}
         self._unflushed_size = 0
         self._blocked: set[Connection] = set()
+        self._closing: set[Connection] = set()
         self._newest_accepted: dict[Connection, TlsConnection] = {}
+        self._arena_bytes = arena_bytes
+        self._arena = self._create_arena()
         self.machine = directory.get_machine_id()
         listener, self.socket_name = directory.create_listener()
         self._add_listener(listener)
@@ -83,6 +90,10 @@ class Transport:
             listener = socket.create_server(address, family=family, backlog=socket.SOMAXCONN)
             self._add_listener(listener)
             self.tcp_address = listener.getsockname()[:2]
+
+    def allocate_payload(self, size: int) -> Array | None:
+        """Return `size` bytes that `send` need not copy for nodes of this machine, if possible."""
+        return self._arena.allocate(size) if self._arena and size >= MIN_SHARED_SIZE else None
 
     def send(self, node: NodeAddress, attempt_id: int, label: Label, payload: memoryview) -> None:
         """Queue a frame for `node`. Small frames wait for `flush`, and share one call per peer."""
@@ -94,7 +105,6 @@ class Transport:
                 _logger.debug("cannot connect to node %s: %s", node.id, error)
                 return
         self.reply(connection, attempt_id, label, payload)
-        self._unflushed_size += len(payload)
         if self._unflushed_size >= _MAX_UNFLUSHED_SIZE:
             self.flush()
 
@@ -104,16 +114,15 @@ class Transport:
         """Queue a frame on `connection`, unless it has been closed."""
         if connection.socket.fileno() < 0:
             return
-        connection.enqueue(attempt_id, label, payload)
+        self._unflushed_size += connection.enqueue(attempt_id, label, payload)
         if connection not in self._blocked:
             self._unflushed[connection] = None
 
     def flush(self) -> None:
         """Write the queued frames. What a socket does not take leaves during later polls."""
-        connections, self._unflushed = self._unflushed, {}
         self._unflushed_size = 0
-        for connection in connections:
-            self._write(connection)
+        while self._unflushed:
+            self._write(self._unflushed.popitem()[0])
 
     def has_output(self, attempt_id: int) -> bool:
         """Return whether the last `flush` left frames of `attempt_id` in this process."""
@@ -144,18 +153,44 @@ class Transport:
         self._epoll.unregister(connection.socket)
         connection.socket.close()
         self._blocked.discard(connection)
+        self._closing.discard(connection)
         self._newest_accepted.pop(connection, None)
         self._unflushed.pop(connection, None)
-        self._outgoing = {
-            name: other for name, other in self._outgoing.items() if other is not connection
-        }
+        if connection in self._outgoing.values():
+            self._outgoing = {
+                name: other for name, other in self._outgoing.items() if other is not connection
+            }
+            if connection.arena is not None:  # Its peer may never release its payloads.
+                self._replace_arena()
         self._handle_close(connection)
 
     def close_outgoing(self) -> None:
-        """Close the connections that this node opened."""
+        """Close the connections that this node opened, and start an empty arena."""
         outgoing, self._outgoing = self._outgoing, {}
-        for connection in outgoing.values():
+        for connection in (*outgoing.values(), *self._closing):
             self.close(connection)
+        self._replace_arena()
+
+    def _create_arena(self) -> Arena | None:
+        """Without an arena, the sockets copy every payload."""
+        with contextlib.suppress(OSError):
+            return Arena(self._arena_bytes) if self._arena_bytes else None
+        return None
+
+    def _replace_arena(self) -> None:
+        """Start an empty arena. The system frees the old one when no process maps it.
+
+        The connections that share the old one close once their frames have left.
+        """
+        for name, connection in list(self._outgoing.items()):
+            if connection.arena is None:
+                continue
+            del self._outgoing[name]
+            if connection in self._blocked or connection in self._unflushed:
+                self._closing.add(connection)
+            else:
+                self.close(connection)
+        self._arena = self._create_arena()
 
     def _add_listener(self, listener: socket.socket) -> None:
         listener.setblocking(False)
@@ -197,7 +232,11 @@ class Transport:
             except OSError:
                 stream.close()
                 raise
-            return self._add_connection(Connection(stream))
+            connection = self._add_connection(Connection(stream))
+            if self._arena is not None:
+                with contextlib.suppress(OSError):  # The system limits the descriptors in flight.
+                    connection.share_arena(self._arena)
+            return connection
         if self._tls is None or node.tcp_address is None:
             raise ConnectionError("TLS is not configured on both machines")
         family, address = _resolve_address(*node.tcp_address)
@@ -223,6 +262,8 @@ class Transport:
             self._blocked.add(connection)
             output_mask = 0 if connection.is_waiting_for_input else select.EPOLLOUT
             self._epoll.modify(connection.socket, select.EPOLLIN | output_mask)
+        elif connection in self._closing:
+            self.close(connection)
         elif connection in self._blocked:
             self._blocked.remove(connection)
             self._epoll.modify(connection.socket, select.EPOLLIN)

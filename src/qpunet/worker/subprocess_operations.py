@@ -56,7 +56,7 @@ from qpunet.worker.subprocess_tasks import (
 )
 
 _REFERENCE_FILE_NAME = "reference.npy"
-_EVENT_BYTES = 2
+_EVENT_BYTES = 4
 _REPLAY_RANGE_BYTES = 32 << 20
 """The frames and samples that a replay holds at once. A whole batch may need several machines."""
 
@@ -106,9 +106,7 @@ def build_manifest(directory: Path, qpu_count: int) -> Manifest:
         record_counts.append(program.record_count)
         peers.append(tuple(program.peers))
         frame_bytes += program.row_count / 8
-        link_bytes += (
-            program.sizes["packed_sites"] / 4 + 4 * program.sizes["sparse_sites"] / TILE_SHOTS
-        )
+        link_bytes += program.sizes["packed_sites"] / 4
     return Manifest(tuple(record_counts), tuple(peers), frame_bytes + link_bytes, link_bytes)
 
 

@@ -1,85 +1,96 @@
 """Groups the noise sites that QPUs sample into blocks, each with one random stream."""
 
-from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
-import xxhash
 
 from qpunet.arrays import Array
-from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.lowering.frame_channels import OperationChannels
-from qpunet.engine.frame_format import MAX_BLOCK_SITES, NOISE_BLOCK
-from qpunet.engine.streams import TILE_SHOTS
+from qpunet.compiler.lowering.frame_dataflow import UNUSED
+from qpunet.engine.frame_format import MAX_BLOCK_SITES, NOISE, NOISE_BLOCK
+from qpunet.engine.streams import TILE_SHOTS, derive_key
+from qpunet.kernels.jit import kernel
 
 
-def _list_distinct(values: Array) -> Array:
-    """Return the distinct non-negative `values` in ascending order."""
-    ordered = np.sort(values[values >= 0])
-    distinct: Array = ordered[np.diff(ordered, prepend=-1) != 0]
-    return distinct
+class NoiseSites(NamedTuple):
+    """The `NOISE_BLOCK` rows of all QPUs, and by operation its block and its index in the block."""
+
+    blocks: Array
+    operation_blocks: Array
+    operation_indices: Array
 
 
-def _group_sites(
-    channels: OperationChannels, qpu_operations: Sequence[Array]
-) -> tuple[Array, Array, Array]:
-    """Group the operations that have the same channel and are read by the same QPUs.
+@kernel
+def group_sites(nodes: Array, channels: OperationChannels, qpu_count: int) -> NoiseSites:
+    """Group, in their order, the operations that have one channel and are read by the same QPUs.
 
     Sets of QPUs are compared by a hash. A collision only makes a QPU draw sites that it ignores.
+    """
+    operation_count, block_count = len(channels.streams), 0
+    hashes, last_operations = np.zeros(operation_count, np.int32), np.full(qpu_count, -1)
+    for node in nodes:
+        is_flip = node.opcode == NOISE and node.phase != UNUSED
+        if is_flip and node.argument > last_operations[node.qpu]:
+            last_operations[node.qpu] = node.argument
+            total = hashes[node.argument] + 2 * np.int32(derive_key(1, node.qpu))
+            hashes[node.argument] = total | 1
+    blocks, indices = np.empty(operation_count, NOISE_BLOCK), np.empty(operation_count, np.uint16)
+    open_blocks, operation_blocks = {0: 0}, hashes  # Each hash is read before it is overwritten.
+    previous_key = block = 0
+    for operation, qpu_hash in enumerate(hashes):
+        if qpu_hash == 0:
+            continue
+        key = channels.channels[operation] << 32 | qpu_hash & 0xFFFFFFFF
+        if key != previous_key:
+            previous_key, block = key, open_blocks[key] if key in open_blocks else -1  # noqa: SIM401
+        if block < 0 or blocks[block].site_count == MAX_BLOCK_SITES:
+            block = open_blocks[key] = block_count
+            block_count += 1
+            row = blocks[block]
+            row.stream, row.channel = channels.streams[operation], channels.channels[operation]
+            row.site_count = 0
+        operation_blocks[operation], indices[operation] = block, blocks[block].site_count
+        blocks[block].site_count += 1
+    return NoiseSites(blocks[:block_count], operation_blocks, indices)
+
+
+@kernel
+def number_flips(nodes: Array, sites: NoiseSites, sparse_count: int) -> tuple[Array, Array]:
+    """Give one QPU's `NOISE` nodes their block as `argument`, and their site in it as `phase`.
 
     Returns:
-        The `NOISE_BLOCK` rows, and by operation its block and its index in the block.
+        The QPU's rows of `sites.blocks`, and for each of its blocks, those of its `sparse_count`
+        link sites first: the start of its flips, and their number for each site. A last row holds
+        the total.
     """
-    hashes, is_used = (
-        np.zeros(len(channels.streams), np.uint32),
-        np.zeros_like(channels.streams, bool),
+    link_block_count = block_count = -(-sparse_count // MAX_BLOCK_SITES)
+    local_blocks, selected = (
+        np.zeros(len(sites.blocks), np.int32),
+        np.empty(len(nodes), NOISE_BLOCK),
     )
-    for qpu, operations in enumerate(qpu_operations):
-        hashes[operations] += xxhash.xxh32_intdigest(b"", qpu)
-        is_used[operations] = True
-    used = np.flatnonzero(is_used)
-    keys = channels.channels[used].astype(np.int64) << 32 | hashes[used]
-    order = np.argsort(keys, kind="stable")
-    used, keys = used[order], keys[order]
-    key_starts = np.flatnonzero(np.diff(keys, prepend=keys[:1] - 1))
-    indices = enumerate_members(np.diff(key_starts, append=len(keys)))[1] % MAX_BLOCK_SITES
-    starts = np.flatnonzero(indices == 0)
-    blocks = np.zeros(len(starts), NOISE_BLOCK)
-    blocks["stream"] = channels.streams[used[starts]]
-    blocks["channel"] = channels.channels[used[starts]]
-    blocks["site_count"] = np.diff(starts, append=len(used))
-    operation_blocks, operation_indices = np.zeros((2, len(hashes)), np.int32)
-    operation_blocks[used], operation_indices[used] = np.cumsum(indices == 0) - 1, indices
-    return blocks, operation_blocks, operation_indices
-
-
-def build_blocks(
-    channels: OperationChannels, qpu_flips: Sequence[Array], sparse_counts: Array
-) -> list[tuple[Array, Array]]:
-    """Return each QPU's `NOISE_BLOCK` rows, and the rows of `channels` that they index.
-
-    Args:
-        qpu_flips: each QPU's `FLIP` rows. Their sites are the arguments of `NOISE` nodes, and are
-            renumbered in place.
-        sparse_counts: each QPU's number of sparse link sites.
-    """
-    qpu_operations = [_list_distinct(flips["site"]) for flips in qpu_flips]
-    all_blocks, operation_blocks, operation_indices = _group_sites(channels, qpu_operations)
-    first_sites, results = np.empty(len(all_blocks), np.int32), []
-    for flips, operations, sparse_count in zip(
-        qpu_flips, qpu_operations, sparse_counts, strict=True
-    ):
-        selected = _list_distinct(operation_blocks[operations])
-        blocks, sites = all_blocks[selected], -2 - flips["site"]
-        first_sites[selected] = (
-            sparse_count + np.cumsum(blocks["site_count"]) - blocks["site_count"]
-        )
-        local = np.flatnonzero(sites < 0)
-        sources = flips["site"][local]
-        sites[local] = first_sites[operation_blocks[sources]] + operation_indices[sources]
-        flips["site"] = sites
-        rows, blocks["channel"] = np.unique(blocks["channel"], return_inverse=True)
-        results.append((blocks, rows))
-    return results
+    layout = np.empty((link_block_count + len(nodes) + 1, 2), np.int64)
+    for block in range(link_block_count):
+        layout[block] = min(sparse_count - block * MAX_BLOCK_SITES, MAX_BLOCK_SITES), 0
+    previous_site, width = -1, 0
+    for node in nodes:
+        if node.opcode != NOISE:
+            continue
+        site = node.argument
+        previous_site, width = site, width * (site == previous_site) + 1
+        if site < 0:
+            node.argument, node.phase = divmod(-2 - site, MAX_BLOCK_SITES)
+        else:
+            block = sites.operation_blocks[site]
+            if local_blocks[block] == 0:
+                selected[block_count - link_block_count] = sites.blocks[block]
+                layout[block_count] = np.int64(sites.blocks[block].site_count), 0
+                local_blocks[block] = block_count = block_count + 1
+            node.argument, node.phase = local_blocks[block] - 1, sites.operation_indices[site]
+        layout[node.argument, 1] = max(layout[node.argument, 1], width)
+    layout[block_count], flip_count = (0, 0), 0
+    for row in layout[: block_count + 1]:
+        row[0], flip_count = flip_count, flip_count + row[0] * row[1]
+    return selected[: block_count - link_block_count].copy(), layout[: block_count + 1]
 
 
 def count_events(blocks: Array, probabilities: Array) -> int:

@@ -1,188 +1,248 @@
-"""Turns each QPU's dataflow nodes into instructions: orders them, and allocates their rows."""
+"""Turns one QPU's dataflow nodes into instructions: allocates their rows, and places the noise."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
+from qpunet.compiler.lowering.frame_blocks import NoiseSites, number_flips
 from qpunet.compiler.lowering.frame_dataflow import UNUSED
 from qpunet.engine import frame_format as opcodes
-from qpunet.engine.frame_format import FLIP, INSTRUCTION
-from qpunet.kernels.jit import inline_kernel, kernel, leaf_kernel
+from qpunet.engine.frame_format import FLIP_BIT_MASK, FLIP_ROW_SHIFT, INSTRUCTION
+from qpunet.errors import RefusalError
+from qpunet.kernels.intrinsics import get_pointers
+from qpunet.kernels.jit import inline_int64_kernel, kernel, leaf_kernel
 from qpunet.kernels.sorting import sort_by_key
 
-_WINDOW_NODES = 256
-"""Nodes are reordered within windows of this size. Larger ones keep more rows alive."""
-_CACHED_NODES = 4096
-"""A row counts as cached for this many nodes after its last use in the same phase."""
+_MAX_LOCAL_ROWS = 1 << 32 - FLIP_ROW_SHIFT
 
-_VALUE = np.dtype([(name, "i4") for name in ("read_level", "last_use", "row", "flip_stop")])
-"""By node. `row` holds the value once the first `flip_stop` flips have been applied."""
+_VALUE = np.dtype([(name, "i4") for name in ("row", "last_flip", "previous_flip")])
+"""By node. `last_flip` starts the list of the `NOISE` nodes whose flips its row may still lack, and
+their `previous_flip` continues it. -1 ends it."""
 
 
 class QpuCode(NamedTuple):
-    """One QPU's part of a program, before its noise sites are numbered.
+    """One QPU's part of a program.
 
     Attributes:
-        phases: the dataflow phases in which it has work, and then `UNUSED`: an empty phase that
-            awaits the messages whose bits nothing reads.
+        phases: 0, the phases of `SEND_PART` in which it has work, and `UNUSED` for `RECORD_PART`.
         phase_stops: where each phase's instructions end.
-        row_count: the size of the workspace.
+        row_counts: the size of the workspace in phase 0, and in later ones.
     """
 
     instructions: Array
     flips: Array
+    blocks: Array
+    streams: Array
     phases: Array
     phase_stops: Array
-    row_count: int
+    row_counts: tuple[int, int]
 
 
-@leaf_kernel
-def _assign_levels(nodes: Array, local_indices: Array, values: Array, levels: Array) -> None:
-    """Give noise odd levels and all else even ones, so that sorting by level joins the flips.
+class IndexedGraph(NamedTuple):
+    """QPU q has the used nodes `nodes[order[offsets[q]:offsets[q + 1]]]`.
 
-    Also replaces each operand by its index in `nodes`, which `local_indices` holds.
+    `local_indices` is scratch space, by node.
     """
-    base = highest = 0
-    for index, node in enumerate(nodes):
-        if index % _WINDOW_NODES == 0 or node.phase != nodes[index - 1].phase:
-            base = highest
-        is_local = node.first >= 0 and node.opcode != opcodes.RECEIVE
-        node.first = local_indices[node.first] if is_local else -1
-        node.second = local_indices[node.second] if node.second >= 0 else -1
-        level, is_noise = base, node.opcode == opcodes.NOISE
-        for operand in (node.first, node.second):
-            if operand >= 0:
-                # Noise follows its operand's other readers, so that it can work in place.
-                level = max(level, levels[operand], values[operand].read_level * is_noise)
-        levels[index] = level = level + (level + is_noise) % 2
-        highest = max(highest, level)
-        for operand in (node.first, node.second):
-            if operand >= 0:
-                values[operand].read_level = max(values[operand].read_level, level)
+
+    nodes: Array
+    order: Array
+    offsets: Array
+    local_indices: Array
 
 
-@leaf_kernel
-def _allocate_rows(nodes: Array, order: Array, values: Array, free_rows: Array) -> int:
-    """Give each value a row, which is reused after its last use. Returns the number of rows."""
-    for index in order:
-        for operand in (nodes[index].first, nodes[index].second):
-            if operand >= 0:
-                values[operand].last_use = index
-    free_count = row_count = 0
-    for index in order:
-        node = nodes[index]
-        for operand in (node.second, node.first):
-            if operand >= 0 and values[operand].last_use == index:
-                free_rows[free_count], values[operand].last_use = values[operand].row, -1
-                free_count += 1
-        if node.opcode < opcodes.SEND:
-            if free_count == 0:
-                free_rows[0], free_count = row_count, 1
-                row_count += 1
-            free_count -= 1
-            values[index].row = free_rows[free_count]
-    return row_count
+class PortRows(NamedTuple):
+    """By transfer, its port at each end and its row in both. By record, its row on its QPU."""
+
+    receiving_ports: Array
+    sending_ports: Array
+    transfer_rows: Array
+    record_rows: Array
 
 
-@inline_kernel
-def _write_noise(instructions: Array, count: int, start: int, stop: int) -> int:
-    """Append an instruction for the flips from `start` to `stop`, if any. Returns the new count."""
-    if start == stop:
-        return count
-    instruction = instructions[count]
-    instruction.opcode, instruction.source, instruction.argument = opcodes.NOISE, start, stop
-    return count + 1
+class _Writer(NamedTuple):
+    """The state of `_write_instructions`.
 
-
-@leaf_kernel
-def _write_instructions(
-    nodes: Array, order: Array, values: Array, expiries: Array, code: QpuCode
-) -> None:
-    """Fill the arrays of `code`. `expiries` is zero, by row.
-
-    Flips are deferred until an instruction reads one of their rows, or the phase ends.
+    Attributes:
+        flip_layout: as from `number_flips`.
+        site_counts: for each block, the sites whose flips are all listed, and those applied.
+        instruction_stops: by node, the instructions up to its own.
     """
-    count = flip_count = applied_count = clock = phase = 0
-    for index in order:
-        node, value = nodes[index], values[index]
-        is_noise, clock = node.opcode == opcodes.NOISE, clock + 1
-        if node.phase != code.phases[phase]:
-            count = _write_noise(code.instructions, count, applied_count, flip_count)
-            code.phase_stops[phase], applied_count = count, flip_count
-            phase, clock = phase + 1, clock + _CACHED_NODES
-        source = values[node.first].row if node.first >= 0 else -1
-        second = values[node.second].row if node.second >= 0 else -1
-        if not is_noise or source != value.row:
-            for operand in (node.first, node.second):
-                if operand >= 0 and values[operand].flip_stop > applied_count:
-                    count = _write_noise(code.instructions, count, applied_count, flip_count)
-                    applied_count = flip_count
-            instruction = code.instructions[count]
-            count += 1
-            instruction.opcode = opcodes.COPY if is_noise else node.opcode
-            instruction.density = node.table if node.opcode == opcodes.BERNOULLI else 0
-            instruction.target, instruction.source = value.row, max(source, 0)
-            instruction.argument = second if second >= 0 else node.argument * (not is_noise)
-            if node.opcode >= opcodes.RECEIVE:
-                is_record = node.opcode == opcodes.RECORD
-                instruction.cold_rows = opcodes.COLD_RECORD if is_record else opcodes.COLD_PORT
-            target = value.row if node.opcode < opcodes.SEND else -1
-            for bit, row in enumerate((target, source, second)):
-                if row >= 0:
-                    instruction.cold_rows |= (expiries[row] <= clock) << bit
-                    expiries[row] = clock + _CACHED_NODES
-        if is_noise:
-            flip = code.flips[flip_count]
-            flip.effect = value.row << opcodes.FLIP_ROW_SHIFT | node.table << opcodes.FLIP_SET_SHIFT
-            flip.site = node.argument
-            value.flip_stop = flip_count = flip_count + 1
-    for remaining in range(phase, len(code.phases)):
-        code.phase_stops[remaining] = count
 
-
-@leaf_kernel
-def _list_node_qpus(nodes: Array, qpu_count: int, qpus: Array) -> None:
-    """Fill `qpus`, with `qpu_count` for an unused node."""
-    for index, node in enumerate(nodes):
-        qpus[index] = qpu_count if node.phase == UNUSED else node.qpu
+    nodes: Array
+    values: Array
+    instructions: Array
+    instruction_stops: Array
+    flips: Array
+    flip_layout: Array
+    site_counts: Array
+    ports: PortRows
 
 
 @kernel
-def _select_nodes(all_nodes: Array, indices: Array, local_indices: Array) -> Array:
-    """Return `all_nodes[indices]` sorted by phase, and put their new indices in `local_indices`."""
-    selected, phases = np.empty(len(indices), all_nodes.dtype), np.empty(len(indices), np.int32)
-    for position, index in enumerate(indices):
-        selected[position] = all_nodes[index]
+def index_by_qpu(nodes: Array, qpu_count: int) -> IndexedGraph:
+    """Find the used nodes of each QPU."""
+    qpus = np.empty(len(nodes), np.int32)
+    for index, node in enumerate(nodes):
+        qpus[index] = qpu_count if node.phase == UNUSED else node.qpu
+    order, offsets = sort_by_key(qpus, qpu_count + 1)
+    return IndexedGraph(nodes, order, offsets, qpus)
+
+
+@kernel
+def _select_nodes(graph: IndexedGraph, qpu: int) -> Array:
+    """Return the nodes of `qpu` sorted by phase, with their operands as indices of the result."""
+    indices, local_indices = (
+        graph.order[graph.offsets[qpu] : graph.offsets[qpu + 1]],
+        graph.local_indices,
+    )
+    nodes, phases = np.empty(len(indices), graph.nodes.dtype), np.empty(len(indices), np.int32)
     max_phase = 0
-    for position, node in enumerate(selected):
-        phases[position], max_phase = node.phase, max(max_phase, node.phase)
-    nodes = np.empty_like(selected)
-    for local_index, position in enumerate(sort_by_key(phases, max_phase + 1)[0]):
-        nodes[local_index], local_indices[indices[position]] = selected[position], local_index
+    for position, index in enumerate(indices):
+        nodes[position], local_indices[index] = graph.nodes[index], position
+        phases[position] = graph.nodes[index].phase
+        max_phase = max(max_phase, phases[position])
+    if max_phase:
+        for position, old_position in enumerate(sort_by_key(phases, max_phase + 1)[0]):
+            index = indices[old_position]
+            nodes[position], local_indices[index] = graph.nodes[index], position
+    for node in nodes:
+        node.first = local_indices[node.first] if node.first >= 0 else -1
+        node.second = local_indices[node.second] if node.second >= 0 else -1
     return nodes
 
 
-def build_instructions(all_nodes: Array, qpu_count: int) -> list[QpuCode]:
-    """Return each QPU's code."""
-    node_qpus, codes = np.empty(len(all_nodes), np.int32), []
-    _list_node_qpus(all_nodes, qpu_count, node_qpus)
-    by_qpu, offsets = sort_by_key(node_qpus, qpu_count + 1)
-    local_indices = node_qpus  # Reuses its memory.
-    for indices in np.split(by_qpu, offsets[1:-1])[:qpu_count]:
-        nodes = _select_nodes(all_nodes, indices, local_indices)
-        values, levels = np.zeros(len(nodes), _VALUE), np.empty(len(nodes), np.int32)
-        _assign_levels(nodes, local_indices, values, levels)
-        order, _ = sort_by_key(levels, int(levels.max(initial=0)) + 1)
-        node_phases = np.append(nodes["phase"], UNUSED)
-        phases = node_phases[np.diff(node_phases, prepend=-1) != 0]
-        code = QpuCode(
-            np.zeros(2 * len(nodes), INSTRUCTION),
-            np.zeros(np.count_nonzero(nodes["opcode"] == opcodes.NOISE), FLIP),
-            phases,
-            np.empty(len(phases), np.int64),
-            _allocate_rows(nodes, order, values, np.empty_like(order)),
+@leaf_kernel
+def _allocate_rows(nodes: Array, values: Array, free_rows: Array) -> int:
+    """Give each value a row, from the last node to the first. Returns the number of rows.
+
+    A node that is the last to read its `first` operand overwrites it. Rows are -1 at the start.
+    """
+    free_count = row_count = 0
+    for index in range(len(nodes) - 1, -1, -1):
+        node = nodes[index]
+        if node.opcode == opcodes.XOR and values[node.first].row >= 0:
+            node.first, node.second = node.second, node.first
+        result = index if node.opcode < opcodes.SEND else -1
+        for value in (result, np.int64(node.first), np.int64(node.second)):
+            if value >= 0 and values[value].row < 0:
+                if free_count == 0:
+                    free_rows[0], free_count, row_count = row_count, 1, row_count + 1
+                free_count -= 1
+                values[value].row = free_rows[free_count]
+            if value == index:
+                free_rows[free_count], free_count = values[index].row, free_count + 1
+    return row_count
+
+
+@inline_int64_kernel
+def _write_noise(writer: _Writer, value: int, count: int) -> int:
+    """Append to the `count` instructions those that apply the flips that `value` lacks."""
+    flip, writer.values[value].last_flip = writer.values[value].last_flip, -1
+    while flip >= 0:
+        block, site = writer.nodes[flip].argument, writer.nodes[flip].phase
+        if site >= writer.site_counts[2 * block + 1]:
+            instruction, count = writer.instructions[count], count + 1
+            instruction.opcode, instruction.argument = opcodes.NOISE, block
+            instruction.count = writer.site_counts[2 * block + 1] = writer.site_counts[2 * block]
+            instruction.source = writer.flip_layout[2 * block]
+            instruction.target = writer.flip_layout[2 * block + 1]
+        flip = writer.values[flip].previous_flip
+    return count
+
+
+@inline_int64_kernel
+def _write_operation(writer: _Writer, index: int, instruction: Row) -> None:
+    node, values, ports = writer.nodes[index], writer.values, writer.ports
+    opcode, argument = node.opcode, node.argument
+    instruction.opcode, instruction.count = opcodes.COPY if opcode == opcodes.NOISE else opcode, 0
+    instruction.target = values[index].row
+    instruction.source = values[node.first].row if node.first >= 0 else 0
+    instruction.argument = values[node.second].row if node.second >= 0 else argument
+    if opcode == opcodes.RECEIVE:
+        instruction.argument = ports.receiving_ports[argument] if argument >= 0 else 0
+        instruction.source = ports.transfer_rows[argument] if argument >= 0 else -1 - argument
+    elif opcode in (opcodes.SEND, opcodes.CORRECT_SEND):
+        instruction.argument = ports.sending_ports[argument]
+        instruction.target = ports.transfer_rows[argument]
+    elif opcode in (opcodes.RECORD, opcodes.CORRECT_RECORD):
+        instruction.target = ports.record_rows[argument]
+
+
+@leaf_kernel
+def _write_instructions(arrays: _Writer, count: int) -> int:
+    """Append the nodes' instructions to the first `count`, and return the new count.
+
+    Flips commute with an XOR into their row. They are deferred until another instruction reads it,
+    so that one `NOISE` instruction serves many sites.
+    """
+    writer, position = get_pointers(arrays), 0
+    for index, node in enumerate(arrays.nodes):
+        value, is_noise = writer.values[index], node.opcode == opcodes.NOISE
+        if is_noise:
+            writer.site_counts[2 * node.argument] = node.phase
+        is_in_place = node.first >= 0 and writer.values[node.first].row == value.row
+        if node.second >= 0:
+            count = _write_noise(writer, node.second, count)
+        if is_in_place:
+            value.last_flip = writer.values[node.first].last_flip
+        elif node.first >= 0:
+            count = _write_noise(writer, node.first, count)
+        if not (is_noise and is_in_place):
+            _write_operation(writer, index, writer.instructions[count])
+            count += 1
+        if is_noise:
+            block, site = node.argument, node.phase
+            start = writer.flip_layout[2 * block] + site * writer.flip_layout[2 * block + 1]
+            position = position + 1 if writer.flips[start] else start
+            writer.flips[position] = value.row << FLIP_ROW_SHIFT | FLIP_BIT_MASK | node.mask
+            value.previous_flip, value.last_flip = value.last_flip, index
+            writer.site_counts[2 * block] = site + 1
+        writer.instruction_stops[index] = count
+    return count
+
+
+def _number_streams(nodes: Array, qpu: int) -> Array:
+    """Return the QPU's streams, and give each `RANDOM` node the index of its own as `argument`."""
+    indices = np.flatnonzero(nodes["opcode"] == opcodes.RANDOM)
+    differences, streams = np.unique(
+        np.append(nodes["argument"][indices] ^ qpu, 0), return_inverse=True
+    )
+    nodes["argument"][indices], peers = streams[:-1], differences.astype(np.int64) ^ qpu
+    return np.asarray(np.maximum(peers, qpu) << 24 | np.minimum(peers, qpu))
+
+
+def build_code(
+    parts: Sequence[IndexedGraph], qpu: int, sites: NoiseSites, sparse_count: int, ports: PortRows
+) -> QpuCode:
+    """Return the code of `qpu`, which has `sparse_count` sparse link sites."""
+    local_nodes, send_nodes, _ = graphs = [_select_nodes(part, qpu) for part in parts]
+    streams = _number_streams(local_nodes, qpu)
+    blocks, flip_layout = number_flips(local_nodes, sites, sparse_count)
+    instructions = np.empty(2 * sum(map(len, graphs)), INSTRUCTION)
+    noise = (np.zeros(flip_layout[-1, 0], np.uint32), flip_layout, np.zeros_like(flip_layout))
+    last_nodes = np.flatnonzero(np.diff(send_nodes["phase"], append=UNUSED))
+    count, row_counts, phase_stops = 0, [], list[int]()
+    for nodes in graphs:
+        values = np.full(len(nodes) * _VALUE.itemsize, -1, np.int8).view(_VALUE)
+        stops = np.empty(len(nodes), np.int64)
+        row_counts.append(_allocate_rows(nodes, values, stops))
+        count = _write_instructions(
+            _Writer(nodes, values, instructions, stops, *noise, ports), count
         )
-        _write_instructions(nodes, order, values, np.zeros(code.row_count, np.int64), code)
-        codes.append(code._replace(instructions=code.instructions[: code.phase_stops[-1]]))
-    return codes
+        phase_stops += stops[last_nodes].tolist() if nodes is send_nodes else [count]
+    if row_counts[0] > _MAX_LOCAL_ROWS:
+        raise RefusalError(
+            f"QPU {qpu} holds {row_counts[0]:,} frame bits and results for feedback at once; "
+            f"the limit is {_MAX_LOCAL_ROWS:,}"
+        )
+    return QpuCode(
+        instructions[:count],
+        noise[0],
+        blocks,
+        streams,
+        np.array([0, *send_nodes["phase"][last_nodes], UNUSED]),
+        np.array(phase_stops),
+        (row_counts[0], max(row_counts[1:])),
+    )

@@ -1,100 +1,101 @@
 """Lowers the frame dataflow graph to one program per QPU (`engine.frame_format`)."""
 
-from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.cache import call_cached
-from qpunet.compiler.lowering.frame_blocks import build_blocks, count_events
+from qpunet.compiler.lowering.frame_blocks import count_events, group_sites
 from qpunet.compiler.lowering.frame_channels import (
     OperationChannels,
     collect_channels,
     select_channels,
 )
-from qpunet.compiler.lowering.frame_dataflow import UNUSED, build_dataflow
-from qpunet.compiler.lowering.frame_instructions import build_instructions
+from qpunet.compiler.lowering.frame_dataflow import (
+    LOCAL_PART,
+    PARTS,
+    SEND_PART,
+    UNUSED,
+    build_dataflow,
+)
+from qpunet.compiler.lowering.frame_instructions import PortRows, build_code, index_by_qpu
 from qpunet.compiler.lowering.link_sites import LinkSites
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.engine import frame_format as opcodes
 from qpunet.engine.frame_format import INSTRUCTION, MESSAGE, SIZES
+from qpunet.kernels.jit import leaf_kernel
 from qpunet.kernels.sorting import sort_by_key
 
 
-class _Transfers(NamedTuple):
-    """One entry per correction bit: its two nodes, its two QPUs and the phase of its `SEND`."""
+@leaf_kernel
+def _delay_transfers(transfers: Array, order: Array) -> None:
+    pair, phase = (-1, -1), 0
+    for index in order:
+        transfer = transfers[index]
+        if (transfer.source, transfer.destination) != pair or transfer.read_phase <= phase:
+            pair, phase = (transfer.source, transfer.destination), transfer.phase
+        transfer.phase = phase
 
-    sends: Array
-    receives: Array
-    sources: Array
-    destinations: Array
-    phases: Array
 
-
-def _list_transfers(nodes: Array) -> _Transfers:
-    receives = np.flatnonzero(nodes["opcode"] == opcodes.RECEIVE)
-    receives = receives[nodes["first"][receives] >= 0]
-    sends = nodes["first"][receives]
-    qpus = nodes["qpu"]
-    return _Transfers(sends, receives, qpus[sends], qpus[receives], nodes["phase"][sends])
+def _merge_messages(transfers: Array) -> None:
+    """Join each message with the next one between its QPUs, if that arrives before it is read."""
+    keys = (
+        transfers["read_phase"],
+        -transfers["phase"],
+        transfers["destination"],
+        transfers["source"],
+    )
+    _delay_transfers(transfers, np.lexsort(keys))
 
 
 def _group_messages(
-    transfers: _Transfers, owners: Array, peers: Array, first_rows: Array
+    owners: Array, peers: Array, phases: Array, qpu_count: int
 ) -> tuple[Array, Array, Array, Array]:
-    """Group the bits into messages as the QPUs `owners` see them.
+    """Group the transfers that are sent in `phases` into messages, as the QPUs `owners` see them.
 
     Returns:
-        The port row of each bit, counted from `first_rows[owner]`; the message of each bit; the
-        `MESSAGE` rows, by owner and the sender's phase; and the owner of each message.
+        The message of each transfer; its row in the message; the `MESSAGE` rows, by owner and
+        phase; and the first message of each owner.
     """
-    order = np.lexsort((peers, transfers.phases, owners))
-    keys = np.stack([owners, transfers.phases, peers])[:, order]
+    order = np.lexsort((peers, phases, owners))
+    keys = np.stack([owners, phases, peers])[:, order]
     is_first = (np.diff(keys, prepend=-1) != 0).any(axis=0)
     starts = np.flatnonzero(is_first)
-    rows, bit_messages = np.empty(len(order), np.int64), np.empty(len(order), np.int64)
-    rows[order] = np.arange(len(order)) - np.searchsorted(keys[0], keys[0]) + first_rows[keys[0]]
-    bit_messages[order] = np.cumsum(is_first) - 1
+    rows, indices = np.empty((2, len(order)), np.int64)
+    indices[order], rows[order] = np.cumsum(is_first) - 1, np.arange(len(order))
     messages = np.zeros(len(starts), MESSAGE)
     message_owners, messages["phase"], messages["peer"] = keys[:, starts]
-    messages["first_row"] = rows[order[starts]]
     messages["row_count"] = np.diff(starts, append=len(order))
-    pairs = message_owners * len(first_rows) + messages["peer"]
+    pairs = message_owners.astype(np.int64) * qpu_count + messages["peer"]
     by_pair = np.argsort(pairs, kind="stable")
     pair_starts = np.searchsorted(pairs[by_pair], pairs[by_pair])
     messages["sequence"][by_pair] = np.arange(len(starts)) - pair_starts
-    return rows, bit_messages, messages, message_owners
-
-
-def _split_by_qpu(rows: Array, qpus: Array, qpu_count: int) -> list[Array]:
-    return np.split(rows, np.searchsorted(qpus, np.arange(1, qpu_count)))
+    offsets = np.searchsorted(message_owners, np.arange(qpu_count + 1))
+    return indices, rows - starts[indices], messages, offsets
 
 
 def _assign_ports(
-    nodes: Array, record_qpus: Array, packed_counts: Array
-) -> tuple[list[Array], list[Array]]:
-    """Put each port row in its node's `argument`. Returns incoming and outgoing messages by QPU."""
-    transfers, qpu_count = _list_transfers(nodes), len(packed_counts)
-    sources, destinations = transfers.sources, transfers.destinations
-    inbox_stops = 2 * packed_counts + np.bincount(destinations, minlength=qpu_count)
-    nodes["argument"][transfers.receives], bit_messages, incoming, receivers = _group_messages(
-        transfers, destinations, sources, 2 * packed_counts
+    transfers: Array, record_qpus: Array, qpu_count: int
+) -> tuple[PortRows, list[Array], list[Array]]:
+    """Return where transfers and records are stored, and incoming and outgoing messages by QPU."""
+    _merge_messages(transfers)
+    sources, destinations, phases = (transfers[name] for name in ("source", "destination", "phase"))
+    received, rows, incoming, inbox_offsets = _group_messages(
+        destinations, sources, phases, qpu_count
     )
     incoming["phase"] = UNUSED
-    np.minimum.at(incoming["phase"], bit_messages, nodes["phase"][transfers.receives])
-    nodes["argument"][transfers.sends], _, outgoing, senders = _group_messages(
-        transfers, sources, destinations, inbox_stops
-    )
+    np.minimum.at(incoming["phase"], received, transfers["read_phase"])
+    sent, _, outgoing, outbox_offsets = _group_messages(sources, destinations, phases, qpu_count)
     stacked_rows, offsets = get_record_rows(record_qpus, qpu_count)
-    record_rows = stacked_rows - offsets[record_qpus]
-    records = np.flatnonzero(nodes["opcode"] == opcodes.RECORD)
-    nodes["argument"][records] = record_rows[nodes["argument"][records]]
-    return _split_by_qpu(incoming, receivers, qpu_count), _split_by_qpu(
-        outgoing, senders, qpu_count
+    ports = PortRows(
+        1 + received - inbox_offsets[destinations],
+        1 + np.diff(inbox_offsets)[sources] + sent - outbox_offsets[sources],
+        rows,
+        stacked_rows - offsets[record_qpus],
     )
+    return ports, np.split(incoming, inbox_offsets[1:-1]), np.split(outgoing, outbox_offsets[1:-1])
 
 
 def get_record_rows(record_qpus: Array, qpu_count: int) -> tuple[Array, Array]:
@@ -110,21 +111,22 @@ def _build_templates(
 ) -> dict[str, Array]:
     """Return the part of the programs that no probability affects, with keys "<qpu> <name>"."""
     circuit, qpu_count = distributed.circuit, len(link_sites.packed_offsets) - 1
-    nodes = build_dataflow(distributed, channels, link_sites.operation_sites)
+    dataflows = [
+        build_dataflow(distributed, channels, link_sites.operation_sites, part) for part in PARTS
+    ]
+    graphs, transfers = zip(*dataflows, strict=True)
     record_qpus = distributed.record_qpus[: circuit.output_record_count]
     record_counts = np.bincount(record_qpus, minlength=qpu_count)
-    packed_counts, sparse_counts = map(
-        np.diff, (link_sites.packed_offsets, link_sites.sparse_offsets)
-    )
-    incoming, outgoing = _assign_ports(nodes, record_qpus, packed_counts)
-    codes = build_instructions(nodes, qpu_count)
-    del nodes
-    qpu_blocks = build_blocks(channels, [code.flips for code in codes], sparse_counts)
+    site_counts = np.diff([link_sites.packed_offsets, link_sites.sparse_offsets]).T.tolist()
+    sites = group_sites(graphs[LOCAL_PART], channels, qpu_count)
+    ports, incoming, outgoing = _assign_ports(transfers[SEND_PART], record_qpus, qpu_count)
+    parts = [index_by_qpu(nodes, qpu_count) for nodes in graphs]
     templates: dict[str, Array] = {}
-    for qpu, (code, (blocks, channel_rows)) in enumerate(zip(codes, qpu_blocks, strict=True)):
+    for qpu in range(qpu_count):
+        code = build_code(parts, qpu, sites, site_counts[qpu][1], ports)
         for messages in (incoming[qpu], outgoing[qpu]):
             messages["phase"] = np.searchsorted(code.phases, messages["phase"])
-        sizes = (code.row_count, record_counts[qpu], packed_counts[qpu], sparse_counts[qpu], 0)
+        sizes = (*code.row_counts, record_counts[qpu], *site_counts[qpu], 0)
         template = {
             "instructions": code.instructions,
             "phase_stops": code.phase_stops,
@@ -132,33 +134,34 @@ def _build_templates(
             "outgoing": outgoing[qpu],
             "sizes": np.array([sizes], SIZES),
             "flips": code.flips,
-            "blocks": blocks,
-            "channel_rows": channel_rows,
+            "streams": code.streams,
+            "blocks": code.blocks,
             "bernoulli_indices": np.flatnonzero(code.instructions["opcode"] == opcodes.BERNOULLI),
         }
+        template["channel_rows"], code.blocks["channel"] = np.unique(
+            code.blocks["channel"], return_inverse=True
+        )
         templates |= {f"{qpu} {name}": array for name, array in template.items()}
     return templates
 
 
-def _insert_probabilities(
-    program: dict[str, Array], channels: OperationChannels
-) -> dict[str, Array]:
-    """Return one QPU's template as its program."""
+def _fill_template(program: dict[str, Array], channels: OperationChannels) -> dict[str, Array]:
+    """Return the arrays of one QPU's template, with the probabilities of `channels`."""
     rows, indices = program.pop("channel_rows"), program.pop("bernoulli_indices")
     # Writing to a cached template would copy its pages one fault at a time.
     instructions = program["instructions"].view(np.uint8).copy().view(INSTRUCTION)
-    instructions["density"][indices] = channels.densities[instructions["argument"][indices]]
+    instructions["count"][indices] = channels.densities[instructions["argument"][indices]]
     program["sizes"]["local_events"] = count_events(program["blocks"], channels.probabilities[rows])
     return program | select_channels(channels, rows) | {"instructions": instructions}
 
 
 def lower_frames(
-    distributed: DistributedCircuit, link_sites: LinkSites, cache_directory: Path | None
-) -> Iterator[dict[str, Array]]:
-    """Yield the arrays of each QPU's program. `cache_directory` is that of `call_cached`."""
-    circuit, channels = distributed.circuit, collect_channels(distributed.circuit)
+    distributed: DistributedCircuit, link_sites: LinkSites, cache_directory: Path | None = None
+) -> list[dict[str, Array]]:
+    """Return the arrays of each QPU's program. `cache_directory` is that of `call_cached`."""
+    channels = collect_channels(distributed.circuit)
     # Without probabilities, the arguments are equal at other fidelities and noise strengths.
-    empty = np.zeros(0)
+    circuit, empty = distributed.circuit, np.zeros(0)
     circuit = replace(circuit, channels1=empty, channels2=empty, correlated_probabilities=empty)
     structure = channels._replace(
         densities=np.minimum(channels.densities, 1),
@@ -171,4 +174,4 @@ def lower_frames(
     for key, array in arrays.items():
         qpu, name = key.split()
         templates[int(qpu)][name] = array
-    return (_insert_probabilities(template, channels) for template in templates)
+    return [_fill_template(template, channels) for template in templates]
