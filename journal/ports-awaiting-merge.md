@@ -5,7 +5,6 @@ ties and bits, on which seeded tests depend. So they are merged with `-s ours`, 
 
 | Port | Apply with `git diff A B \| git apply -3` | Measured, alternating, on a busy Zen 3 | Open |
 |---|---|---|---|
-| Matcher and readout | 5ebd9381 571f4fcf | 1.18 to 1.32 times at fidelity 0.95, 0.92 to 1.11 at 0.99. No weight differs from PyMatching's on 5.1 million shots. | Not run on AVX-512. The estimator's slow tests and the planner's were not run. |
 | Frames and shared memory | 308864d8 e27ea4dd | QPU nodes 30 to 46 µs a shot before, 18 to 23 after | No cluster or fault tests. Receivers map arenas writable. A tight `ulimit -v` on some hosts can make batches retry. |
 
 Links took about 200 µs a shot on the frames' benchmark plan (distance 31, 64 QPUs), so they are the bottleneck now, and not these.

@@ -7,9 +7,11 @@ import pytest
 import stim
 
 from qpunet.circuit.parser import parse_circuit
+from qpunet.decoding.packed_rows import convert_to_blocks, convert_to_bytes, transpose_parities
 from qpunet.decoding.parity_checks import find_parity_checks
 from qpunet.decoding.readout import SAMPLE_KINDS, extract_samples, get_bit_count
 from qpunet.errors import InvalidInputError
+from qpunet.kernels.set_table import SetTable
 from tests.support.decoding import (
     QPU_COUNT,
     create_readout,
@@ -138,3 +140,12 @@ def test_loading_kernels_imports_no_decoder_library():
         "print(sorted({'stim', 'pymatching', 'ldpc', 'pydantic'} & set(sys.modules)))"
     )
     assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == "[]"
+
+
+@pytest.mark.parametrize("row_count", [511, 512, 513, 1200])
+def test_transposition_covers_full_and_partial_tiles(row_count):
+    bits = np.random.default_rng(row_count).random((row_count, 640)) < 0.5
+    blocks = convert_to_blocks(np.packbits(bits, axis=1, bitorder="little").view(np.uint64), 640)
+    rows = SetTable.from_sizes(np.ones(row_count, np.int32), np.arange(row_count, dtype=np.int32))
+    shots = convert_to_bytes(transpose_parities(blocks, rows, 640), row_count)
+    np.testing.assert_array_equal(shots, np.packbits(bits.T, axis=1, bitorder="little"))

@@ -96,11 +96,11 @@ def build_decoder_model(
     return create_bundle(decoder=encode_text(decoder_name), **arrays)
 
 
-def add_lookup_tables(model_arrays: ArrayBundle) -> dict[str, Array]:
+def add_lookup_tables(model_arrays: ArrayBundle, thread_count: int = 1) -> dict[str, Array]:
     """Return the arrays of `decoder.bin` for a result of `build_decoder_model`.
 
     The matcher's tables are ten times the size of its graph, and integer functions of it, so each
-    machine builds its own.
+    machine builds its own. `thread_count` changes only the time that this takes.
     """
     node_count = len(model_arrays["node_detectors"])
     if get_decoder_name(model_arrays) != "matching" or not node_count:
@@ -111,7 +111,7 @@ def add_lookup_tables(model_arrays: ArrayBundle) -> dict[str, Array]:
         model_arrays["edge_observables"],
     )
     level_count = choose_level_count(node_count, model_arrays["edge_weights"])
-    return {**model_arrays, **build_matching_tables(node_count, *edges, level_count)}
+    return {**model_arrays, **build_matching_tables(node_count, *edges, level_count, thread_count)}
 
 
 def choose_level_count(node_count: int, edge_weights: Array) -> int:

@@ -14,6 +14,7 @@ from qpunet.engine.frame_format import BLOCK_WORDS
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.kernels.set_table import SetTable
 from qpunet.kernels.simd import (
+    LINE_LANES,
     Vector,
     allocate_aligned,
     broadcast_line,
@@ -26,6 +27,8 @@ from qpunet.kernels.simd import (
 _ONE = np.uint64(1)
 _DEFECTS_PER_STEP = 8
 _PREFETCH_DISTANCE = 32
+_TILE_ROWS = 64 * LINE_LANES
+"""This many rows are transposed together, so that each shot gets a cache line at a time."""
 
 
 def create_shot_mask(start: int, stop: int, word_count: int) -> Array:
@@ -127,8 +130,8 @@ def scan_parities(
     mask = create_shot_mask(0, shot_count, len(blocks) * BLOCK_WORDS)
     counts = np.zeros((groups.max(initial=0) + 1, len(mask)), np.uint64)
     syndromes = np.empty((64 * len(mask), -(-transposed_count // 64)), np.uint64)
-    lines = allocate_aligned(64 * BLOCK_WORDS, np.uint64)
-    _scan_parities(blocks, parities, (groups, mask), transposed_count, lines, (counts, syndromes))
+    tile = allocate_aligned(_TILE_ROWS * BLOCK_WORDS, np.uint64)
+    _scan_parities(blocks, parities, (groups, mask), transposed_count, tile, (counts, syndromes))
     return counts, syndromes[:shot_count]
 
 
@@ -144,13 +147,14 @@ def _scan_parities(
     parities: SetTable,
     counted: tuple[Array, Array],
     transposed_count: int,
-    lines: Array,
+    tile: Array,
     output: tuple[Array, Array],
 ) -> None:
     (groups, mask), (counts, syndromes) = counted, output
     for block_index, block in enumerate(blocks):
         first_word = block_index * BLOCK_WORDS
         for first in range(0, len(groups), 64):
+            lines = tile[first % _TILE_ROWS * BLOCK_WORDS :]
             for index in range(first, min(first + 64, len(groups))):
                 line = _xor_members(block, parities, index)
                 store(lines, (index - first) * BLOCK_WORDS, line)
@@ -160,7 +164,13 @@ def _scan_parities(
             if first < transposed_count:
                 for row in range(transposed_count - first, 64):
                     store(lines, row * BLOCK_WORDS, broadcast_line(np.uint64(0)))
-                _transpose_lines(lines, syndromes[64 * first_word :], first // 64)
+                for stage in range(6):
+                    _swap_quadrants(lines, 1 << stage)
+                shots, column = syndromes[64 * first_word :], first // 64
+                if first | _TILE_ROWS - 1 >= transposed_count:  # The last tile is not full.
+                    _write_columns(lines, shots, column, 1)
+                elif (column + 1) % LINE_LANES == 0:
+                    _write_columns(tile, shots, column + 1 - LINE_LANES, LINE_LANES)
 
 
 @inline_kernel
@@ -177,13 +187,13 @@ def _swap_quadrants(lines: Array, width: int) -> None:
 
 
 @inline_kernel
-def _transpose_lines(lines: Array, syndromes: Array, column: int) -> None:
-    """Write the 64 rows of one block to one `column` of its `syndromes`."""
-    for stage in range(6):
-        _swap_quadrants(lines, 1 << stage)
+def _write_columns(squares: Array, syndromes: Array, start: int, count: int) -> None:
+    """Write `count` times 64 transposed rows of a block to its `syndromes`, from column `start`."""
     for word in range(BLOCK_WORDS):
         for shot in range(64):
-            syndromes[64 * word + shot, np.uint64(column)] = lines[shot * BLOCK_WORDS + word]
+            for column in range(count):
+                index = (64 * column + shot) * BLOCK_WORDS + word
+                syndromes[64 * word + shot, np.uint64(start + column)] = squares[index]
 
 
 def convert_to_words(packed: Array, bit_count: int) -> Array:

@@ -95,6 +95,17 @@ def to_pointer(_: Any, address: Any, element: Any) -> Any:
 
 
 @intrinsic
+def cast_pointer(_: Any, source: Any, element: Any) -> Any:
+    """Return a pointer or a record as a pointer to values of the NumPy type `element`."""
+    pointer = types.CPointer(element.dtype)
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> Any:
+        return builder.bitcast(arguments[0], context.get_value_type(pointer))
+
+    return pointer(source, element), generate
+
+
+@intrinsic
 def select_value(_: Any, condition: Any, if_true: Any, if_false: Any) -> Any:
     """Choose between two integers with a conditional move, which LLVM may not make a branch."""
 

@@ -14,7 +14,7 @@ from benchmarks.decoding.matching_problems import (
 from qpunet.decoding.matching import Matcher, build_matching_tables
 from qpunet.decoding.matching.contraction import ContractedGraph
 from qpunet.decoding.matching.paths import INFINITE_DISTANCE, MAX_EDGE_WEIGHT
-from qpunet.decoding.matching.trees import MAX_CACHED_VERTEX_COUNT
+from qpunet.decoding.matching.shots import MAX_VERTEX_BASE
 from qpunet.errors import QpunetError
 from tests.support.decoding import generate_memory, store_and_load
 
@@ -113,9 +113,9 @@ def test_nested_blossoms_agree_with_pymatching(shape, rate, is_periodic):
 
 
 @pytest.mark.parametrize(("shape", "rate"), [((200, 200), 0.06), ((30, 30, 30), 0.04)])
-def test_shots_that_are_decoded_in_blocks_agree_with_pymatching(shape, rate):
+def test_shots_with_thousands_of_defects_agree_with_pymatching(shape, rate):
     problem = create_lattice_problem(shape, [rate] * len(shape), 4, is_periodic=False)
-    assert problem.syndromes.sum(axis=1).min() > MAX_CACHED_VERTEX_COUNT
+    assert problem.syndromes.sum(axis=1).min() > 4096
     result = compare_with_pymatching(problem)
     assert (result.wrong_count, result.fallback_count) == (0, 0)
 
@@ -158,6 +158,25 @@ def test_result_does_not_depend_on_other_shots():
     matcher = create_matcher(graph)
     for shot in np.argsort(syndromes.sum(axis=1)):
         assert decode_shot(matcher, np.flatnonzero(syndromes[shot]))[0] == predictions[shot, 0]
+
+
+def test_vertex_numbers_wrap_around_without_changing_weights():
+    graph, syndromes, _ = create_lattice_problem((12, 12), [0.15, 0.15], 40, is_periodic=True)
+    matcher, shots = create_matcher(graph), list_defects(syndromes)
+    _, expected_weights = matcher.decode(*shots)
+    matcher._state.counters["vertex_base"] = MAX_VERTEX_BASE - len(shots[1]) // 2
+
+    np.testing.assert_array_equal(matcher.decode(*shots)[1], expected_weights)
+    assert matcher._state.counters["vertex_base"] < len(shots[1])
+
+
+@pytest.mark.parametrize("hub", [0, 300, 599])
+def test_vertex_with_hundreds_of_candidates_is_matched_exactly(hub):
+    weights = np.random.default_rng(hub).integers(1, 50, 600)
+    edges = [(hub, node, weights[node], 0) for node in range(600) if node != hub]
+    matcher = create_matcher(create_graph(600, edges))
+    assert decode_shot(matcher, range(600)) == (0, weights.sum() - weights[hub])
+    assert matcher.fallback_count == 0
 
 
 def test_shots_over_the_budget_fall_back_and_leave_later_shots_exact():
@@ -215,6 +234,7 @@ def test_empty_inputs():
         ([-1], "shot 0 contains -1"),
         ([2, 1], "defect 1 after 2"),
         ([1, 1], "defect 1 after 1"),
+        ([0] * 100_000, "defect 0 after 0"),
     ],
 )
 def test_invalid_shot_is_an_error_and_leaves_the_matcher_usable(defects, message):

@@ -9,7 +9,8 @@ from qpunet.decoding.matching.paths import LABEL_BITS
 from qpunet.decoding.matching.tables import build_matching_tables, load_tables
 
 LATTICE = create_lattice_problem((9, 9, 9), (0.05, 0.01, 0.002), 1, is_periodic=True).graph
-GRAPHS = [LATTICE, *(create_random_problem(seed, 500, 1).graph for seed in range(12))]
+THREE_PARTS = create_lattice_problem((22, 10, 10), (0.05, 0.01, 0.02), 1, is_periodic=False).graph
+GRAPHS = [LATTICE, THREE_PARTS, *(create_random_problem(seed, 500, 1).graph for seed in range(12))]
 
 
 def compute_distances(graph):
@@ -27,7 +28,7 @@ def test_rows_have_every_useful_path_within_their_reach(graph):
     is_known = (distances >= boundary + boundary[:, None]) | np.eye(len(boundary), dtype=bool)
     far_rows = [rows for level in tables.far_rows for rows in level.T]
     for rows in [tables.near_rows, *far_rows]:
-        nodes, columns = np.nonzero(rows["column_mask"][:, None] >> np.arange(16) & 1)
+        nodes, columns = np.nonzero(rows["offsets"])
         targets = nodes + rows["offsets"][nodes, columns]
         assert (rows["paths"][nodes, columns] >> LABEL_BITS == distances[nodes, targets]).all()
         is_known[nodes, targets] = True
@@ -39,3 +40,11 @@ def test_far_rows_of_a_lattice_reach_most_of_their_capacity():
     _, tables = load_tables(build_matching_tables(*LATTICE))
     reaches = tables.far_rows["reach"][-1, :, -1]
     assert (compute_distances(LATTICE)[:-1] < reaches[:, None]).sum(axis=1).min() > 150
+
+
+def test_tables_do_not_depend_on_the_thread_count():
+    expected = build_matching_tables(*THREE_PARTS)
+    for thread_count in (2, 5):
+        np.testing.assert_equal(
+            build_matching_tables(*THREE_PARTS, thread_count=thread_count), expected
+        )

@@ -14,7 +14,7 @@ from qpunet.arrays import Array
 from qpunet.decoding.matching.candidates import add_edge
 from qpunet.decoding.matching.paths import ARC, INFINITE_PATH
 from qpunet.decoding.matching.paths import LABEL_MASK as LABEL_MASK
-from qpunet.decoding.matching.state import LOW_HALF, State, get_length
+from qpunet.decoding.matching.state import LOW_HALF, State, get_length, set_reach
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
 
@@ -38,6 +38,7 @@ class Balls(NamedTuple):
     arcs: Array  # ARC
     boundary_arcs: Array  # int32, by node: the path of its boundary edge, or INFINITE_PATH
     nodes: Array  # int32, by vertex
+    boundary_paths: Array  # int32, by vertex: the shortest through its ball
     first_covers: Array  # int32, by node: an index into `covers`, or 0
     covers: Array  # _COVER: linked lists, from index 1
     shells: Array  # _SHELL[_LEVEL_COUNT, nodes]
@@ -65,6 +66,7 @@ def allocate_balls(node_count: int, edge_nodes: Array, paths: Array, vertex_coun
         arcs,
         boundary_arcs,
         nodes=np.empty(vertex_count, np.int32),
+        boundary_paths=np.empty(vertex_count, np.int32),
         first_covers=np.zeros(node_count, np.int32),
         covers=np.empty(capacity, _COVER),
         shells=np.zeros((_LEVEL_COUNT, node_count), _SHELL),
@@ -242,6 +244,7 @@ def extend_ball(state: State, balls: Balls, vertex: int) -> None:
         )
     for index in range(shell.start, shell.middle):
         _cover_node(balls, vertex, cache[index].target, cache[index].path)
-    region.reach, region.boundary_path = shell.reach, shell.boundary_path
+    set_reach(state, vertex, shell.reach, shell.boundary_path)
+    balls.boundary_paths[vertex] = shell.boundary_path
     region.level += 1
     _add_shorter_edges(state, balls, vertex, neighbor_count)

@@ -1,7 +1,5 @@
 """Labels regions, and forms and expands blossoms. See the state module for the terms."""
 
-from typing import Any
-
 from qpunet.decoding.matching.events import (
     notify_outer_neighbors,
     schedule_vertex,
@@ -18,10 +16,15 @@ from qpunet.decoding.matching.state import (
     UNMATCHED,
     Edge,
     State,
+    get_radius,
+    get_rate,
     get_top,
     load_edge,
+    load_match,
     reverse_edge,
+    set_growth,
     store_edge,
+    store_match,
 )
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.intrinsics import select_value
@@ -50,9 +53,9 @@ def _label_any_region(state: State, index: int, rate: int, time: int) -> None:
     keep_code_compact()
     if index >= state.counters.vertex_count:
         set_rate(state, index, rate, time)
-        set_event(state, index, state.regions[index].radius if rate == INNER else NEVER)
+        set_event(state, index, get_radius(state, index) if rate == INNER else NEVER)
     vertex, last = _get_vertex_range(state, index)
-    if state.regions[vertex].rate == rate:
+    if get_rate(state, vertex) == rate:
         return  # An inner child of an expanded blossom.
     while True:
         set_rate(state, vertex, rate, time)
@@ -81,9 +84,9 @@ def _set_leader(state: State, index: int, leader: int) -> None:
     """Set the leader of every vertex of a region."""
     vertex, last = _get_vertex_range(state, index)
     while vertex != last:
-        state.regions[vertex].leader = leader
+        state.duals[vertex].leader = leader
         vertex = state.nesting[vertex].next_vertex
-    state.regions[last].leader = leader
+    state.duals[last].leader = leader
 
 
 @inline_int64_kernel
@@ -96,16 +99,18 @@ def _find_common_ancestor(state: State, first: int, second: int) -> int:
             if region.mark == state.counters.mark:
                 return first
             region.mark = state.counters.mark
-            first = NO_REGION
-            if region.match.target != UNMATCHED:
-                inner = state.regions[get_top(state, region.match.target)]
+            mate, first = state.matches[first].target, NO_REGION
+            if mate != UNMATCHED:
+                inner = state.regions[get_top(state, mate)]
                 first = get_top(state, inner.parent.target)
         first, second = second, first
 
 
 @inline_int64_kernel
-def _get_parent_edge(region: Any) -> Edge:
-    return load_edge(region.match if region.rate == OUTER else region.parent)
+def _get_parent_edge(state: State, index: int) -> Edge:
+    if get_rate(state, index) == OUTER:
+        return load_match(state, index)
+    return load_edge(state.regions[index].parent)
 
 
 @inline_int64_kernel
@@ -122,11 +127,11 @@ def _link_cycle(state: State, edge: Edge) -> int:
     ancestor = _find_common_ancestor(state, first, second)
     _link_siblings(state, reverse_edge(edge))
     while first != ancestor:
-        parent_edge = _get_parent_edge(state.regions[first])
+        parent_edge = _get_parent_edge(state, first)
         _link_siblings(state, parent_edge)
         first = get_top(state, parent_edge[1])
     while second != ancestor:
-        parent_edge = _get_parent_edge(state.regions[second])
+        parent_edge = _get_parent_edge(state, second)
         _link_siblings(state, reverse_edge(parent_edge))
         second = get_top(state, parent_edge[1])
     return ancestor
@@ -142,8 +147,8 @@ def _allocate_blossom(state: State) -> int:
         index = counters.region_count
         counters.region_count += 1
         state.regions[index].slot = NO_SLOT
-    blossom = state.regions[index]
-    blossom.radius = blossom.rate = blossom.mark = 0
+    state.regions[index].mark = 0
+    set_growth(state, index, 0, NEUTRAL)
     return index
 
 
@@ -153,7 +158,8 @@ def _adopt_cycle(state: State, index: int, child: int) -> None:
     nesting = state.nesting[index]
     start, largest, total_size = child, 0, 0
     while total_size == 0 or child != start:
-        size = select_value(child < state.counters.vertex_count, 1, state.nesting[child].size)
+        is_vertex = child < state.counters.vertex_count
+        size = select_value(is_vertex, 1, state.nesting[select_value(is_vertex, index, child)].size)
         largest = max(largest, size << 32 | child)
         total_size += size
         child = _get_sibling(state, child)
@@ -174,12 +180,12 @@ def form_blossom(state: State, edge: Edge, time: int) -> None:
     keep_code_compact()
     ancestor = _link_cycle(state, edge)
     index = _allocate_blossom(state)
-    store_edge(state.regions[index].match, load_edge(state.regions[ancestor].match))
+    store_match(state, index, load_match(state, ancestor))
     set_rate(state, index, OUTER, time)
     _adopt_cycle(state, index, ancestor)
     child = ancestor
     while True:
-        if state.regions[child].rate == INNER:
+        if get_rate(state, child) == INNER:
             label_region(state, child, OUTER, time)
         if child >= state.counters.vertex_count:
             set_rate(state, child, NEUTRAL, time)  # Its vertices grow with the new blossom.
@@ -201,13 +207,13 @@ def _dissolve_blossom(state: State, index: int) -> None:
         _set_leader(state, child, leader)
         regions[leader].top = child
         child = _get_sibling(state, child)
-    base = get_top(state, regions[index].match.source)
-    store_edge(regions[base].match, load_edge(regions[index].match))
+    base = get_top(state, regions[index].base)
+    store_match(state, base, load_match(state, index))
     child = _get_sibling(state, base)
     while child != base:
         edge, mate = load_edge(nesting[child].sibling_edge), _get_sibling(state, child)
-        store_edge(regions[child].match, edge)
-        store_edge(regions[mate].match, reverse_edge(edge))
+        store_match(state, child, edge)
+        store_match(state, mate, reverse_edge(edge))
         child = _get_sibling(state, mate)
     nesting[index].sibling = state.counters.free_blossom
     state.counters.free_blossom = index
@@ -225,9 +231,9 @@ def expand_blossom(state: State, index: int, time: int) -> None:
     set_event(state, index, NEVER)
     _dissolve_blossom(state, index)
     entry = get_top(state, regions[index].parent.source)
-    base = get_top(state, regions[index].match.source)
+    base = get_top(state, regions[index].base)
     store_edge(regions[entry].parent, load_edge(regions[index].parent))
-    is_forward = regions[entry].match.target == nesting[entry].sibling_edge.target
+    is_forward = state.matches[entry].target == nesting[entry].sibling_edge.target
     first, last = (entry, base) if is_forward else (base, entry)
     inner = first
     while inner != last:

@@ -1,30 +1,80 @@
 """Finds the candidate edges between defects, which keeps invariant 4 of the state module.
 
-Every vertex starts with the defects in its near row. One whose radius arrives at its reach gets the
-next level of far rows, and after the last level the results of ever larger graph searches.
+The near rows give the first edges. A vertex whose radius arrives at its reach gets the next level
+of far rows, and after the last level the results of ever larger graph searches.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
-from qpunet.decoding.matching.paths import INFINITE_DISTANCE, LABEL_BITS, NO_NODE, find_nearest
+import numpy as np
+
+from qpunet.arrays import Array
+from qpunet.decoding.matching.paths import (
+    INFINITE_DISTANCE,
+    INFINITE_PATH,
+    LABEL_BITS,
+    NO_NODE,
+    find_nearest,
+)
 from qpunet.decoding.matching.state import (
     BASE_CANDIDATE_BUDGET,
     CANDIDATE_BUDGET_PER_VERTEX,
     LIST_CAPACITY,
     LOOKAHEAD,
-    NEVER,
     State,
     Syndrome,
-    prefetch_vertex,
+    set_reach,
 )
-from qpunet.decoding.matching.tables import ROW_SIZE, ROWS_PER_LEVEL, count_tabulated_nodes
-from qpunet.kernels.hints import keep_code_compact
-from qpunet.kernels.jit import inline_int64_kernel, leaf_kernel
-from qpunet.kernels.simd import count_trailing_zeros, prefetch
+from qpunet.decoding.matching.tables import (
+    NEAR_ROW_SIZE,
+    ROW_SIZE,
+    ROWS_PER_LEVEL,
+    count_tabulated_nodes,
+)
+from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
+from qpunet.kernels.intrinsics import cast_pointer
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
+from qpunet.kernels.lanes import (
+    compress_lanes,
+    count_lanes,
+    create_gather,
+    create_shuffle,
+    join_words,
+)
+from qpunet.kernels.simd import (
+    LINE_LANES,
+    SHORT_LANES,
+    Vector,
+    broadcast_short,
+    convert,
+    count_trailing_zeros,
+    get_lane,
+    load_short,
+    pack_mask,
+    prefetch,
+    store,
+)
 
-_PREFETCH_DISTANCE = 24
+_BLOCK_VERTEX_COUNT = 64
+"""The edges and lists of a block stay in the L1 cache until both ends have each edge."""
 _COLUMN_BITS = 4
-_MASKS_PER_WORD = 64 >> _COLUMN_BITS
+
+_gather_near_row = create_gather(SHORT_LANES, NEAR_ROW_SIZE)
+_gather_far_row = create_gather(SHORT_LANES, ROW_SIZE)
+_get_upper_lanes = create_shuffle(lambda count: range(count // 2, count))
+
+
+class NearEdges(NamedTuple):
+    """The working memory of `collect_candidates`."""
+
+    targets: Array  # int32, by edge: the vertex whose row does not have it
+    entries: Array  # int64, by edge: the candidate for that vertex's list
+
+
+def allocate_near_edges() -> NearEdges:
+    """Return the memory for one block of vertices."""
+    size = _BLOCK_VERTEX_COUNT * SHORT_LANES
+    return NearEdges(np.empty(size, np.int32), np.empty(size, np.int64))
 
 
 @leaf_kernel
@@ -49,7 +99,7 @@ def _grow_list(candidates: Any, counters: Any, span: Any) -> None:
 def _append_candidate(state: State, vertex: int, candidate: int) -> None:
     span = state.lists[vertex]
     index = span.stop
-    span.stop, span.nearest = index + 1, min(span.nearest, candidate)
+    span.stop = index + 1
     state.candidates[index] = candidate
     if (index + 1) % LIST_CAPACITY == 0:
         _grow_list(state.candidates, state.counters, span)
@@ -62,48 +112,79 @@ def add_edge(state: State, source: int, target: int, path: int) -> None:
 
 
 @inline_int64_kernel
-def _scan_row(syndrome: Syndrome, row: Any, node: int) -> int:
-    """Return a mask of the columns of `row` that are defects."""
-    mask = 0
-    for column in range(ROW_SIZE - 1, -1, -1):
-        mask = 2 * mask + syndrome.is_defect[node + row.offsets[column]]
-    column_mask: int = row.column_mask
-    return mask & column_mask
+def _scan_row(
+    syndrome: Syndrome, row: Any, node: int, vertex_base: int
+) -> tuple[int, Vector, Vector]:
+    """Return how many defects `row` has, and their vertices and paths in the first lanes."""
+    targets = (
+        _gather_near_row(syndrome.vertices, node, cast_pointer(row, np.int16), 0) - vertex_base
+    )
+    paths = convert(load_short(cast_pointer(row, np.int16), SHORT_LANES), np.int32) & 0xFFFF
+    is_hit = targets >= 0
+    return (
+        count_lanes(is_hit),
+        compress_lanes(targets, is_hit, broadcast_short(np.int32(0))),
+        compress_lanes(paths, is_hit, broadcast_short(np.int32(INFINITE_PATH))),
+    )
 
 
 @inline_int64_kernel
-def _pop_hit(hits: int) -> tuple[int, int, int]:
-    """Return the row number and column of the first bit of joined masks, and the other bits."""
-    bit = count_trailing_zeros(hits)
-    return bit >> _COLUMN_BITS, bit & (1 << _COLUMN_BITS) - 1, hits & hits - 1
+def _store_candidates(array: Array, start: int, count: int, targets: Vector, paths: Vector) -> None:
+    store(array, start, join_words(targets, paths))
+    if count > LINE_LANES:
+        targets, paths = _get_upper_lanes(targets, targets), _get_upper_lanes(paths, paths)
+        store(array, start + LINE_LANES, join_words(targets, paths))
 
 
 @leaf_kernel
-def collect_candidates(state: State, syndrome: Syndrome) -> None:
-    """Set each vertex's list, nearest candidate, reach and boundary path from the near rows."""
+def _scan_near_rows(
+    state: State, syndrome: Syndrome, edges: NearEdges, first: int, stop: int
+) -> int:
+    """Start each vertex's list with the defects of its near row, and return their total.
+
+    A near row has only lower nodes, so this also fills `syndrome.vertices` in time.
+    """
     keep_code_compact()
-    vertex_count = state.counters.vertex_count
     nodes, rows = syndrome.nodes, syndrome.tables.near_rows
-    state.counters.candidate_count = vertex_count * LIST_CAPACITY
-    for vertex in range(vertex_count):
-        span = state.lists[vertex]
-        span.start = span.stop = vertex * LIST_CAPACITY
-        span.nearest = NEVER << 32 | vertex
-    for first in range(0, vertex_count, _MASKS_PER_WORD):
-        hits = 0
-        for vertex in range(first, min(first + _MASKS_PER_WORD, vertex_count)):
-            prefetch(rows, nodes[min(vertex + _PREFETCH_DISTANCE, vertex_count - 1)])
-            if vertex + LOOKAHEAD < vertex_count:
-                prefetch_vertex(state, syndrome, vertex + LOOKAHEAD)
-            row = rows[nodes[vertex]]
-            state.regions[vertex].reach = row.reach
-            state.regions[vertex].boundary_path = row.boundary_path
-            hits |= _scan_row(syndrome, row, nodes[vertex]) << (vertex - first << _COLUMN_BITS)
-        while hits:
-            number, column, hits = _pop_hit(hits)
-            node = nodes[first + number]
-            target = syndrome.vertices[node + rows[node].offsets[column]]
-            add_edge(state, first + number, target, rows[node].paths[column])
+    vertex_base, edge_count = state.counters.vertex_base, 0
+    for vertex in range(first, stop):
+        upcoming_node = nodes[vertex + LOOKAHEAD]
+        prefetch(state.candidates, (vertex + LINE_LANES) * LIST_CAPACITY)
+        prefetch(rows, upcoming_node)
+        prefetch(syndrome.vertices, upcoming_node)
+        node, span, start = nodes[vertex], state.lists[vertex], vertex * LIST_CAPACITY
+        reach, limit = rows[node].reach, rows[node].limit
+        count, targets, paths = _scan_row(syndrome, rows[node], node, vertex_base)
+        syndrome.vertices[node] = vertex_base + vertex
+        _store_candidates(state.candidates, start, count, targets, paths)
+        sources = broadcast_short(np.int32(vertex))
+        _store_candidates(edges.entries, edge_count, count, sources, paths)
+        store(edges.targets, edge_count, targets)
+        edge_count += count
+        span.start, span.stop = start, start + count
+        span.reach, span.max_radius = reach, limit >> LABEL_BITS
+        nearest = get_lane(join_words(targets, paths), 0)
+        cast_pointer(state.matches, np.int64)[vertex] = min(nearest, limit << 32 | vertex)
+    return edge_count
+
+
+@inline_int64_kernel
+def collect_candidates(state: State, syndrome: Syndrome, edges: NearEdges) -> None:
+    """Fill `state.lists` from the near rows.
+
+    `state.matches` gets each vertex's least candidate. Where that is farther than the maximum
+    radius, it gets the vertex itself at that distance.
+    """
+    keep_loops_rolled()
+    state.counters.candidate_count = state.counters.vertex_count * LIST_CAPACITY
+    vertex_count, nearest = state.counters.vertex_count, cast_pointer(state.matches, np.int64)
+    store(nearest, vertex_count, broadcast_short(0))
+    for first in range(0, vertex_count, _BLOCK_VERTEX_COUNT):
+        stop = min(first + _BLOCK_VERTEX_COUNT, vertex_count)
+        for index in range(_scan_near_rows(state, syndrome, edges, first, stop)):
+            target, candidate = edges.targets[index], edges.entries[index]
+            nearest[target] = min(nearest[target], candidate)
+            _append_candidate(state, target, candidate)
 
 
 @inline_int64_kernel
@@ -120,49 +201,54 @@ def prefetch_far_rows(state: State, syndrome: Syndrome, vertex: int) -> None:
 
 
 @inline_int64_kernel
-def _add_far_edge(state: State, syndrome: Syndrome, vertex: int, node: int, path: int) -> None:
-    """Add the edge from `vertex` to the defect at `node`, unless that defect's reach covers it."""
-    target = syndrome.vertices[node]
-    if path >> LABEL_BITS >= state.regions[target].reach:
+def _add_far_edge(state: State, vertex: int, target: int, path: int) -> None:
+    """Add the edge from `vertex` to `target`, unless the reach of `target` covers it."""
+    if path >> LABEL_BITS >= state.lists[target].reach:
         add_edge(state, vertex, target, path)
 
 
 @inline_int64_kernel
 def _extend_by_rows(state: State, syndrome: Syndrome, vertex: int) -> None:
     node, rows = syndrome.nodes[vertex], syndrome.tables.far_rows
-    first_row = _get_first_far_row(state, syndrome, vertex)
+    first_row, vertex_base = _get_first_far_row(state, syndrome, vertex), state.counters.vertex_base
     hits = 0
     for number in range(ROWS_PER_LEVEL):
-        hits |= _scan_row(syndrome, rows[first_row + number], node) << (number << _COLUMN_BITS)
+        offsets = cast_pointer(rows[first_row + number], np.int16)
+        targets = _gather_far_row(syndrome.vertices, node, offsets, 0) - vertex_base
+        mask: Any = np.int64(pack_mask((targets >= 0) & ~(targets == vertex)))
+        hits |= mask << number * SHORT_LANES
     while hits:
-        number, column, hits = _pop_hit(hits)
-        row = rows[first_row + number]
-        _add_far_edge(state, syndrome, vertex, node + row.offsets[column], row.paths[column])
-    state.regions[vertex].reach = rows[first_row + ROWS_PER_LEVEL - 1].reach
+        bit, hits = count_trailing_zeros(hits), hits & hits - 1
+        row, column = rows[first_row + (bit >> _COLUMN_BITS)], bit & SHORT_LANES - 1
+        target = syndrome.vertices[node + row.offsets[column]] - vertex_base
+        _add_far_edge(state, vertex, target, row.paths[column])
+    span, row = state.lists[vertex], rows[first_row + ROWS_PER_LEVEL - 1]
+    span.reach, span.max_radius = row.reach, row.limit >> LABEL_BITS
 
 
 @inline_int64_kernel
 def _extend_by_search(state: State, syndrome: Syndrome, vertex: int) -> None:
-    region, results = state.regions[vertex], syndrome.search.results
-    if region.reach == INFINITE_DISTANCE:
+    reach, results = state.lists[vertex].reach, syndrome.search.results
+    if reach == INFINITE_DISTANCE:
         state.counters.search_budget = -1
         return
     level_count = state.counters.level_count
-    max_count = count_tabulated_nodes(level_count) << (region.level - level_count + 1)
+    max_count = count_tabulated_nodes(level_count) << (
+        state.regions[vertex].level - level_count + 1
+    )
     count = find_nearest(
         syndrome.graph, syndrome.search, syndrome.nodes[vertex], max_count, NO_NODE
     )
     state.counters.search_budget -= count
     for index in range(count):
-        node, path = results[index].target, results[index].path
-        if path >> LABEL_BITS >= region.reach and syndrome.is_defect[node]:
-            _add_far_edge(state, syndrome, vertex, node, path)
-    region.reach = (
-        results[count - 1].path >> LABEL_BITS if count == max_count else INFINITE_DISTANCE
-    )
+        target = syndrome.vertices[results[index].target] - state.counters.vertex_base
+        if results[index].path >> LABEL_BITS >= reach and target >= 0:
+            _add_far_edge(state, vertex, target, results[index].path)
+    reach = results[count - 1].path >> LABEL_BITS if count == max_count else INFINITE_DISTANCE
+    set_reach(state, vertex, reach, syndrome.graph.boundary_paths[syndrome.nodes[vertex]])
 
 
-@leaf_kernel
+@int64_kernel
 def extend_reach(state: State, syndrome: Syndrome, vertex: int) -> None:
     """Add the next candidates of `vertex`. Its reach grows unless they are all equally far."""
     keep_code_compact()
@@ -171,4 +257,5 @@ def extend_reach(state: State, syndrome: Syndrome, vertex: int) -> None:
     else:
         _extend_by_search(state, syndrome, vertex)
     state.regions[vertex].level += 1
-    prefetch_far_rows(state, syndrome, vertex)
+    if state.regions[vertex].level > 1:  # Most vertices need only one level.
+        prefetch_far_rows(state, syndrome, vertex)

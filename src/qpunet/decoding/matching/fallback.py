@@ -8,8 +8,7 @@ once. See journal/matcher-worst-case.md.
 from typing import Any
 
 import numpy as np
-import scipy.sparse
-from scipy.sparse.csgraph import connected_components
+import scipy
 
 from qpunet.arrays import Array
 from qpunet.decoding.matching.tables import Tables, check_range
@@ -45,7 +44,7 @@ class FallbackMatcher:
         )
         ends = np.where(tables.edge_nodes < 0, node_count, tables.edge_nodes)
         adjacency = scipy.sparse.coo_matrix((np.ones(len(ends)), ends.T), (node_count + 1,) * 2)
-        self._components = connected_components(adjacency, directed=False)[1]
+        self._components = scipy.sparse.csgraph.connected_components(adjacency, directed=False)[1]
 
     def check_shot(self, shot: int, defects: Array) -> None:
         """Raise `ValueError` unless `defects` have a matching. `shot` only names them."""

@@ -29,6 +29,8 @@ from qpunet.decoding.matching.candidates import add_edge
 from qpunet.decoding.matching.events import (
     MAX_RADIUS_EVENT,
     finish_tree,
+    get_first_event,
+    is_event_due,
     schedule_vertex,
     start_tree,
 )
@@ -39,18 +41,23 @@ from qpunet.decoding.matching.state import (
     LIST_CAPACITY,
     LOW_HALF,
     NEUTRAL,
-    NO_SLOT,
     OUTER,
     UNMATCHED,
     Edge,
     State,
     allocate_state,
     get_length,
-    get_max_radius,
+    get_radius,
+    get_rate,
     get_top,
     load_edge,
+    load_match,
+    reset_regions,
     reverse_edge,
+    set_growth,
+    set_reach,
     store_edge,
+    store_match,
 )
 from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
@@ -163,11 +170,11 @@ def _add_vertex(matching: IncrementalMatching) -> int:
     state = matching.state
     vertex: int = matching.progress.used_count
     matching.progress.used_count += 1
-    region, span = state.regions[vertex], state.lists[vertex]
-    region.leader, region.top, region.slot, region.rate = vertex, vertex, NO_SLOT, NEUTRAL
-    region.level = region.mark = 0
-    region.reach, region.boundary_path = _INFINITE_REACH, INFINITE_PATH
-    store_edge(region.match, (vertex, UNMATCHED, 0))
+    reset_regions(state, vertex, vertex + 1)
+    set_growth(state, vertex, 0, NEUTRAL)
+    set_reach(state, vertex, _INFINITE_REACH, INFINITE_PATH)
+    store_match(state, vertex, (vertex, UNMATCHED, 0))
+    state.duals[vertex].leader, span = vertex, state.lists[vertex]
     span.start = span.stop = vertex * LIST_CAPACITY
     _add_root(matching, vertex)
     return vertex
@@ -176,33 +183,31 @@ def _add_vertex(matching: IncrementalMatching) -> int:
 @inline_int64_kernel
 def _remove_vertex(matching: IncrementalMatching, vertex: int) -> None:
     state = matching.state
-    region = state.regions[vertex]
+    match = state.matches[vertex]
     remove_ball(state, matching.balls, vertex)
     if get_top(state, vertex) != vertex:
-        region.reach, region.boundary_path = _INFINITE_REACH, INFINITE_PATH
+        set_reach(state, vertex, _INFINITE_REACH, INFINITE_PATH)
         add_edge(state, vertex, _add_vertex(matching), 0)
         return
-    mate = region.match.target
-    matching.progress.label ^= region.match.path & LABEL_MASK
-    region.match.target = BOUNDARY
+    mate = match.target
+    matching.progress.label ^= match.path & LABEL_MASK
+    match.target = BOUNDARY
     if mate >= 0:
-        store_edge(state.regions[get_top(state, mate)].match, (mate, UNMATCHED, 0))
+        store_match(state, get_top(state, mate), (mate, UNMATCHED, 0))
         _add_root(matching, mate)
 
 
 @inline_int64_kernel
 def _set_first_radius(state: State, vertex: int) -> None:
     """Later vertices have no radius yet, and are left half of each edge."""
-    radius = get_max_radius(state.regions[vertex])
+    radius = state.lists[vertex].max_radius
     for index in range(state.lists[vertex].start, state.lists[vertex].stop):
         other, length = (
             state.candidates[index] & LOW_HALF,
             get_length(state.candidates[index] >> 32),
         )
-        radius = min(
-            radius, length >> 1 if other > vertex else length - state.regions[other].radius
-        )
-    state.regions[vertex].radius = radius
+        radius = min(radius, length >> 1 if other > vertex else length - get_radius(state, other))
+    set_growth(state, vertex, radius, NEUTRAL)
 
 
 @inline_int64_kernel
@@ -246,20 +251,20 @@ def _compute_inner_label(matching: IncrementalMatching, blossom: int, base: int)
 @inline_int64_kernel
 def _toggle_match_label(matching: IncrementalMatching, index: int) -> None:
     """Add or remove what top-level region `index` contributes to the matching's label."""
-    match, progress = matching.state.regions[index].match, matching.progress
-    if match.target < match.source:  # Count each edge once.
-        progress.label ^= match.path & LABEL_MASK
-    if progress.has_inner_labels and index != match.source:
-        progress.label ^= _compute_inner_label(matching, index, match.source)
+    (source, target, path), progress = load_match(matching.state, index), matching.progress
+    if target < source:  # Count each edge once.
+        progress.label ^= path & LABEL_MASK
+    if progress.has_inner_labels and index != source:
+        progress.label ^= _compute_inner_label(matching, index, source)
 
 
 @inline_int64_kernel
 def _replace_match(matching: IncrementalMatching, edge: Edge) -> int:
     """Match the region at the source of `edge` through it, and return its previous target."""
     index = get_top(matching.state, edge[0])
-    previous: int = matching.state.regions[index].match.target
+    previous: int = matching.state.matches[index].target
     _toggle_match_label(matching, index)
-    store_edge(matching.state.regions[index].match, edge)
+    store_match(matching.state, index, edge)
     _toggle_match_label(matching, index)
     return previous
 
@@ -285,17 +290,15 @@ def _get_size(state: State, index: int) -> int:
 @inline_int64_kernel
 def _follow_edge(state: State, edge: Edge, time: int, max_members: int) -> int:
     """Extend the tree along `edge` if it is tight, and return what to do next."""
-    source, target = state.regions[edge[0]], state.regions[edge[1]]
-    radii = source.radius + target.radius + (OUTER + target.rate) * time
-    if radii != get_length(edge[2]) or target.rate == INNER or source.leader == target.leader:
+    if not is_event_due(state, edge, time):
         return _CONTINUE
-    if target.rate == OUTER:
+    if get_rate(state, edge[1]) == OUTER:
         form_blossom(state, edge, time)
         return _CONTINUE
     inner = get_top(state, edge[1])
-    if state.regions[inner].match.target < 0:
+    if state.matches[inner].target < 0:
         return _AUGMENT
-    outer = get_top(state, state.regions[inner].match.target)
+    outer = get_top(state, state.matches[inner].target)
     if (
         state.counters.member_count + _get_size(state, inner) + _get_size(state, outer)
         > max_members
@@ -317,20 +320,20 @@ def _grow_tree(matching: IncrementalMatching, root: int, pass_index: int) -> Non
     start_tree(state)
     label_region(state, root, OUTER, 0)
     while action == _CONTINUE and counters.search_budget >= 0:
-        time, index = state.events[1] >> 32, state.events[1] & LOW_HALF
+        time, index = get_first_event(state)
         if index >= counters.vertex_count:
             expand_blossom(state, index, time)
             continue
         region = state.regions[index]
-        edge = (index, BOUNDARY, region.boundary_path)
+        edge = (index, BOUNDARY, matching.balls.boundary_paths[index])
         if region.event >= 0:
             candidate = state.candidates[region.event]
             edge = (index, candidate & LOW_HALF, candidate >> 32)
             action = _follow_edge(state, edge, time, max_members)
         elif region.event == MAX_RADIUS_EVENT:
-            if get_max_radius(region) == _INFINITE_REACH:
+            if state.lists[index].max_radius == _INFINITE_REACH:
                 counters.search_budget = -1
-            elif get_length(region.boundary_path) <= region.reach:
+            elif get_length(edge[2]) <= state.lists[index].reach:
                 action = _AUGMENT
             elif region.level > pass_index:
                 action = _SUSPEND
@@ -379,7 +382,7 @@ def update_matching(matching: IncrementalMatching) -> int:
         root_count, progress.root_count = progress.root_count, 0
         for position in range(root_count):
             vertex = matching.roots[position]
-            if state.regions[get_top(state, vertex)].match.target == UNMATCHED:
+            if state.matches[get_top(state, vertex)].target == UNMATCHED:
                 _grow_tree(matching, get_top(state, vertex), pass_index)
                 _add_root(matching, vertex)
         pass_index += 1

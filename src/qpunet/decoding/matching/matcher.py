@@ -5,12 +5,14 @@ import functools
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
+from qpunet.decoding.matching.candidates import allocate_near_edges
 from qpunet.decoding.matching.contraction import ContractedGraph
 from qpunet.decoding.matching.fallback import FallbackMatcher
 from qpunet.decoding.matching.paths import allocate_search
 from qpunet.decoding.matching.shots import UNSOLVED, Shots, decode_shots
 from qpunet.decoding.matching.state import allocate_state, allocate_syndrome
 from qpunet.decoding.matching.tables import build_matching_tables, load_tables
+from qpunet.kernels.simd import LINE_LANES
 
 
 class Matcher:
@@ -25,6 +27,7 @@ class Matcher:
         graph, self._tables = load_tables(tables)
         self._syndrome = allocate_syndrome(graph, allocate_search(graph), self._tables)
         self._state = allocate_state(0, len(self._tables.near_rows))
+        self._near_edges = allocate_near_edges()
         self.fallback_count = 0
 
     def decode(self, defect_offsets: Array, defects: Array) -> tuple[Array, Array]:
@@ -48,6 +51,7 @@ class Matcher:
         max_size = int(sizes[1:-1].max(initial=0))
         if max_size > len(self._state.lists):
             self._state = allocate_state(max_size + max_size // 8, len(self._tables.near_rows))
+            self._syndrome.vertices[:] = 0
         shot_count, word_count = len(defect_offsets) - 1, self._tables.edge_observables.shape[1]
         shots = Shots(
             shot_count=shot_count,
@@ -56,7 +60,8 @@ class Matcher:
             defects=np.require(defects, np.int32, ["C", "W"]),
             predictions=np.zeros((shot_count, word_count), np.uint64),
             weights=np.empty(shot_count, np.int64),
-            roots=np.empty(max_size, np.int32),
+            roots=np.empty(max_size + LINE_LANES, np.int32),
+            near_edges=self._near_edges,
         )
         self._state.counters["level_count"] = len(self._tables.far_rows)
         decode_shots(self._state, self._syndrome, shots)

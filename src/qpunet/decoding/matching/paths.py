@@ -12,7 +12,7 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
-from qpunet.kernels.simd import prefetch
+from qpunet.kernels.simd import SHORT_LANES, prefetch
 
 LABEL_BITS = 4
 OTHER_OBSERVABLES = 1 << (LABEL_BITS - 1)
@@ -45,7 +45,7 @@ class PathSearch(NamedTuple):
     buckets: Array  # int32: the first entry by distance modulo the size, or 0
     entries: Array  # _QUEUE_ENTRY[arcs + 2]: linked lists, from index 1
     shorter_arcs: Array  # int32[arcs + 1]
-    results: Array  # ARC[nodes]
+    results: Array  # ARC[nodes], and padding for vector loads
 
 
 def allocate_search(graph: Graph) -> PathSearch:
@@ -57,13 +57,13 @@ def allocate_search(graph: Graph) -> PathSearch:
         buckets=np.zeros(_BUCKET_MASK + 1, np.int32),
         entries=np.empty(len(graph.arcs) + 2, _QUEUE_ENTRY),
         shorter_arcs=np.empty(len(graph.arcs) + 1, np.int32),
-        results=np.empty(node_count, ARC),
+        results=np.empty(node_count + SHORT_LANES, ARC),
     )
 
 
 @inline_int64_kernel
-def join_paths(first: int, second: int) -> int:
-    """Return the path along both. `first` may be a vector."""
+def _join_paths(first: int, second: int) -> int:
+    """Return the path along both."""
     label = (first ^ second) & PARITY_MASK | (first | second) & OTHER_OBSERVABLES
     return (first & ~LABEL_MASK) + (second & ~LABEL_MASK) | label
 
@@ -93,7 +93,7 @@ def _relax_arcs(graph: Graph, search: PathSearch, node: int, path: int, pushed_c
         index = search.shorter_arcs[position]
         target = graph.arcs[index].target
         pushed_count += 1
-        _push_node(search, pushed_count, target, join_paths(path, graph.arcs[index].path))
+        _push_node(search, pushed_count, target, _join_paths(path, graph.arcs[index].path))
         search.parent_arcs[target] = index
         prefetch(graph.arcs, graph.arc_offsets[target])
         prefetch(graph.arcs, graph.arc_offsets[target + 1] - 1)

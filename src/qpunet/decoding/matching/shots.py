@@ -1,21 +1,26 @@
 """The kernel that decodes a list of shots."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.decoding.matching.auction import run_auction
 from qpunet.decoding.matching.blossoms import dissolve_blossoms
-from qpunet.decoding.matching.candidates import collect_candidates
+from qpunet.decoding.matching.candidates import NearEdges, collect_candidates
+from qpunet.decoding.matching.greedy import match_mutual_neighbors
 from qpunet.decoding.matching.paths import LABEL_BITS, OTHER_OBSERVABLES, PARITY_MASK, find_nearest
 from qpunet.decoding.matching.state import BOUNDARY, State, Syndrome
-from qpunet.decoding.matching.trees import match_vertices
-from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
-from qpunet.kernels.intrinsics import get_pointers, select_value
+from qpunet.decoding.matching.trees import grow_trees
+from qpunet.kernels.hints import keep_code_compact
+from qpunet.kernels.intrinsics import cast_pointer, get_pointers
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 
 UNSOLVED = -1
 """The weight of a shot that is invalid, has no matching, or exceeds a budget."""
+
+MAX_VERTEX_BASE = 1 << 30
+"""`Syndrome.vertices` is cleared only after this many defects."""
 
 # The search budget of a shot. It depends on no other shot, and so neither does the result.
 _SEARCHED_NODES_PER_DEFECT = 2048
@@ -33,21 +38,25 @@ class Shots(NamedTuple):
     predictions: Array
     weights: Array
     roots: Array  # int32: working memory for the largest shot
+    near_edges: NearEdges
 
 
 @inline_int64_kernel
-def _load_defects(
-    syndrome: Syndrome, defects: Array, start: int, stop: int, node_count: int
-) -> int:
-    """Number the defects while they are ascending nodes, and return how many are."""
-    previous = -1
+def _load_defects(syndrome: Syndrome, defects: Array, start: int, stop: int, counters: Any) -> bool:
+    """Start a shot, and return whether its defects are ascending nodes."""
+    if stop - start > counters.node_count:
+        return False
+    counters.vertex_base += counters.vertex_count
+    if counters.vertex_base > MAX_VERTEX_BASE:
+        counters.vertex_base = 1
+        for node in range(counters.node_count):
+            syndrome.vertices[node] = 0
+    counters.vertex_count, invalid_count, previous = stop - start, 0, np.int32(-1)
     for vertex in range(stop - start):
-        node = defects[start + vertex]
-        if not previous < node < node_count:
-            return vertex
-        syndrome.nodes[vertex], syndrome.vertices[node], syndrome.is_defect[node] = node, vertex, 1
+        node = syndrome.nodes[vertex] = defects[start + vertex]
+        invalid_count |= node <= previous
         previous = node
-    return stop - start
+    return bool(invalid_count == 0 and previous < counters.node_count)
 
 
 @int64_kernel
@@ -69,20 +78,20 @@ def _walk_path(syndrome: Syndrome, node: int, origin: int, shots: Shots, shot: i
 
 @inline_int64_kernel
 def _write_result(state: State, syndrome: Syndrome, shots: Shots, shot: int) -> None:
-    keep_loops_rolled()
-    weight = parities = 0
+    weight = parities = labels = 0
     for vertex in range(state.counters.vertex_count):
-        match = state.regions[vertex].match
-        path = select_value(match.target < vertex, match.path, 0)  # Count each edge once.
-        weight += path >> LABEL_BITS
-        if path & OTHER_OBSERVABLES:
+        word = cast_pointer(state.matches, np.int64)[vertex]
+        path = word >> 32 if word << 32 < vertex << 32 else 0  # Count each edge once.
+        weight, parities, labels = weight + (path >> LABEL_BITS), parities ^ path, labels | path
+    for vertex in range(state.counters.vertex_count if labels & OTHER_OBSERVABLES else 0):
+        match = state.matches[vertex]
+        if match.path & OTHER_OBSERVABLES and match.target < vertex:
             origin = -1 if match.target == BOUNDARY else syndrome.nodes[match.target]
             _walk_path(syndrome, syndrome.nodes[vertex], origin, shots, shot)
-        else:
-            parities ^= path & PARITY_MASK
+            parities ^= match.path
     shots.weights[shot] = weight
     if shots.word_count:
-        shots.predictions[shot * shots.word_count] ^= np.uint64(parities)
+        shots.predictions[shot * shots.word_count] ^= np.uint64(parities & PARITY_MASK)
 
 
 @leaf_kernel
@@ -94,15 +103,13 @@ def decode_shots(state_arrays: State, syndrome_arrays: Syndrome, shot_arrays: Sh
     graph_budget = _MIN_SEARCHED_NODES + _SEARCHED_NODES_PER_NODE * counters.node_count
     for shot in range(shots.shot_count):
         start, stop = shots.defect_offsets[shot], shots.defect_offsets[shot + 1]
-        vertex_count = _load_defects(syndrome, shots.defects, start, stop, counters.node_count)
-        shots.weights[shot] = UNSOLVED
-        if vertex_count == stop - start:
-            counters.vertex_count = vertex_count
-            counters.search_budget = graph_budget + _SEARCHED_NODES_PER_DEFECT * vertex_count
-            collect_candidates(state, syndrome)
-            match_vertices(state, syndrome, shots.roots)
+        shots.weights[shot] = UNSOLVED if start < stop else 0
+        if start < stop and _load_defects(syndrome, shots.defects, start, stop, counters):
+            counters.search_budget = graph_budget + _SEARCHED_NODES_PER_DEFECT * (stop - start)
+            collect_candidates(state, syndrome, shots.near_edges)
+            root_count = match_mutual_neighbors(state, shots.roots)
+            root_count = run_auction(state, syndrome, shots.roots, root_count)
+            grow_trees(state, syndrome, shots.roots, root_count)
             if counters.search_budget >= 0:
                 dissolve_blossoms(state)
                 _write_result(state, syndrome, shots, shot)
-        for vertex in range(vertex_count):
-            syndrome.is_defect[syndrome.nodes[vertex]] = 0

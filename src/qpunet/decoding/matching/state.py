@@ -31,22 +31,30 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.decoding.matching.paths import LABEL_BITS, Graph, PathSearch
 from qpunet.decoding.matching.tables import Tables
+from qpunet.kernels.intrinsics import cast_pointer
 from qpunet.kernels.jit import inline_int64_kernel
-from qpunet.kernels.simd import allocate_aligned, prefetch
+from qpunet.kernels.simd import (
+    SHORT_LANES,
+    allocate_aligned,
+    get_short_lane_indices,
+    select,
+    store,
+)
 
 UNMATCHED = -1
 BOUNDARY = -2
 OUTER, NEUTRAL, INNER = 1, 0, -1
 """The rates of regions at an even depth of the tree, outside it, and at an odd depth."""
+RATE_BITS = 2
+RATE_MASK = (1 << RATE_BITS) - 1
 NO_SLOT = -1
 NEVER = 1 << 30
 LOW_HALF = (1 << 32) - 1
 
-LIST_CAPACITY = 8
-"""The initial capacity of a vertex's list of candidates, which is one cache line."""
-LOOKAHEAD = 1024
-"""How many vertices ahead a scan prefetches, for shots whose state exceeds the L2 cache. It is
-beyond most neighbours, and the state in between fits in that cache."""
+LIST_CAPACITY = 16
+"""The initial capacity of a vertex's list of candidates. Most lists use only its first half."""
+LOOKAHEAD = 24
+"""How many vertices ahead the near rows are prefetched."""
 INITIAL_SLOT_COUNT = 16
 """The initial capacity of a tree's event queue."""
 BASE_CANDIDATE_BUDGET = 1 << 22
@@ -57,23 +65,24 @@ Edge = tuple[int, int, int]
 """A source vertex, a target vertex or BOUNDARY, and the path between them."""
 
 _EDGE = np.dtype([("source", "i4"), ("target", "i4"), ("path", "i4")])
-_REGION = np.dtype(
+_DUAL = np.dtype(
     [
-        ("radius", "i4"),
-        ("rate", "i4"),
-        ("slot", "i4"),  # the index in `members` and in the event queue, or NO_SLOT
-        ("match", _EDGE),  # top-level regions: the source is inside; the target may be UNMATCHED
-        ("parent", _EDGE),  # inner regions: the edge to the outer region above
-        ("mark", "i4"),
-        # Only vertices have the following fields.
-        ("leader", "i4"),  # the first vertex of the top-level region
-        ("top", "i4"),  # leaders: the top-level region
-        ("reach", "i4"),
-        ("level", "i4"),  # how often the reach has been extended
-        ("boundary_path", "i4"),
-        ("event", "i4"),  # an index into `candidates`, or a negative code of the events module
+        ("growth", "i4"),  # radius << RATE_BITS | rate + 1
+        ("leader", "i4"),  # vertices: the first vertex of the top-level region
     ]
 )
+_REGION_FIELDS: Any = {
+    "top": ("i4", 0),  # leaders: the top-level region
+    "base": ("i4", 4),  # top-level regions: the vertex at which the match starts
+    "slot": ("i4", 8),  # the index in `members` and in the event queue, or NO_SLOT
+    "mark": ("i4", 12),
+    "level": ("i4", 16),  # vertices: how often the reach has been extended
+    # No region needs both of the following fields at once, so they overlap.
+    "parent": (_EDGE, 20),  # inner regions: the edge to the outer region above
+    "event": ("i4", 20),  # outer vertices: an index into `candidates`, or a negative code
+}
+_REGION = np.dtype(_REGION_FIELDS)
+_MATCH = np.dtype([("target", "i4"), ("path", "i4")])
 _NESTING = np.dtype(
     [
         ("sibling", "i4"),  # the next region in the parent's cycle, or the next free blossom
@@ -86,19 +95,20 @@ _NESTING = np.dtype(
         ("last_vertex", "i4"),
     ]
 )
-_LIST = np.dtype([("start", "i4"), ("stop", "i4"), ("nearest", "i8")])
+_LIST = np.dtype([("start", "i4"), ("stop", "i4"), ("reach", "i4"), ("max_radius", "i4")])
+"""A range of `candidates`. At `max_radius`, the vertex meets the boundary or its reach."""
 _COUNTERS = np.dtype(
     [
         ("node_count", "i8"),
         ("level_count", "i8"),  # of the tables
         ("vertex_count", "i8"),
+        ("vertex_base", "i8"),  # see `Syndrome.vertices`
         ("region_count", "i8"),
         ("free_blossom", "i8"),
         ("member_count", "i8"),
         ("slot_count", "i8"),
         ("mark", "i8"),
         ("candidate_count", "i8"),
-        ("prefetched_count", "i8"),  # the vertices that the first pass has prefetched
         ("search_budget", "i8"),  # how many more nodes the shot may search; negative abandons it
     ]
 )
@@ -107,9 +117,11 @@ _COUNTERS = np.dtype(
 class State(NamedTuple):
     """The matching, its dual solution and the growing tree."""
 
+    duals: Array  # _DUAL, by region: all that a scan reads of a candidate
+    matches: Array  # _MATCH, by top-level region: the target may be UNMATCHED or BOUNDARY
     regions: Array  # _REGION
     nesting: Array  # _NESTING, by region
-    lists: Array  # _LIST, by vertex: its range of `candidates`
+    lists: Array  # _LIST, by vertex
     candidates: Array  # int64: path << 32 | target vertex
     members: Array  # int32: the regions whose rate the tree has changed
     events: Array  # int64: see the events module
@@ -120,8 +132,7 @@ class Syndrome(NamedTuple):
     """The shot's defects and the graph that they lie in."""
 
     nodes: Array  # int32, by vertex
-    vertices: Array  # int32, by node; valid for defects
-    is_defect: Array  # uint8, by node; zero between shots
+    vertices: Array  # int32, by node: `vertex_base` + its vertex, or less if it is no defect
     graph: Graph
     search: PathSearch
     tables: Tables
@@ -140,11 +151,14 @@ def _map_pages(size: int) -> Array:
 
 def allocate_state(max_vertex_count: int, node_count: int) -> State:
     """Return the memory for shots of up to `max_vertex_count` defects."""
-    region_count = 2 * max_vertex_count  # each blossom merges at least three regions
+    # Each blossom merges at least three regions, and vectors extend beyond the last vertex.
+    region_count = 2 * max_vertex_count + SHORT_LANES
     candidate_count = BASE_CANDIDATE_BUDGET + CANDIDATE_BUDGET_PER_VERTEX * max_vertex_count
     counters = np.zeros((), _COUNTERS)
-    counters["node_count"] = node_count
+    counters["node_count"], counters["vertex_base"] = node_count, 1
     return State(
+        duals=allocate_aligned(region_count, np.int64).view(_DUAL),
+        matches=allocate_aligned(region_count, np.int64).view(_MATCH),
         regions=allocate_aligned(region_count * _REGION.itemsize, np.uint8).view(_REGION),
         nesting=np.empty(region_count, _NESTING),
         lists=np.empty(max_vertex_count, _LIST),
@@ -159,9 +173,8 @@ def allocate_syndrome(graph: Graph, search: PathSearch, tables: Tables) -> Syndr
     """Return the memory for any shot of a graph."""
     node_count = len(tables.near_rows)
     return Syndrome(
-        nodes=np.empty(node_count, np.int32),
-        vertices=np.empty(node_count, np.int32),
-        is_defect=np.zeros(node_count, np.uint8),
+        nodes=np.zeros(node_count + LOOKAHEAD, np.int32),
+        vertices=np.zeros(node_count, np.int32),
         graph=graph,
         search=search,
         tables=tables,
@@ -190,22 +203,51 @@ def get_length(path: int) -> int:
 
 
 @inline_int64_kernel
-def get_max_radius(vertex_region: Any) -> int:
-    """Return the radius at which a vertex meets the boundary or its reach."""
-    return min(vertex_region.reach, get_length(vertex_region.boundary_path))
+def set_reach(state: State, vertex: int, reach: int, boundary_path: int) -> None:
+    span = state.lists[vertex]
+    span.reach, span.max_radius = reach, min(reach, get_length(boundary_path))
+
+
+@inline_int64_kernel
+def get_radius(state: State, index: int) -> int:
+    radius: int = state.duals[index].growth >> RATE_BITS
+    return radius
+
+
+@inline_int64_kernel
+def get_rate(state: State, index: int) -> int:
+    rate: int = (state.duals[index].growth & RATE_MASK) - 1
+    return rate
+
+
+@inline_int64_kernel
+def set_growth(state: State, index: int, radius: int, rate: int) -> None:
+    state.duals[index].growth = (radius << RATE_BITS) + rate + 1
+
+
+@inline_int64_kernel
+def reset_regions(state: State, start: int, stop: int) -> None:
+    """Make the vertices from `start` to `stop`, and possibly one more, new top-level regions."""
+    lanes = get_short_lane_indices(np.int32)  # two regions
+    is_own_index, is_slot = lanes & 7 < 2, lanes & 7 == 2  # `top` and `base`, then `slot`
+    fields = select(is_own_index, (lanes >> 3) + start, select(is_slot, NO_SLOT, lanes & 0))
+    for vertex in range(start, stop, 2):
+        store(cast_pointer(state.regions[vertex], np.int32), 0, fields)
+        fields = select(is_own_index, fields + 2, fields)
+
+
+@inline_int64_kernel
+def load_match(state: State, index: int) -> Edge:
+    return state.regions[index].base, state.matches[index].target, state.matches[index].path
+
+
+@inline_int64_kernel
+def store_match(state: State, index: int, edge: Edge) -> None:
+    state.regions[index].base, state.matches[index].target, state.matches[index].path = edge
 
 
 @inline_int64_kernel
 def get_top(state: State, vertex: int) -> int:
     """Return the top-level region that contains `vertex`."""
-    top: int = state.regions[state.regions[vertex].leader].top
+    top: int = state.regions[state.duals[vertex].leader].top
     return top
-
-
-@inline_int64_kernel
-def prefetch_vertex(state: State, syndrome: Syndrome, vertex: int) -> None:
-    """Start to load what adding an edge to `vertex` touches."""
-    prefetch(state.regions, vertex)
-    prefetch(state.lists, vertex)
-    prefetch(state.candidates, vertex * LIST_CAPACITY)
-    prefetch(syndrome.vertices, syndrome.nodes[vertex])

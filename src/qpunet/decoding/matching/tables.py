@@ -1,13 +1,15 @@
 """Builds the read-only tables of a detector graph: its arcs, and each node's nearest nodes.
 
-A node's neighbours are sorted by distance and cut into *rows* of one cache line. The first is its
-near row, which every defect scans. The far rows follow in *levels*, which few defects need.
+A *row* is one cache line of a node's neighbours, sorted by distance. Its near row has the nearest
+lower nodes, and every defect scans it. Its far rows have the other neighbours, except those whose
+near row has the node. They come in *levels*, which few defects need.
 
-The *reach* of a row is the distance of the first neighbour after it. Any two nodes that are closer
-than the near reach of either one appear in a near row, usually that of the lower node alone.
+The *reach* of a row is the distance of the first neighbour in a later row, or beyond all rows.
 """
 
+import functools
 import math
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -26,6 +28,7 @@ from qpunet.decoding.matching.paths import (
     ARC,
     INFINITE_PATH,
     LABEL_BITS,
+    LABEL_MASK,
     MAX_EDGE_WEIGHT,
     NO_NODE,
     OTHER_OBSERVABLES,
@@ -36,13 +39,24 @@ from qpunet.decoding.matching.paths import (
     find_nearest,
 )
 from qpunet.errors import QpunetError
-from qpunet.kernels.hints import keep_code_compact
-from qpunet.kernels.intrinsics import get_pointers
+from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
+from qpunet.kernels.intrinsics import cast_pointer, get_pointers
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
-from qpunet.kernels.simd import allocate_aligned
+from qpunet.kernels.lanes import split_words
+from qpunet.kernels.simd import (
+    SHORT_LANES,
+    allocate_aligned,
+    broadcast_line,
+    convert,
+    get_short_lane_indices,
+    load_short,
+    select,
+    store,
+)
 
-FORMAT_VERSION = 1
-ROW_SIZE = 14
+FORMAT_VERSION = 2
+ROW_SIZE = 15
+NEAR_ROW_SIZE = 12
 ROWS_PER_LEVEL = 2
 
 MIN_LEVEL_COUNT = 8
@@ -50,13 +64,15 @@ MIN_LEVEL_COUNT = 8
 _ROW = np.dtype(
     [
         ("offsets", "i2", (ROW_SIZE,)),  # neighbour - node; 0 in unused columns
-        ("paths", "u2", (ROW_SIZE,)),
-        ("boundary_path", "i4"),
         ("reach", "u2"),
-        ("column_mask", "u2"),  # a bit for each column in use
+        ("paths", "u2", (ROW_SIZE,)),
+        ("limit", "u2"),  # min(reach, 2 * boundary distance) << LABEL_BITS | boundary label
     ]
 )
-_NEAR_SEARCH_COUNT = 3 * ROW_SIZE
+_NEAR_SEARCH_COUNT = 3 * NEAR_ROW_SIZE
+_MAX_PART_COUNT = 16
+_MIN_PART_NODE_COUNT = 1024
+"""Threads fill *parts* of the nodes. The parts depend on the graph alone, and so do the tables."""
 _MAX_ROW_OFFSET = np.iinfo(np.int16).max
 
 
@@ -77,7 +93,7 @@ class _Arrays(NamedTuple):
     search: PathSearch
     group: GroupSearch
     tables: Tables
-    reaches: Array  # uint16[nodes]: of the near rows, or 0 until they are filled
+    cutoffs: Array  # uint16[nodes]: the near row has every lower node that is closer
 
 
 def build_matching_tables(
@@ -86,6 +102,7 @@ def build_matching_tables(
     edge_weights: Array,
     edge_observables: Array,
     level_count: int = MIN_LEVEL_COUNT,
+    thread_count: int = 1,
 ) -> dict[str, Array]:
     """Return the arrays for a `Matcher`. They can be mapped from a file and shared by processes.
 
@@ -96,6 +113,7 @@ def build_matching_tables(
         edge_weights: int32, from 0 to `MAX_EDGE_WEIGHT`.
         edge_observables: uint64, shape (edge_count, word_count): what each edge flips.
         level_count: the levels of far rows. More of them replace searches, at 128 bytes a node.
+        thread_count: changes only the time that this takes.
 
     Raises:
         ValueError: a node or a weight is out of range.
@@ -118,9 +136,8 @@ def build_matching_tables(
         edge_weights=edge_weights,
         edge_observables=edge_observables,
     )
-    searches = allocate_search(graph), allocate_group_search(graph)
-    reaches = np.zeros(detector_count, np.uint16)
-    _fill_tables(_Arrays(graph, *searches, tables, reaches), detector_count, level_count)
+    _fill_boundary_paths(graph, allocate_search(graph), tables.boundary_arcs)
+    _fill_rows(graph, tables, thread_count)
     arrays = {**graph._asdict(), **tables._asdict(), "matching_version": np.array([FORMAT_VERSION])}
     # Rows are stored as bytes, because the array format has no subarray fields.
     return {name: a.view(np.uint8) if a.dtype == _ROW else a for name, a in arrays.items()}
@@ -143,7 +160,6 @@ def check_range(name: str, values: Array, low: int, high: int) -> None:
 
 def _allocate_rows(*shape: int) -> Array:
     rows = allocate_aligned(math.prod(shape) * _ROW.itemsize, np.uint8)
-    rows[:] = 0
     return rows.view(_ROW).reshape(shape)
 
 
@@ -182,79 +198,133 @@ def count_tabulated_nodes(level_count: int) -> int:
     return (2 + ROWS_PER_LEVEL * level_count) * ROW_SIZE + 16
 
 
-@inline_int64_kernel
-def _fill_row(
-    row: Any, reaches: Array, node: int, results: Any, cursor: int, count: int, limit: int
-) -> int:
-    """Fill `row` from `results[cursor:count]`, and return the first index that it does not cover.
+@leaf_kernel
+def _fill_boundary_paths(graph: Graph, search: PathSearch, boundary_arcs: Array) -> None:
+    boundary = len(boundary_arcs)
+    count = find_nearest(get_pointers(graph), get_pointers(search), boundary, boundary, NO_NODE)
+    for index in range(count):
+        node = search.results[index].target
+        graph.boundary_paths[node] = search.results[index].path
+        boundary_arcs[node] = search.parent_arcs[node]
 
-    The results have every path below `limit`. A neighbour whose offset does not fit in 16 bits
-    ends the node's rows, and the matcher then searches the graph instead.
-    """
-    size = 0
-    while cursor < count:
-        target, path = results[cursor].target, results[cursor].path
-        if path >> LABEL_BITS >= reaches[target]:
-            if (
-                size == ROW_SIZE
-                or path >> LABEL_BITS >= MAX_RADIUS
-                or abs(target - node) > _MAX_ROW_OFFSET
-            ):
-                limit = path
-                break
-            row.offsets[size] = target - node
-            row.paths[size] = path
-            size += 1
-        cursor += 1
-    row.reach = min(limit >> LABEL_BITS, MAX_RADIUS)
-    row.column_mask = (1 << size) - 1
-    return cursor
+
+def _fill_rows(graph: Graph, tables: Tables, thread_count: int) -> None:
+    node_count = len(tables.near_rows)
+    cutoffs = np.empty(node_count, np.uint16)
+    part_size = max(-(-node_count // _MAX_PART_COUNT), _MIN_PART_NODE_COUNT)
+    starts = range(0, node_count, part_size)
+
+    def fill_parts(is_far: bool, thread_starts: range) -> None:
+        arrays = _Arrays(
+            graph, allocate_search(graph), allocate_group_search(graph), tables, cutoffs
+        )
+        for start in thread_starts:
+            _fill_part(arrays, start, min(start + part_size, node_count), is_far)
+
+    shares = [starts[index::thread_count] for index in range(min(thread_count, len(starts)))]
+    with ThreadPoolExecutor(thread_count) as pool:
+        map_shares = pool.map if len(shares) > 1 else map
+        for is_far in (False, True):  # Far rows need every cutoff.
+            list(map_shares(functools.partial(fill_parts, is_far), shares))
 
 
 @leaf_kernel
-def _fill_tables(arrays: _Arrays, node_count: int, level_count: int) -> None:
-    graph, search, _, tables, reaches = get_pointers(arrays)
-    near_rows, results = tables.near_rows, search.results
-    for index in range(find_nearest(graph, search, node_count, node_count, NO_NODE)):
-        node = results[index].target
-        graph.boundary_paths[node] = results[index].path
-        tables.boundary_arcs[node] = search.parent_arcs[node]
-    for node in range(node_count):  # In this order, every row omits about half of its neighbours.
+def _fill_part(arrays: _Arrays, start: int, stop: int, is_far: bool) -> None:
+    if is_far:
+        level_count, node_count, _ = arrays.tables.far_rows.shape
+        _fill_far_rows(get_pointers(arrays), start, stop, node_count, level_count)
+    else:
+        _fill_near_rows(get_pointers(arrays), start, stop)
+
+
+@inline_int64_kernel
+def _clear_row(row: Any) -> None:
+    store(cast_pointer(row, np.int64), 0, broadcast_line(0))
+
+
+@inline_int64_kernel
+def _fits_in_row(offset: int, path: int) -> bool:
+    return (path >> LABEL_BITS < MAX_RADIUS) & (abs(offset) <= _MAX_ROW_OFFSET)
+
+
+@inline_int64_kernel
+def _set_row_reach(row: Any, next_path: int, boundary_path: int) -> None:
+    row.reach = min(next_path >> LABEL_BITS, MAX_RADIUS)
+    max_radius = min(row.reach, 2 * (boundary_path >> LABEL_BITS))
+    row.limit = max_radius << LABEL_BITS | boundary_path & LABEL_MASK
+
+
+@inline_int64_kernel
+def _fill_near_rows(pointers: _Arrays, start: int, stop: int) -> None:
+    keep_loops_rolled()
+    graph, search, _, tables, cutoffs = pointers
+    for node in range(start, stop):
         count, limit = find_nearest(graph, search, node, _NEAR_SEARCH_COUNT, NO_NODE), INFINITE_PATH
         if count == _NEAR_SEARCH_COUNT:
-            count, limit = count - 1, results[count - 1].path
-        _fill_row(near_rows[node], reaches, node, results, 0, count, limit)
-        near_rows[node].boundary_path = graph.boundary_paths[node]
-        reaches[node] = near_rows[node].reach
-    _fill_far_rows(get_pointers(arrays), node_count, level_count)
+            limit = search.results[count - 1].path
+        row, size = tables.near_rows[node], 0
+        _clear_row(row)
+        for index in range(count):
+            offset, path = search.results[index].target - node, search.results[index].path
+            if offset > 0:
+                continue
+            if size == NEAR_ROW_SIZE or not _fits_in_row(offset, path):
+                limit = path
+                break
+            row.offsets[size], row.paths[size] = offset, path
+            size += 1
+        cutoffs[node] = min(limit >> LABEL_BITS, MAX_RADIUS)
+
+
+@inline_int64_kernel
+def _select_far_neighbors(results: Array, count: int, node: int, cutoffs: Array, limit: int) -> int:
+    """Keep the results that belong in the far rows of `node`, and return their number.
+
+    The results have every path below `limit`. The entry after the kept ones gets the path that
+    bounds them. A neighbour that does not fit in a row ends them, and the matcher then searches.
+    """
+    size = 0
+    for index in range(count):
+        target, path = results[index].target, results[index].path
+        if not _fits_in_row(target - node, path):
+            limit = path
+            break
+        results[size].target, results[size].path = target, path
+        size += path >> LABEL_BITS >= cutoffs[max(node, target)]
+    results[size].path = limit
+    return size
 
 
 @int64_kernel
-def _fill_far_rows(pointers: _Arrays, node_count: int, level_count: int) -> None:
+def _fill_far_rows(
+    pointers: _Arrays, start: int, stop: int, node_count: int, level_count: int
+) -> None:
+    """Fill the far rows of the nodes from `start` to `stop`, and the reach of their near rows."""
     keep_code_compact()
-    graph, search, group, tables, reaches = pointers
+    graph, search, group, tables, cutoffs = pointers
     results, max_count = search.results, count_tabulated_nodes(level_count)
     # The radius grows in steps, so most sources get about `max_count` nodes.
     radius, min_count = 0, 2 * max_count // 3
-    for first_node in range(node_count):
+    for first_node in range(start, stop):
         if group.was_source[first_node]:
             continue
-        source_count, touched_count = start_group(graph, search, group, first_node, min_count)
+        source_count, touched_count = start_group(graph, search, group, first_node, stop, min_count)
         touched_count, radius = search_group(
             graph, group, touched_count, min_count, radius - radius // 32
         )
         for lane in range(source_count):
-            node, limit = group.touched[lane], group.limits[lane]
-            count = list_nearest(group, lane, touched_count, results)
-            if count >= max_count:
-                count, limit = max_count - 1, results[max_count - 1].path
-            cursor = 0
-            while cursor < count and results[cursor].path >> LABEL_BITS < reaches[node]:
-                cursor += 1
-            for level in range(level_count):
-                first_row = (level * node_count + node) * ROWS_PER_LEVEL
-                for row in range(first_row, first_row + ROWS_PER_LEVEL):
-                    cursor = _fill_row(
-                        tables.far_rows[row], reaches, node, results, cursor, count, limit
-                    )
+            node, count = group.touched[lane], list_nearest(group, lane, touched_count, results)
+            count = _select_far_neighbors(results, count, node, cutoffs, group.limits[lane])
+            boundary_path, cursor = graph.boundary_paths[node], 0
+            _set_row_reach(tables.near_rows[node], results[0].path, boundary_path)
+            for number in range(level_count * ROWS_PER_LEVEL):
+                first_row = (number // ROWS_PER_LEVEL * node_count + node) * ROWS_PER_LEVEL
+                row = tables.far_rows[first_row + number % ROWS_PER_LEVEL]
+                targets, paths = split_words(load_short(cast_pointer(results, np.int64), cursor))
+                is_used = get_short_lane_indices(np.int32) < count - cursor
+                columns = cast_pointer(row, np.int16)
+                store(columns, 0, convert(select(is_used, targets - node, 0), np.int16))
+                store(columns, SHORT_LANES, convert(select(is_used, paths, 0), np.int16))
+                cursor = min(cursor + ROW_SIZE, count)
+                _set_row_reach(row, results[cursor].path, boundary_path)
         clear_group(group, touched_count)
