@@ -10,7 +10,7 @@ import pytest
 from qpunet import QpunetError
 from qpunet.client.connection import find_client_file
 from qpunet.deployment.machine import DataDirectory
-from qpunet.kernels.jit import get_kernel_directory
+from qpunet.kernels.cache import get_kernel_directory
 from qpunet.paths import get_cache_directory, get_plan_cache_directory, get_state_directory
 from qpunet.replication.etcd.binary import ETCD_VARIABLE, find_etcd
 from tests.support.file_systems import create_mock_environment

@@ -89,3 +89,23 @@ def test_a_read_only_cache_is_read_and_missing_kernels_are_stored_elsewhere(tmp_
     assert run_script() == "3 0\n"
     assert run_script(tmp_path / "mount") == "3 1\n3.0 1\n"
     assert run_script(tmp_path / "mount") == "3 1\n3.0 2\n"
+
+
+def test_cached_kernels_load_before_their_first_call_until_their_source_changes(tmp_path):
+    script = """
+from qpunet.kernels.jit import load_cached_kernels
+from shared_kernel import halve
+
+load_cached_kernels()
+print(len(halve.dispatcher.signatures), halve(7), halve(7.0))
+"""
+
+    def run_script(module_text):
+        (tmp_path / "shared_kernel.py").write_text(module_text)
+        environment = os.environ | {"NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+        command = [sys.executable, "-B", "-c", script]
+        return subprocess.check_output(command, cwd=tmp_path, env=environment, text=True).strip()
+
+    assert run_script(MODULE) == "0 3 3.0"
+    assert run_script(MODULE) == "2 3 3.0"
+    assert run_script(MODULE.replace("// 2", "// 3")) == "0 2 2.0"

@@ -6,9 +6,8 @@ import time
 from collections.abc import Iterator
 
 import xxhash
-from numba.core.registry import cpu_target
 
-from qpunet.kernels.jit import get_kernel_directory
+from qpunet.kernels.cache import get_kernel_directory, hash_target
 from qpunet.spec.code_digest import hash_installation
 
 _POLL_INTERVAL_S = 0.1
@@ -23,9 +22,8 @@ def lock_kernel_compilation(group_name: str) -> Iterator[bool]:
     The lock is an abstract Unix socket, so it needs no file locks of a shared home directory, and
     no machine waits for another one.
     """
-    target = cpu_target.target_context.codegen().magic_tuple()
     directory = get_kernel_directory()
-    digest = xxhash.xxh3_64_hexdigest(f"{directory} {target} {hash_installation()}".encode())
+    digest = xxhash.xxh3_64_hexdigest(f"{directory} {hash_target()} {hash_installation()}".encode())
     marker = directory / f"{group_name}-{digest}"
     deadline = time.monotonic() + _LOCK_TIMEOUT_S
     with socket.socket(socket.AF_UNIX) as lock:

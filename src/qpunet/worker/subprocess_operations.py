@@ -1,6 +1,7 @@
 """What subprocesses do: compile, replay batches and run estimates."""
 
 import errno
+import importlib
 import json
 import math
 import os
@@ -21,6 +22,7 @@ from qpunet.engine.frames import FrameProgram
 from qpunet.engine.local import run_batch, run_batch_in_ranges
 from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
+from qpunet.kernels.jit import load_cached_kernels
 from qpunet.network.compression import compute_digest
 from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.pipeline.compilation import (
@@ -85,14 +87,17 @@ def run_task(task: Task) -> Result:
 
 
 def load_kernels(cache_directory: Path) -> None:
-    """Compile tiny configurations, which loads the compiler's kernels and lazy imports."""
+    """Load the compiler's kernels. Planning tiny configurations first fills an empty cache."""
     cache_directory.mkdir(parents=True, exist_ok=True)
-    with (
-        lock_kernel_compilation("compiler"),
-        tempfile.TemporaryDirectory(dir=cache_directory) as path,
-    ):
-        for settings in EXAMPLE_SETTINGS:
-            _compile_programs(CompileTask(json.dumps(settings), None, path, path))
+    with lock_kernel_compilation("compiler") as must_compile:
+        for settings in EXAMPLE_SETTINGS if must_compile else ():
+            # Mt-KaHyPar's first use would fix the thread count of every forked task.
+            tiled = settings | {"plan": settings["plan"] | {"partition": "tiles"}}
+            with tempfile.TemporaryDirectory(dir=cache_directory) as path:
+                _compile_programs(CompileTask(json.dumps(tiled), None, path, path))
+    load_cached_kernels()
+    for module_name in ("numpy.ma", "numpy.random"):  # Each task would import them on first use.
+        importlib.import_module(module_name)
 
 
 def build_manifest(directory: Path, qpu_count: int) -> Manifest:
