@@ -8,12 +8,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, Row
 from qpunet.circuit.model import Circuit
-from qpunet.error_model.fault_sites import FaultSites, list_fault_sites
+from qpunet.error_model.fault_sites import OVERLAP_PARITY, FaultSites, list_fault_sites
 from qpunet.error_model.sensitivities import Sensitivities, propagate_sensitivities
 from qpunet.errors import RefusalError
-from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
+from qpunet.kernels.hints import keep_loops_rolled
+from qpunet.kernels.jit import inline_int64_kernel, leaf_kernel
 from qpunet.kernels.set_pool import (
     EMPTY_SET,
     SetPool,
@@ -28,13 +29,27 @@ from qpunet.kernels.set_table import SetTable
 
 _MAX_RANK = 4
 _MAX_CASE_COUNT = 1 << _MAX_RANK
-_CASES = np.arange(_MAX_CASE_COUNT)
-_OVERLAP_PARITY = (np.bitwise_count(np.bitwise_and.outer(_CASES, _CASES)) & 1).astype(np.int32)
-"""Entry (pattern, case) is 1 if the case flips a target that the generators in `pattern` flip."""
 
-_CASE = np.dtype([("probability", "f8"), ("set_id", "i4"), ("first_part", "i4")])
+_CASE = np.dtype(
+    [("probability", "f8"), ("set_id", "i4"), ("first_part", "i4"), ("pattern_count", "i8")]
+)
 """One case of the current site: the probability with which it occurs as a part, the id of its
-sensitivity, and the case to split off it first, which is itself if it does not split."""
+sensitivity, the case to split off it first, which is itself if it does not split, and the number of
+detectors that each of its generators flips, and no other generator."""
+
+_DECOMPOSITION = np.dtype(
+    [
+        ("site_shape", "i8"),
+        ("row", "i4"),
+        ("part_count", "i4"),
+        ("cases", "u1", _MAX_CASE_COUNT),
+        ("probabilities", "f8", _MAX_CASE_COUNT),
+    ]
+)
+"""The cases that occur as parts at every site with one result of `_count_patterns` and one row."""
+_DECOMPOSITION_CACHE_SIZE = 1021
+_LARGE_SHAPE = 0
+_MAX_SHAPE_DETECTOR_COUNT = 15
 
 
 class ErrorModel(NamedTuple):
@@ -58,18 +73,31 @@ class ErrorModel(NamedTuple):
 
     def list_detectors(self) -> SetTable:
         """Return the detectors of each fault."""
-        return self.faults.keep_elements(self.faults.elements < self.detector_count)
+        is_detector = self.faults.elements < self.detector_count
+        return SetTable.from_sizes(self.count_detectors(), self.faults.elements[is_detector])
+
+    def count_detectors(self) -> Array:
+        """Return the number of detectors of each fault."""
+        counts = self.faults.sizes
+        np.subtract.at(counts, self._list_observables()[0], np.int32(1))
+        return counts
+
+    def _list_observables(self) -> tuple[Array, Array]:
+        """Return the fault and the observable of each flip of an observable."""
+        offsets, elements = self.faults
+        positions = np.flatnonzero(elements >= self.detector_count).astype(offsets.dtype)
+        rows = np.searchsorted(offsets, positions, "right") - 1
+        return rows, elements[positions] - self.detector_count
 
     def has_hyperedges(self) -> bool:
         """Return whether any fault flips more than two detectors."""
-        return bool((self.list_detectors().sizes > 2).any())
+        return bool((self.count_detectors() > 2).any())
 
     def pack_observables(self) -> Array:
         """Return each fault's observables as bit masks: uint64, shape (fault_count, words)."""
-        is_observable = self.faults.elements >= self.detector_count
-        words, bits = np.divmod(self.faults.elements[is_observable] - self.detector_count, 64)
+        rows, observables = self._list_observables()
+        words, bits = np.divmod(observables, 64)
         masks = np.zeros((self.faults.set_count, -(-self.observable_count // 64)), np.uint64)
-        rows = self.faults.list_rows()[is_observable]
         np.bitwise_or.at(masks, (rows, words), np.uint64(1) << bits.astype(np.uint64))
         return masks
 
@@ -97,11 +125,13 @@ def merge_fault_sites(
     cases, counts = np.zeros(_MAX_CASE_COUNT, _CASE), np.zeros(_MAX_CASE_COUNT, np.int32)
     probabilities = np.zeros(len(pool.offsets))
     for sites in site_groups:
-        position = 0
+        position, cache = 0, np.zeros(_DECOMPOSITION_CACHE_SIZE, _DECOMPOSITION)
         while position < len(sites.rows):
             pool = grow_pool(pool)
             probabilities = extend_array(probabilities, len(pool.offsets))
-            position = _add_sites(pool, position, sites, cases, counts, patterns, probabilities)
+            position = _add_sites(
+                pool, position, sites, cases, counts, patterns, cache, probabilities
+            )
     probabilities[EMPTY_SET] = 0
     model = ErrorModel(detector_count, len(circuit.observables), get_table(pool), probabilities)
     return model.select(np.flatnonzero(probabilities > 0))
@@ -136,16 +166,18 @@ def propagate_deterministic(circuit: Circuit) -> Sensitivities:
     return sensitivities
 
 
-@int64_kernel
-def _count_detectors(
-    sets: SetTable, generator_sets: Array, site: int, patterns: Array, counts: Array
-) -> None:
-    """Set `counts` to the number of detectors of each case, without forming the cases' sets.
+@inline_int64_kernel
+def _count_patterns(
+    sets: SetTable, generator_sets: Array, site: int, patterns: Array, cases: Array
+) -> int:
+    """Set each case's `pattern_count`, and return the site's shape.
 
+    The shape is those counts in 4 bits each, with 15 for pattern 0, or else `_LARGE_SHAPE`.
     `patterns[detector]` collects the generators that flip the detector. It is 0 between calls.
     """
-    for case in range(_MAX_CASE_COUNT):
-        counts[case] = 0
+    shape = detector_count = 0
+    for case in range(1 << generator_sets.shape[1]):
+        cases[case]["pattern_count"] = 0
     for pass_index in range(2):
         for generator in range(generator_sets.shape[1]):
             set_id = generator_sets[site, generator]
@@ -155,14 +187,28 @@ def _count_detectors(
                     break
                 pattern = patterns[target]
                 patterns[target] = 0 if pass_index else pattern | 1 << generator
-                if pass_index:
-                    for case in range(_MAX_CASE_COUNT):
-                        counts[case] += _OVERLAP_PARITY[pattern, case]
+                if pass_index and pattern:
+                    cases[pattern]["pattern_count"] += 1
+                    shape, detector_count = shape + (1 << 4 * pattern), detector_count + 1
+    return shape | 15 if detector_count <= _MAX_SHAPE_DETECTOR_COUNT else _LARGE_SHAPE
 
 
-@int64_kernel
+@inline_int64_kernel
+def _count_detectors(counts: Array, cases: Array, case_count: int) -> None:
+    """Set `counts` to the number of detectors of each case, without forming the cases' sets."""
+    for case in range(case_count):
+        counts[case] = 0
+    for pattern in range(1, case_count):
+        pattern_count = cases[pattern]["pattern_count"]
+        if pattern_count > 0:
+            for case in range(case_count):
+                counts[case] += pattern_count * OVERLAP_PARITY[pattern, case]
+
+
+@inline_int64_kernel
 def _find_first_parts(counts: Array, cases: Array, case_count: int) -> None:
     """Find, for each case, the case that flips the smallest proper subset of its detectors."""
+    _count_detectors(counts, cases, case_count)
     for case in range(1, case_count):
         cases[case]["first_part"] = case
     for first in range(1, case_count):
@@ -173,7 +219,7 @@ def _find_first_parts(counts: Array, cases: Array, case_count: int) -> None:
                     cases[first ^ second]["first_part"] = part
 
 
-@int64_kernel
+@inline_int64_kernel
 def _distribute_cases(cases: Array, probabilities: Array, row: int, is_independent: bool) -> None:
     """Add the probability of each case to each of its parts."""
     for case in range(1, probabilities.shape[1]):
@@ -187,14 +233,24 @@ def _distribute_cases(cases: Array, probabilities: Array, row: int, is_independe
             remainder ^= cases[remainder]["first_part"]
 
 
-@int64_kernel
-def _merge_exclusive_cases(cases: Array, case_count: int) -> None:
-    """Add up mutually exclusive cases that flip the same set."""
-    for case in range(2, case_count):
-        for earlier in range(1, case):
-            if cases[earlier]["set_id"] == cases[case]["set_id"]:
-                cases[earlier]["probability"] += cases[case]["probability"]
-                cases[case]["probability"] = 0
+@inline_int64_kernel
+def _store_parts(cases: Array, case_count: int, decomposition: Row) -> None:
+    decomposition.part_count = 0
+    for case in range(1, case_count):
+        if cases[case]["probability"] > 0:
+            decomposition.cases[decomposition.part_count] = case
+            decomposition.probabilities[decomposition.part_count] = cases[case]["probability"]
+            decomposition.part_count += 1
+
+
+@inline_int64_kernel
+def _merge_exclusive_parts(parts: Array, part_count: int) -> None:
+    """Add up mutually exclusive parts that flip the same set."""
+    for index in range(1, part_count):
+        for earlier in range(index):
+            if parts[earlier]["set_id"] == parts[index]["set_id"]:
+                parts[earlier]["probability"] += parts[index]["probability"]
+                parts[index]["probability"] = 0
 
 
 @inline_int64_kernel
@@ -215,23 +271,32 @@ def _add_sites(
     cases: Array,
     counts: Array,
     patterns: Array,
+    cache: Array,
     probabilities: Array,
 ) -> int:
     """Add the sites from `position` on to `probabilities`, by set id, while `pool` has room."""
+    keep_loops_rolled()
     generator_sets, case_count = sites.generator_sets, sites.probabilities.shape[1]
     sets = SetTable(pool.offsets, pool.elements)
     while position < len(sites.rows) and has_free_slot(pool):
-        row = sites.rows[position]
-        _count_detectors(sets, generator_sets, position, patterns, counts)
-        _find_first_parts(counts, cases, case_count)
-        _distribute_cases(cases, sites.probabilities, row, sites.is_independent[row])
-        for case in range(1, case_count):
-            generators = case if cases[case]["probability"] > 0 else 0
-            cases[case]["set_id"] = _sum_generators(pool, generator_sets, position, generators)
+        row, shape = (
+            sites.rows[position],
+            _count_patterns(sets, generator_sets, position, patterns, cases),
+        )
+        entry = cache[np.uint64(shape + row) % np.uint64(_DECOMPOSITION_CACHE_SIZE)]
+        if shape == _LARGE_SHAPE or entry.site_shape != shape or entry.row != row:
+            entry.site_shape, entry.row = shape, row
+            _find_first_parts(counts, cases, case_count)
+            _distribute_cases(cases, sites.probabilities, row, sites.is_independent[row])
+            _store_parts(cases, case_count, entry)
+        for index in range(entry.part_count):
+            case = entry.cases[index]
+            cases[index]["set_id"] = _sum_generators(pool, generator_sets, position, case)
+            cases[index]["probability"] = entry.probabilities[index]
         if not sites.is_independent[row]:
-            _merge_exclusive_cases(cases, case_count)
-        for case in range(1, case_count):
-            set_id, probability = cases[case]["set_id"], min(cases[case]["probability"], 1.0)
+            _merge_exclusive_parts(cases, entry.part_count)
+        for index in range(entry.part_count):
+            set_id, probability = cases[index]["set_id"], min(cases[index]["probability"], 1.0)
             probabilities[set_id] += probability * (1 - 2 * probabilities[set_id])
         position += 1
     return position
@@ -248,10 +313,11 @@ def _list_parts(
     parts: Array,
 ) -> int:
     """Fill `parts` for the sites from `position` on, while `pool` has room."""
+    keep_loops_rolled()
     generator_sets, case_count = sites.generator_sets, sites.probabilities.shape[1]
     sets = SetTable(pool.offsets, pool.elements)
     while position < len(sites.rows) and has_free_slot(pool):
-        _count_detectors(sets, generator_sets, position, patterns, counts)
+        _count_patterns(sets, generator_sets, position, patterns, cases)
         _find_first_parts(counts, cases, case_count)
         for case in range(1, case_count):
             remainder, index = case, 0

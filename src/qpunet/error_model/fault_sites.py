@@ -7,7 +7,6 @@ generators whose bits are set in k.
 from typing import NamedTuple
 
 import numpy as np
-import scipy.linalg
 
 from qpunet.arrays import Array
 from qpunet.circuit import model
@@ -16,7 +15,12 @@ from qpunet.error_model.sensitivities import Sensitivities
 from qpunet.kernels.jit import leaf_kernel
 from qpunet.kernels.set_pool import SetPool, has_free_slot, run_with_pool, xor_sets
 
+OVERLAP_PARITY = (np.bitwise_count(np.arange(16)[:, None] & np.arange(16)) & 1).astype(np.int32)
+"""Entry (pattern, case) is 1 if the case flips a target that the generators in `pattern` flip."""
+
 _TOLERANCE = 1e-13
+_CHUNK_SIZE = 1 << 14
+"""The temporary arrays for this many probabilities stay in the processor's cache."""
 
 
 class FaultSites(NamedTuple):
@@ -46,9 +50,10 @@ def list_fault_sites(
             exclude each other.
     """
     convert_channels = factor_channels if should_factor else _keep_cases_exclusive
-    pool = _add_remote_targets(circuit, sensitivities)
+    kinds, arguments, rows = (circuit.operations[name] for name in ("kind", "argument", "b"))
+    kinds = kinds.copy()
+    pool = _add_remote_targets(circuit, kinds, sensitivities)
     sets, record_sets = sensitivities.operation_sets, sensitivities.record_sets
-    kinds, arguments, rows = (circuit.operations[name].copy() for name in ("kind", "argument", "b"))
     noise1, noise2, heralds, members = (
         np.flatnonzero(kinds == kind)
         for kind in (model.NOISE1, model.NOISE2, model.HERALD, model.CORRELATED)
@@ -60,8 +65,14 @@ def list_fault_sites(
         _get_unconditional_probabilities(circuit, circuit.operations["code"][members]),
     )
     return pool, [
-        FaultSites(sets[noise1, :2], arguments[noise1], *convert_channels(circuit.channels1)),
-        FaultSites(sets[noise2], arguments[noise2], *convert_channels(circuit.channels2)),
+        FaultSites(
+            sets.reshape(-1, 2).take(2 * noise1, axis=0),
+            arguments[noise1],
+            *convert_channels(circuit.channels1),
+        ),
+        FaultSites(
+            sets.take(noise2, axis=0), arguments[noise2], *convert_channels(circuit.channels2)
+        ),
         _create_exclusive_sites(flip_sets[:, None], flip_probabilities[:, None]),
         _create_exclusive_sites(
             np.column_stack((sets[heralds, :2], record_sets[arguments[heralds]])),
@@ -81,8 +92,14 @@ def factor_channels(channels: Array) -> tuple[Array, Array]:
     Returns:
         The probabilities q, and whether each row has a solution. Other rows are unchanged.
     """
+    chunks = np.array_split(channels, 1 + channels.size // _CHUNK_SIZE)
+    factors, is_independent = zip(*map(_factor_chunk, chunks), strict=True)
+    return np.concatenate(factors), np.concatenate(is_independent)
+
+
+def _factor_chunk(channels: Array) -> tuple[Array, Array]:
     case_count = channels.shape[1]
-    is_odd = scipy.linalg.hadamard(case_count) < 0
+    is_odd = OVERLAP_PARITY[:case_count, :case_count] > 0
     cases = np.ascontiguousarray(channels.T)
     decays, factors = np.zeros_like(cases), np.zeros_like(cases)
     for case in range(1, case_count):
@@ -140,16 +157,15 @@ def _get_unconditional_probabilities(circuit: Circuit, is_continuation: Array) -
     return probabilities
 
 
-def _add_remote_targets(circuit: Circuit, sensitivities: Sensitivities) -> SetPool:
+def _add_remote_targets(circuit: Circuit, kinds: Array, sensitivities: Sensitivities) -> SetPool:
     """Add each `NOISE_COPY` and `CORRELATED_TARGET` to the sets of the operation that it follows.
 
     A correlated error collects its targets in column 0.
     """
-    kinds = circuit.operations["kind"]
     indices = np.flatnonzero((kinds == model.NOISE_COPY) | (kinds == model.CORRELATED_TARGET))
     is_first = np.diff(indices, prepend=-1) > 1
     parents = np.maximum.accumulate(np.where(is_first, indices - 1, 0))
-    followers = circuit.operations[indices]
+    followers = circuit.operations.take(indices)
     is_copy = followers["kind"] == model.NOISE_COPY
     root_columns = 2 * (followers["b"] != circuit.operations["a"][parents])
     steps = []

@@ -8,10 +8,9 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
-from scipy.sparse import csgraph, csr_array
 
 from qpunet.arrays import Array
-from qpunet.kernels.jit import kernel
+from qpunet.kernels.jit import kernel, leaf_kernel
 from qpunet.kernels.set_table import SetTable
 
 BOUNDARY = 0
@@ -33,9 +32,12 @@ def label_components(sets: SetTable, element_count: int) -> Array:
 
 
 def label_nodes(ends: Array, node_count: int) -> Array:
-    """Return each node's connected component, for `ends` of shape (2, edge_count)."""
-    adjacency = csr_array((np.ones(ends.shape[1]), tuple(ends)), (node_count, node_count))
-    labels: Array = csgraph.connected_components(adjacency, directed=False)[1]
+    """Return each node's connected component, for `ends` of shape (2, edge_count).
+
+    Components are numbered in the order of their first nodes.
+    """
+    labels = np.arange(node_count, dtype=np.int32)
+    _join_components(np.ascontiguousarray(ends, np.int64), labels)
     return labels
 
 
@@ -72,13 +74,13 @@ class LogicalGraph(NamedTuple):
 def find_logical_graph(ends: Array, is_odd: Array) -> LogicalGraph | None:
     """Return the graph of the observable that the edges `is_odd` flip, unless it has no edge."""
     is_inner = (ends != BOUNDARY).all(axis=0)
-    components = label_nodes(ends[:, is_inner], int(ends.max(initial=0)) + 1)
+    components = label_nodes(ends.compress(is_inner, axis=1), int(ends.max(initial=0)) + 1)
     inner_nodes = ends.max(axis=0)
     is_used = np.isin(components, components[inner_nodes[is_odd & (inner_nodes != BOUNDARY)]])
     if not len(edges := np.flatnonzero(is_used[inner_nodes])):
         return None
     is_used[BOUNDARY] = True
-    nodes, node_count = (np.cumsum(is_used) - 1)[ends[:, edges]], int(is_used.sum())
+    nodes, node_count = (np.cumsum(is_used) - 1)[ends.take(edges, axis=1)], int(is_used.sum())
     states, is_inner = np.stack((2 * nodes[0], 2 * nodes[1] + is_odd[edges])), is_inner[edges]
 
     # Adding detectors to the observable leaves inner odd edges only on a thin cut of odd cycles.
@@ -97,6 +99,23 @@ def find_logical_graphs(ends: Array, observables: Array) -> dict[int, LogicalGra
         if graph := find_logical_graph(ends, observables[:, index // 64] >> index % 64 & 1 == 1):
             graphs[index] = graph
     return graphs
+
+
+@leaf_kernel
+def _join_components(ends: Array, parents: Array) -> None:
+    """Run union-find with the lowest node as each root, then replace `parents` with labels."""
+    for edge in range(ends.shape[1]):
+        high, low = parents[ends[0, edge]], parents[ends[1, edge]]
+        while high != low:
+            high, low = max(high, low), min(high, low)
+            parent = parents[high]
+            parents[high] = min(parent, low)
+            high = low if parent == high else parent
+    label_count = 0
+    for node in range(len(parents)):
+        is_root = parents[node] == node
+        parents[node] = label_count if is_root else parents[parents[node]]
+        label_count += is_root
 
 
 @kernel

@@ -14,7 +14,7 @@ from qpunet.circuit import model
 from qpunet.circuit.commutation import anticommute
 from qpunet.circuit.gates import CONJUGATED_PAULI
 from qpunet.circuit.model import PAULI_X, PAULI_Z, Circuit
-from qpunet.kernels.jit import int64_kernel, leaf_kernel
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, leaf_kernel
 from qpunet.kernels.set_pool import (
     EMPTY_SET,
     SetPool,
@@ -106,14 +106,14 @@ def _add_record_sets(pool: SetPool, position: int, targets: SetTable, record_set
     return position
 
 
-@int64_kernel
+@inline_int64_kernel
 def _get_pauli_set(pool: SetPool, sets: Array, qubit: int, pauli: int) -> int:
     x_set = sets[qubit, 0] if pauli & PAULI_X else EMPTY_SET
     z_set = sets[qubit, 1] if pauli & PAULI_Z else EMPTY_SET
     return xor_sets(pool, x_set, z_set)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _spread_sensitivity(pool: SetPool, sets: Array, qubit: int, pauli: int, set_id: int) -> None:
     """Make each error on `qubit` that anticommutes with `pauli` flip set `set_id` too."""
     for column in range(2):
@@ -121,7 +121,7 @@ def _spread_sensitivity(pool: SetPool, sets: Array, qubit: int, pauli: int, set_
             sets[qubit, column] = xor_sets(pool, sets[qubit, column], set_id)
 
 
-@leaf_kernel
+@inline_kernel
 def _undo_operation(pool: SetPool, sets: Array, record_sets: Array, operation: Any) -> int:
     """Move `sets` to before `operation`.
 

@@ -11,7 +11,8 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.errors import RefusalError
-from qpunet.kernels.jit import int64_kernel, leaf_kernel
+from qpunet.kernels.hints import keep_loops_rolled
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel, leaf_kernel
 from qpunet.kernels.set_table import SetTable
 
 EMPTY_SET = 0
@@ -90,7 +91,7 @@ def extend_array(array: Array, length: int) -> Array:
     return extended
 
 
-@leaf_kernel
+@inline_kernel
 def has_free_slot(pool: SetPool) -> bool:
     """Return whether a kernel may take another step."""
     # A step's sets are sums of at most four sets that existed before it.
@@ -99,7 +100,7 @@ def has_free_slot(pool: SetPool) -> bool:
     return bool(set_end < len(pool.offsets) and element_end <= len(pool.elements))
 
 
-@int64_kernel
+@inline_int64_kernel
 def _find_slot(pool: SetPool, start: int, end: int) -> int:
     """Return the slot of the nonempty set `elements[start:end]`, or the free slot for it.
 
@@ -131,7 +132,7 @@ def _fill_slots(pool: SetPool) -> None:
         pool.slots[_find_slot(pool, pool.offsets[set_id], pool.offsets[set_id + 1])] = set_id
 
 
-@int64_kernel
+@inline_int64_kernel
 def _intern_tail(pool: SetPool, end: int) -> int:
     """Return the id of the set that was written behind the last one, up to index `end`."""
     set_count = pool.counts[0]
@@ -157,10 +158,8 @@ def add_set(pool: SetPool, values: Array, start: int, end: int) -> int:
 
 
 @int64_kernel
-def xor_sets(pool: SetPool, left_id: int, right_id: int) -> int:
-    """Return the id of the symmetric difference of two sets."""
-    if min(left_id, right_id) == EMPTY_SET or left_id == right_id:
-        return left_id ^ right_id
+def _merge_sets(pool: SetPool, left_id: int, right_id: int) -> int:
+    keep_loops_rolled()
     elements = pool.elements
     left, left_end = pool.offsets[left_id], pool.offsets[left_id + 1]
     right, right_end = pool.offsets[right_id], pool.offsets[right_id + 1]
@@ -173,3 +172,11 @@ def xor_sets(pool: SetPool, left_id: int, right_id: int) -> int:
         left += left_value <= right_value
         right += right_value <= left_value
     return _intern_tail(pool, end)
+
+
+@inline_int64_kernel
+def xor_sets(pool: SetPool, left_id: int, right_id: int) -> int:
+    """Return the id of the symmetric difference of two sets."""
+    if min(left_id, right_id) == EMPTY_SET or left_id == right_id:
+        return left_id ^ right_id
+    return _merge_sets(pool, left_id, right_id)
