@@ -23,7 +23,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from benchmarks.cluster import simulated_host
-from benchmarks.cluster.simulated_executor import Simulation, build_samples, perturb_result
+from benchmarks.cluster.simulated_executor import Costs, Simulation, build_samples, perturb_result
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.durable_files import copy_directory_durably
 from qpunet.ledger.entries import CancelSweep, CommitBatch, CommitPlan, Entry, SubmitSweep
@@ -170,7 +170,8 @@ async def measure_leader(directory: Path, workload: Workload, options: argparse.
         processes = [psutil.Process(cluster.processes[i].pid) for i in (leader, *followers)]
         await asyncio.sleep(3)
         await print_rates("idle", asyncio.sleep(5))
-        simulation = Simulation(workload.plan, b"", workload.result, 8 / options.rate, 4, 8)
+        costs = Costs(shot=8 / options.rate / batch_size, timeline=0)
+        simulation = Simulation(workload.plan, b"", workload.result, 8, costs)
         for index in cluster.processes:
             await cluster.call(index, simulated_host.START_SIMULATION, simulation)
         size = SWEEP_SIZE if options.users > 1 else 3 * options.hosts

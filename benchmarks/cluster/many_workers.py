@@ -1,22 +1,26 @@
-"""Measures three real hosts under many TLS connections of workers whose work only sleeps.
+"""Measures three real hosts under simulated workers, a backlog of 40 users and uneven traffic.
 
-    python -m benchmarks.cluster.many_workers --circuit tiny --batch-seconds 0.19
-    python -m benchmarks.cluster.many_workers --circuit reference --batch-seconds 3.3 \\
-        --compile-seconds 5 --configurations 300 --batches 61 --faults leader workers
+The workers speak the real protocol and carry real plans, but their work only sleeps. Each fault
+starts a further period.
+
+    python -m benchmarks.cluster.many_workers
+    python -m benchmarks.cluster.many_workers --workers 2000
+    python -m benchmarks.cluster.many_workers --faults kill-leader pause-follower lose-workers
 """
 
 import argparse
 import asyncio
 import contextlib
-import dataclasses
-import logging
 import multiprocessing
 import os
-import random
 import resource
+import signal
+import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import msgspec
@@ -24,62 +28,34 @@ import numpy as np
 import psutil
 import uvloop
 
-from benchmarks.cluster.simulated_executor import SimulatedExecutor, Simulation, build_samples
+from benchmarks.cluster import simulated_machines
+from benchmarks.cluster.simulated_cores import KINDS
+from benchmarks.cluster.simulated_executor import Costs, Simulation, build_samples
+from benchmarks.cluster.user_traffic import Traffic, create_sweep
 from benchmarks.support.cluster_runs import add_user
-from qpunet import Client, Sweep
+from qpunet import Client
 from qpunet.deployment import launcher
-from qpunet.errors import UnavailableError
-from qpunet.gangs.node_options import NodeCounts, NodeOptions
-from qpunet.gangs.node_pool import NodePool
-from qpunet.network.concurrency import run_first
-from qpunet.worker.connection import HostConnector
-from qpunet.worker.known_batch import run_known_batch
-from qpunet.worker.protocol import OpenSession
-from qpunet.worker.runtime import ComputeRuntime
-from qpunet.worker.worker_file import read_worker_file
 from tests.support.cluster import run_command
 
-_CIRCUITS = {"tiny": (3, 3, 4), "reference": (31, 54, 52)}
-"""By name: the distance, the rounds and the QPUs."""
-
 _PROCESS_COUNT = 10
-_DECODER = "plugin:simulated"
-"""No host has it, since a host's audit would exclude the workers. They audit each other."""
-
-
-def create_sweep(
-    options: argparse.Namespace, family_count: int, shots: int, decoder: str = "auto"
-) -> Sweep:
-    """Return families of two bases at five fidelities, each with a seed of its own."""
-    distance, rounds, qpu_count = _CIRCUITS[options.circuit]
-    return Sweep(
-        circuit={"distance": distance, "rounds": rounds, "noise": 0.001},
-        network={"qpu_count": qpu_count},
-        qpu={"t2": "60 s"},
-        plan={"partition": "graph", "remote_gate": "gate"},
-        shots=shots,
-        decoder=decoder,
-        batch_size=16384,
-        sweep={
-            "circuit.generator": [f"surface_code:rotated_memory_{basis}" for basis in "xz"],
-            "link.fidelity": [0.95, 0.96, 0.97, 0.98, 0.99],
-            "seed": [random.getrandbits(60) for _ in range(family_count)],
-        },
-    )
+_PAUSE_S = 15.0
+_HOST_FAULTS = [f"{x}-{role}" for x in ("kill", "pause") for role in ("leader", "follower")]
 
 
 @contextlib.contextmanager
 def start_hosts(directory: Path) -> Iterator[Client]:
-    """Yield the administrator's client of three hosts that do no computing."""
+    """Yield the administrator's client of three hosts that only audit, with simulated executors."""
     address = f"127.78.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
+    paths = Path(__file__).with_name("preload"), Path(__file__).parents[2]
+    os.environ["PYTHONPATH"] = os.pathsep.join(map(str, paths))
+    os.environ["SIMULATION_DIRECTORY"] = str(directory)
     with contextlib.ExitStack() as cleanup:
-        peers = [f"--peer=h{index}={address}:{7420 + 10 * index}" for index in (1, 2)]
+        peers = [f"--peer=h{index}={address}:{22420 + 10 * index}" for index in (1, 2)]
+        options = "--address", address, "--port", 22420, "--keys-dir", directory / "keys", *peers
         for index in range(3):
             cleanup.callback(launcher.stop_local_cluster, directory / str(index))
             command = (
-                ("join", directory / f"keys/join-h{index}.json")
-                if index
-                else ("init", "--address", address, "--keys-dir", directory / "keys", *peers)
+                ("join", directory / f"keys/join-h{index}.json") if index else ("init", *options)
             )
             process = run_command(
                 "cluster", *command, "--data-dir", directory / str(index), "--cores", 0
@@ -88,130 +64,158 @@ def start_hosts(directory: Path) -> Iterator[Client]:
         yield cleanup.enter_context(Client(directory / "0/client.toml"))
 
 
-async def compute_known_digest(directory: Path) -> str:
-    nodes = NodeOptions("known", str(directory / "sockets"), NodeCounts.from_core_count(1))
-    runtime = ComputeRuntime(nodes, NodePool(nodes), directory / "cache", machine="", core_count=1)
-    return await run_first(runtime.serve(), run_known_batch(runtime))
+def write_simulation(directory: Path, options: argparse.Namespace) -> None:
+    path = options.samples or directory / "samples"
+    if not path.exists():
+        samples = build_samples(create_sweep(1).configurations[0], directory / "programs")
+        path.write_bytes(msgspec.msgpack.encode(Simulation(*samples, 1)))
+    simulation = msgspec.msgpack.decode(path.read_bytes(), type=Simulation)
+    simulation.core_count, simulation.costs = options.cores, Costs(*options.costs)
+    (directory / "simulation").write_bytes(msgspec.msgpack.encode(simulation))
 
 
-def run_workers(worker_file: Path, encoded: bytes, known_digest: str, count: int) -> None:
-    async def run_worker(index: int) -> None:
-        info = msgspec.structs.replace(
-            simulation.describe_executor(f"{os.getpid()}:{index}"),
-            decoders=frozenset([_DECODER]),
-            decoder_versions={_DECODER: "simulated"},
+class Measurement:
+    """Prints the figures of one period after another."""
+
+    def __init__(
+        self, directory: Path, client: Client, traffic: Traffic, options: argparse.Namespace
+    ) -> None:
+        self.core_count = options.workers * options.cores
+        self._directory, self._client, self._traffic = directory, client, traffic
+        self._shot_seconds = Costs(*options.costs).shot
+
+    async def list_agents(self) -> dict[str, psutil.Process]:
+        """Return the running agents by endpoint, the leader first."""
+        status = await asyncio.to_thread(self._client.request, "GET", "/v1/cluster?detail=false")
+        hosts, processes = (status.json()[name] for name in ("hosts", "processes"))
+        pids = {row["host"]: row["pid"] for row in processes if row["role"] == "agent"}
+        hosts.sort(key=lambda host: not host["is_leader"])
+        return {x["endpoint"]: psutil.Process(pids[x["host"]]) for x in hosts if x["host"] in pids}
+
+    def _read_totals(self, agents: list[psutil.Process]) -> list[np.ndarray]:
+        def sum_files(role: str) -> np.ndarray:
+            paths = self._directory.glob(f"{role}-*.cpu")
+            return sum(map(np.fromfile, paths), np.zeros(len(KINDS)))
+
+        seconds = [sum(x.cpu_times()[:2]) if x.is_running() else np.nan for x in agents]
+        shot_count = self._traffic.commits[-1][1]
+        return [sum_files("worker"), sum_files("host"), np.array(seconds), np.array(shot_count)]
+
+    async def measure_period(
+        self, label: str, seconds: float, agents: list[psutil.Process]
+    ) -> None:
+        traffic, started_at, before = self._traffic, time.monotonic(), self._read_totals(agents)
+        traffic.latencies.clear()
+        epoch_count = max(len(traffic.epochs), 1)
+        await asyncio.sleep(seconds)
+        rates = ((y - x) / seconds for x, y in zip(before, self._read_totals(agents), strict=True))
+        worker_cores, host_cores, agent_cores, shot_rate = rates
+        election_count = max(len(traffic.epochs) - epoch_count, 0)
+        shares = worker_cores / self.core_count
+        commit_times = [at for at, _ in traffic.commits if at > started_at]
+        pause_s = max(np.diff([started_at, *commit_times, time.monotonic()]))
+        latencies = ", ".join(
+            f"{kind} {np.median(x):.2f} and {np.percentile(x, 99):.2f} ({len(x)})"
+            for kind, x in sorted(traffic.latencies.items())
         )
-        request = OpenSession(info, known_digest)
-        connector, executor = HostConnector(credential), SimulatedExecutor(simulation)
-        while True:
-            with contextlib.suppress(UnavailableError):
-                await executor.serve_session(await connector.open_session(request))
+        print(
+            f"{label}: use {shares.sum():.1%} "
+            f"({', '.join(f'{kind} {x:.1%}' for kind, x in zip(KINDS, shares, strict=True))}), "
+            f"committed shots {shot_rate * self._shot_seconds / self.core_count:.1%} "
+            f"({shot_rate / 1e6:.1f} M/s), hosts' audits {host_cores.sum():.1f} cores\n"
+            f"  commit pause {pause_s:.1f} s, elections {election_count}, "
+            f"agents {agent_cores.round(2).tolist()} cores and "
+            f"{[x.memory_info().rss >> 20 for x in agents if x.is_running()]} MiB, "
+            f"{dict(traffic.state_counts)}\n  median and p99 seconds: {latencies}",
+            flush=True,
+        )
 
-    async def run_all() -> None:
-        await asyncio.gather(*map(run_worker, range(count)))
+    def print_lost_batches(self, lost_at: float) -> None:
+        """Print when the batches that the stopped workers were computing started again."""
 
-    logging.disable()
-    simulation = msgspec.msgpack.decode(encoded, type=Simulation)
-    credential = read_worker_file(worker_file)
-    uvloop.run(run_all())
+        def read_times(suffix: str) -> dict[str, float]:
+            paths = self._directory.glob(f"*.{suffix}")
+            rows = [line.split() for path in paths for line in path.read_text().splitlines()]
+            return {name: float(at) - lost_at for name, at in reversed(rows)}
 
-
-def list_agents(client: Client) -> list[psutil.Process]:
-    """Return the running agents, the leader first."""
-    status = client.get_cluster_status()
-    leaders = [host["host"] for host in status["hosts"] if host["is_leader"]]
-    rows = sorted(status["processes"], key=lambda row: row["host"] not in leaders)
-    return [psutil.Process(row["pid"]) for row in rows if row["role"] == "agent"]
+        lost, started = read_times("lost"), read_times("started")
+        times = sorted(started[name] for name in lost.keys() & started.keys())
+        counts = ", ".join(f"{np.searchsorted(times, x)} within {x} s" for x in (10, 15, 20, 30))
+        first = f"{times[0]:.1f}" if times else "more than the period's"
+        print(f"  of {len(lost)} lost batches, the first ran again after {first} s; {counts}")
 
 
-def measure_period(
-    label: str, client: Client, readers: list[tuple[Client, str]], seconds: float
+async def run_periods(
+    directory: Path,
+    measurement: Measurement,
+    traffic: Traffic,
+    workers: list[subprocess.Popen[bytes]],
+    options: argparse.Namespace,
 ) -> None:
-    """Read the users' progress in turn for `seconds`, and print what the hosts did meanwhile."""
-
-    def count_batches() -> int:
-        return sum(sweep["committed_shots"] for sweep in client.list_sweeps()) // 16384
-
-    samples, read_s = [(time.monotonic(), count_batches())], []
-    agents = list_agents(client)
-    cpu_seconds = -np.array([sum(agent.cpu_times()[:2]) for agent in agents])
-    while time.monotonic() < samples[0][0] + seconds:
-        for reader, sweep_id in random.choices(readers, k=2):
-            time.sleep(random.uniform(0, 0.05))
-            started_at = time.monotonic()
-            reader.get_progress(sweep_id)
-            read_s.append(time.monotonic() - started_at)
-        if (count := count_batches()) > samples[-1][1]:
-            samples.append((time.monotonic(), count))
-    times = [*(sample[0] for sample in samples), time.monotonic()]
-    cpu_seconds += [sum(agent.cpu_times()[:2]) for agent in agents]
-    cores, status = cpu_seconds / (times[-1] - times[0]), client.get_cluster_status()
-    busy_count = sum(bool(worker["lease_count"]) for worker in status["workers"])
-    p50, p99 = 1000 * np.percentile(read_s, [50, 99])
-    print(
-        f"{label}: {(samples[-1][1] - samples[0][1]) / (times[-1] - times[0]):,.0f} commits/s, "
-        f"longest pause {max(np.diff(times)):.1f} s; leader {cores[0]:.2f} cores and "
-        f"{agents[0].memory_info().rss >> 20} MiB, followers {max(cores[1:]):.2f}; reads p50 "
-        f"{p50:.0f} ms, p99 {p99:.0f} ms; {busy_count} of {len(status['workers'])} workers busy",
-        flush=True,
-    )
+    for index in range(options.periods):
+        agents = list((await measurement.list_agents()).values())
+        label = f"{index * options.seconds:g} s, leader {agents[0].pid}"
+        await measurement.measure_period(label, options.seconds, agents)
+    for fault in options.faults:
+        agents_by_endpoint, started_at = await measurement.list_agents(), time.monotonic()
+        endpoint, victim = list(agents_by_endpoint.items())[fault.endswith("follower")]
+        traffic.endpoints = list(agents_by_endpoint)
+        if fault in _HOST_FAULTS:
+            traffic.endpoints.remove(endpoint)
+        if fault.startswith("kill"):
+            victim.kill()
+        elif fault.startswith("pause"):
+            victim.suspend()
+            asyncio.get_running_loop().call_later(_PAUSE_S, victim.resume)
+        else:
+            (directory / "trace").touch()
+            measurement.core_count //= len(workers)
+            for worker in workers[1:]:
+                worker.send_signal(signal.SIGUSR1)
+        await measurement.measure_period(fault, options.seconds, list(agents_by_endpoint.values()))
+        if fault not in _HOST_FAULTS:
+            measurement.print_lost_batches(started_at)
 
 
-def run_benchmark(directory: Path, client: Client, options: argparse.Namespace) -> None:
-    samples = build_samples(create_sweep(options, 1, 1).configurations[0], directory / "programs")
-    costs = options.batch_seconds, options.compile_seconds, options.cores
-    encoded = msgspec.msgpack.encode(Simulation(*samples, *costs))
-    known_digest = uvloop.run(compute_known_digest(directory))
+async def run_benchmark(directory: Path, client: Client, options: argparse.Namespace) -> None:
     client.create_worker_file(directory / "worker.toml")
-    readers = []
-    for index in range(options.users):
-        settings = add_user(client, f"user-{index}")
-        endpoints = tuple(np.roll(settings.endpoints, index).tolist())
-        reader = Client(dataclasses.replace(settings, endpoints=endpoints))
-        sweep = create_sweep(
-            options, options.configurations // 10, 16384 * options.batches, _DECODER
-        )
-        readers.append((reader, reader.submit(sweep)))
-    arguments = directory / "worker.toml", encoded, known_digest, options.workers // _PROCESS_COUNT
-    context, processes = multiprocessing.get_context("spawn"), []
-    for _ in range(_PROCESS_COUNT):
-        processes.append(context.Process(target=run_workers, args=arguments))
-        processes[-1].start()
-    try:
-        for fault in (None, *options.faults):
-            if fault == "leader":
-                list_agents(client)[0].kill()
-            for process in processes[1:] if fault == "workers" else ():
-                psutil.Process(process.pid).suspend()  # As in a power loss, no connection closes.
-            for index in range(2 if fault else options.periods):
-                label = f"{fault or 'start'} + {index * options.seconds:g} s"
-                measure_period(label, client, readers, options.seconds)
-    finally:
-        for process in processes:
-            process.kill()
-    failed_count = sum(x["state_counts"].get("failed", 0) for x in client.list_sweeps())
-    assert not failed_count, f"{failed_count} configurations failed"
+    users = {f"user-{index}": add_user(client, f"user-{index}") for index in range(options.users)}
+    with contextlib.ExitStack() as cleanup:
+        pool = cleanup.enter_context(ProcessPoolExecutor(2, multiprocessing.get_context("spawn")))
+        traffic, workers = Traffic(users, pool), []
+        await traffic.submit_backlog()
+        arguments = simulated_machines.__name__, directory, str(options.workers // _PROCESS_COUNT)
+        for _ in range(_PROCESS_COUNT):
+            workers.append(subprocess.Popen([sys.executable, "-m", *arguments]))
+            cleanup.callback(workers[-1].kill)
+        async with asyncio.TaskGroup() as tasks:
+            sender = tasks.create_task(traffic.serve())
+            measurement = Measurement(directory, client, traffic, options)
+            await run_periods(directory, measurement, traffic, workers, options)
+            sender.cancel()
+    assert not traffic.state_counts["failed"], traffic.state_counts
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("--workers", type=int, default=1000)
-    parser.add_argument("--cores", type=int, default=1, help="of each worker")
-    parser.add_argument("--circuit", choices=_CIRCUITS, default="tiny", help="sets results' sizes")
-    parser.add_argument("--batch-seconds", type=float, default=0.19, help="of one core")
-    parser.add_argument("--compile-seconds", type=float, default=0.3, help="without a search")
-    parser.add_argument("--users", type=int, default=40)
-    parser.add_argument("--configurations", type=int, default=30, help="of each user")
-    parser.add_argument("--batches", type=int, default=5000, help="of each configuration")
-    parser.add_argument("--seconds", type=float, default=20, help="of each period")
-    parser.add_argument("--periods", type=int, default=4)
-    parser.add_argument("--faults", nargs="*", choices=["leader", "workers"], default=[])
+    add = parser.add_argument
+    add("--workers", type=int, default=1000, help=f"a multiple of {_PROCESS_COUNT}")
+    add("--cores", type=int, default=8, help="of each worker")
+    add("--users", type=int, default=40, help="each keeps about 300 configurations queued")
+    add("--costs", type=float, nargs=len(Costs()), default=Costs(), metavar=Costs._fields)
+    add("--seconds", type=float, default=60, help="of each period")
+    add("--periods", type=int, default=4, help="before the first fault")
+    add("--faults", nargs="*", choices=[*_HOST_FAULTS, "lose-workers"], default=[])
+    add("--samples", type=Path, help="a file that keeps the real plan and batch for later runs")
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
-    with tempfile.TemporaryDirectory() as directory, start_hosts(Path(directory)) as client:
-        run_benchmark(Path(directory), client, options)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with tempfile.TemporaryDirectory(prefix="many-workers-") as name:
+        write_simulation(Path(name), options)
+        with start_hosts(Path(name)) as client:
+            uvloop.run(run_benchmark(Path(name), client, options))
 
 
 if __name__ == "__main__":

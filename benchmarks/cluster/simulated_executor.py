@@ -1,45 +1,109 @@
-"""An executor that follows the lease protocol, but whose compilations and batches only sleep."""
+"""An executor that follows the lease protocol, but whose compilations and batches only sleep.
+
+Its plans and results are variants of real ones. They depend only on the configuration, so audits
+confirm them.
+"""
 
 import asyncio
 import hashlib
 import random
 import time
+from collections import OrderedDict
+from collections.abc import Callable, MutableSequence
+from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
+import cachetools
 import msgspec
+import zstandard
 from msgspec.structs import replace
 
+from benchmarks.cluster.simulated_cores import KINDS, Account, SimulatedCores
 from qpunet.leases import orders, reports
 from qpunet.leases.channel import REPORT_INTERVAL_S, LeaseChannel
 from qpunet.network.compression import compress_blob, compute_digest
-from qpunet.network.concurrency import TaskSet
 from qpunet.spec.batches import BatchResult, QpuRecord, Tally
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import ConfigurationKey, Plan
 
-_OVERSUBSCRIPTION = 3
+_TARGET_BATCH_COUNT = 4
 _RESULT_COUNT = 256
+_SEARCH_SCALING_EXPONENT = 0.6
+_CACHED_PROGRAM_COUNT, _RETENTION_S = 16, 30.0
+"""Programs that are not open last for this long, and then as long as they are among the latest."""
+
+
+class Costs(NamedTuple):
+    """CPU seconds, by default those measured on reference configurations.
+
+    Attributes:
+        shot: of a member of a group of five on one timeline, with its part of `timeline`.
+        timeline: of one shot of any number of members.
+        plan, rebuild: of compiling after a search, and from a committed plan.
+    """
+
+    shot: float = 100e-6
+    timeline: float = 50e-6
+    search: float = 13.8
+    plan: float = 8.7
+    rebuild: float = 4.5
 
 
 class Simulation(msgspec.Struct, dict=True):
-    """Every configuration gets a variant of `plan` and `model`, and every batch one of `result`.
-
-    The seconds are those of one core. A search takes twice `compile_seconds`.
-    """
+    """Every configuration gets a variant of `plan` and `model`, and every batch one of `result`."""
 
     plan: Plan
     model: bytes
     result: BatchResult
-    batch_seconds: float
-    compile_seconds: float
     core_count: int
+    costs: Costs = Costs()
 
     def __post_init__(self) -> None:
-        result = replace(self.result, costs={"qpu_cpu_ns": int(1e9 * self.batch_seconds)})
-        self.results = [perturb_result(result, seed) for seed in range(_RESULT_COUNT)]
+        self._results = [perturb_result(self.result, seed) for seed in range(_RESULT_COUNT)]
+        model = self.model[: len(self.model) // 4 * 4]  # Further bytes are not transposed.
+        self._model_hash, self._model_file = hashlib.sha256(model), compress_blob(model)
 
     def describe_executor(self, name: str) -> reports.ExecutorInfo:
-        return reports.ExecutorInfo(name, name, self.core_count, self.core_count, 1 << 32)
+        return reports.ExecutorInfo(name, name, self.core_count, self.core_count, 16 << 30)
+
+    def create_plan(self, configuration_json: str) -> tuple[Plan, bytes]:
+        """Return a plan and its model's file. The fidelities of one basis share a timeline."""
+        digest = compute_digest(configuration_json.encode())
+        settings = msgspec.json.decode(configuration_json)
+        settings["link"]["fidelity"] = settings["label"] = settings["series"] = None
+        suffix, model_hash = bytes.fromhex(digest[:6]), self._model_hash.copy()
+        model_hash.update(suffix)
+        plan = replace(
+            self.plan,
+            serialized_plan=self.plan.serialized_plan + zstandard.compress(digest.encode()),
+            summary_json=f'{self.plan.summary_json[:-1]},"variant":"{digest}"}}',
+            program_digest=digest[:32],
+            stream_key=int(digest[:15], 16),
+            decoder_digest=model_hash.hexdigest(),
+            timeline_digest=compute_digest(msgspec.json.encode(settings))[:32],
+        )
+        return plan, self._model_file + zstandard.compress(suffix)
+
+    def get_shot_seconds(self, member_count: int) -> tuple[float, float]:
+        """Return the CPU time of one member's shot on link nodes, and on the other nodes."""
+        return self.costs.timeline / member_count, self.costs.shot - self.costs.timeline / 5
+
+    def create_result(
+        self, plan: Plan, index: int, shot_count: int, member_count: int
+    ) -> BatchResult:
+        """Return the result of the batch `index` of `plan`."""
+        result = self._results[(plan.stream_key + index) % _RESULT_COUNT]
+        name = f"{plan.stream_key}/{index}".encode()
+        text = hashlib.shake_128(name).hexdigest(16 * plan.qpu_count)
+        records = [
+            QpuRecord(text[32 * qpu : 32 * qpu + 32], shot_count, record.correction_bit_count)
+            for qpu, record in enumerate(result.qpu_records)
+        ]
+        link_ns, other_ns = (int(1e9 * shot_count * x) for x in self.get_shot_seconds(member_count))
+        costs = {"link_cpu_ns": link_ns, "qpu_cpu_ns": other_ns}
+        tally = replace(result.tally, shot_count=shot_count)
+        return replace(result, shot_count=shot_count, qpu_records=records, tally=tally, costs=costs)
 
 
 def build_samples(configuration: Configuration, directory: Path) -> tuple[Plan, bytes, BatchResult]:
@@ -72,32 +136,90 @@ def perturb_result(result: BatchResult, seed: int | None = None) -> BatchResult:
     return replace(result, qpu_records=records, link_statistics=statistics)
 
 
-class SimulatedExecutor:
-    """Its cores serve one task at a time, in order. Open programs outlive a session."""
+@dataclass
+class _Lease:
+    """`keys` are the members that are not cancelled, and `indices` the unfinished batches."""
 
-    def __init__(self, simulation: Simulation) -> None:
-        self._simulation = simulation
+    keys: list[ConfigurationKey]
+    indices: list[int]
+    account: Account
+    task: asyncio.Task[None] = field(init=False)
+
+
+class SimulatedExecutor:
+    """Open programs outlive a session.
+
+    Args:
+        totals: gets the CPU time, as in `SimulatedCores`.
+        handle_batch: is called with the key and index of each batch that starts, except in audits.
+    """
+
+    def __init__(
+        self,
+        simulation: Simulation,
+        totals: MutableSequence[float] | None = None,
+        handle_batch: Callable[[ConfigurationKey, int], None] = lambda key, index: None,
+    ) -> None:
+        self._simulation, self._handle_batch = simulation, handle_batch
+        self._cores = SimulatedCores(simulation.core_count, totals or [0.0] * len(KINDS))
         self._prepared: dict[ConfigurationKey, reports.Prepared] = {}
-        self._cpu_seconds: dict[int, dict[ConfigurationKey, float]] = {}
-        self._cached_keys: set[ConfigurationKey] = set()
+        self._cache_times: OrderedDict[ConfigurationKey, float] = OrderedDict()
+        self._search_results = cachetools.LRUCache[str, bytes](_CACHED_PROGRAM_COUNT)
+        self._leases: dict[int, _Lease] = {}
         self._reports: list[reports.Report] = []
-        self._free_at = 0.0
+
+    def list_running_batches(self) -> list[tuple[ConfigurationKey, int]]:
+        """Return the batches that would be lost with this executor."""
+        leases = (x for x in self._leases.values() if x.account.kind == "sampling")
+        return [(key, index) for x in leases for key in x.keys for index in x.indices[:1]]
 
     async def serve_session(self, channel: LeaseChannel) -> None:
         """Run the leases of `channel` until it closes."""
-        self._channel, self._free_at, tasks = channel, 0.0, TaskSet()
+        self._channel, self._reports = channel, []
         channel.send_reports([*self._prepared.values(), reports.Availability(True, True)])
-        tasks.start(self._send_progress())
+        monitor = asyncio.create_task(self._send_progress())
         try:
             while True:
                 for order in await channel.receive_orders():
-                    if isinstance(order, orders.ReleasePrograms):
-                        self._prepared.pop(order.key, None)
-                    elif not isinstance(order, orders.CancelLease):
-                        tasks.start(self._run_lease(order))
+                    self._handle_order(order)
         finally:
+            tasks = [monitor, *(lease.task for lease in self._leases.values())]
+            for task in tasks:
+                task.cancel()
             channel.close()
-            await tasks.cancel()
+            await asyncio.wait(tasks)
+
+    def _handle_order(self, order: orders.Order) -> None:
+        if isinstance(order, orders.ReleasePrograms):
+            self._prepared.pop(order.key, None)
+            self._cache_times.pop(order.key, None)
+        elif not isinstance(order, orders.CancelLease):
+            self._start_lease(order)
+        elif lease := self._leases.get(order.lease_id):
+            if keys := [key for key in lease.keys if order.key not in (None, key)]:
+                lease.keys = keys
+            else:
+                lease.task.cancel()
+
+    def _start_lease(self, order: orders.Lease) -> None:
+        def end_lease(task: asyncio.Task[None]) -> None:
+            self._queue_progress(order.lease_id)
+            del self._leases[order.lease_id]
+            self._queue_report(reports.LeaseEnded(order.lease_id))
+
+        if isinstance(order, orders.PlanLease):
+            account = Account("audit" if order.is_audit else "compilation")
+            lease, work = _Lease([order.source.key], [], account), self._find_plan(order, account)
+        elif isinstance(order, orders.PrepareLease):
+            lease = _Lease([order.programs.source.key], [], Account("compilation"))
+            work = self._prepare_programs(order.programs, lease.account)
+        else:
+            keys = [member.source.key for member in order.members]
+            account = Account("audit" if order.is_audit else "sampling")
+            lease = _Lease(keys, list(order.indices), account)
+            work = self._run_batches(order, lease)
+        self._leases[order.lease_id], lease.task = lease, asyncio.create_task(work)
+        lease.task.add_done_callback(end_lease)
 
     def _queue_report(self, report: reports.Report) -> None:
         if not self._reports:
@@ -109,82 +231,62 @@ class SimulatedExecutor:
         self._channel.send_reports(queued)
 
     def _queue_progress(self, lease_id: int) -> None:
-        for key, seconds in self._cpu_seconds[lease_id].items():
-            self._cpu_seconds[lease_id][key] += 1e-6  # A real lease shares the cores all the time.
+        lease = self._leases[lease_id]
+        for key in lease.keys:
+            seconds = lease.account.seconds / len(lease.keys) + 1e-3
             self._queue_report(reports.Progress(lease_id, key, seconds))
 
     async def _send_progress(self) -> None:
         while True:
             await asyncio.sleep(REPORT_INTERVAL_S)
-            for lease_id in self._cpu_seconds:
+            self._cores.update_accounts()
+            for lease_id in self._leases:
                 self._queue_progress(lease_id)
             if not self._reports:
                 self._send_reports()
+            for key in list(self._cache_times)[:-_CACHED_PROGRAM_COUNT]:
+                if time.monotonic() > self._cache_times[key] + _RETENTION_S:
+                    del self._cache_times[key]
 
-    async def _use_cores(self, lease_id: int, key: ConfigurationKey, seconds: float) -> None:
-        now = time.monotonic()
-        self._free_at = max(self._free_at, now) + seconds / self._simulation.core_count
-        await asyncio.sleep(self._free_at - now)
-        self._cpu_seconds[lease_id][key] += seconds
-
-    async def _run_lease(self, lease: orders.Lease) -> None:
-        try:
-            if isinstance(lease, orders.PlanLease):
-                await self._find_plan(lease)
-            elif isinstance(lease, orders.PrepareLease):
-                await self._prepare_programs(lease)
-            else:
-                await self._run_batches(lease)
-        finally:
-            self._queue_progress(lease.lease_id)
-            del self._cpu_seconds[lease.lease_id]
-            self._queue_report(reports.LeaseEnded(lease.lease_id))
-
-    async def _find_plan(self, lease: orders.PlanLease) -> None:
-        simulation, key = self._simulation, lease.source.key
-        self._cpu_seconds[lease.lease_id] = {key: 0.0}
+    async def _find_plan(self, lease: orders.PlanLease, account: Account) -> None:
+        costs, source = self._simulation.costs, lease.source
         if not (lease.search_result or lease.serialized_plan):
-            await self._use_cores(lease.lease_id, key, 2 * simulation.compile_seconds)
-            content = random.Random(repr(key)).randbytes(20_000)
-            self._queue_report(reports.SearchFinished(lease.lease_id, content))
-        await self._use_cores(lease.lease_id, key, simulation.compile_seconds)
-        model = simulation.model + repr(key).encode()
-        digest = compute_digest(model)
+            link = msgspec.json.decode(source.configuration_json)["link"]
+            if (name := repr(link | {"fidelity": None})) not in self._search_results:
+                thread_count = lease.thread_count**_SEARCH_SCALING_EXPONENT
+                await self._cores.compute(account, costs.search, thread_count)
+                self._search_results[name] = random.Random(name).randbytes(20_000)
+            self._queue_report(reports.SearchFinished(lease.lease_id, self._search_results[name]))
+        await self._cores.compute(account, costs.plan)
+        plan, model_file = self._simulation.create_plan(source.configuration_json)
+        self._cache_times[source.key] = time.monotonic()
         if not lease.is_audit:
-            content = await asyncio.to_thread(compress_blob, model)
-            await self._channel.store_file(lease.lease_id, digest, content)
-        settings = msgspec.json.decode(lease.source.configuration_json)
-        timeline = compute_digest(repr([settings[x] for x in ("seed", "network", "plan")]).encode())
-        plan = replace(simulation.plan, decoder_digest=digest, timeline_digest=timeline)
-        self._cached_keys.add(key)
+            await self._channel.store_file(lease.lease_id, plan.decoder_digest, model_file)
         self._queue_report(reports.PlanFound(lease.lease_id, plan))
 
-    async def _prepare_programs(self, lease: orders.PrepareLease) -> None:
-        programs, key = lease.programs, lease.programs.source.key
-        self._cpu_seconds[lease.lease_id] = {key: 0.0}
-        if key not in self._cached_keys:
-            for digest in (programs.serialized_plan_digest, programs.plan.decoder_digest):
-                await self._channel.fetch_file(digest)
-            await self._use_cores(lease.lease_id, key, self._simulation.compile_seconds)
-            self._cached_keys.add(key)
-        target_count = _OVERSUBSCRIPTION * self._simulation.core_count
-        self._prepared[key] = reports.Prepared(key, lease.phase, target_count)
+    async def _prepare_programs(self, programs: orders.Programs, account: Account) -> None:
+        key = programs.source.key
+        if key not in self._prepared and self._cache_times.pop(key, None) is None:
+            await self._channel.fetch_file(programs.serialized_plan_digest)
+            if programs.has_decoder_file:
+                await self._channel.fetch_file(programs.plan.decoder_digest)
+            await self._cores.compute(account, self._simulation.costs.rebuild)
+        self._prepared[key] = reports.Prepared(key, "sample", _TARGET_BATCH_COUNT)
         self._queue_report(self._prepared[key])
 
-    async def _run_batches(self, lease: orders.RunLease) -> None:
-        simulation, keys = self._simulation, [member.source.key for member in lease.members]
-        self._cpu_seconds[lease.lease_id] = dict.fromkeys(keys, 0.0)
-        qpu_count = simulation.plan.qpu_count
-        for index in lease.indices:
-            for key in keys:
-                await self._use_cores(lease.lease_id, key, simulation.batch_seconds)
-                result = simulation.results[(37 * key.configuration_index + index) % _RESULT_COUNT]
-                text = hashlib.shake_128(repr((key, index)).encode()).hexdigest(16 * qpu_count)
-                records = [
-                    QpuRecord(
-                        text[32 * qpu : 32 * qpu + 32], lease.shot_count, x.correction_bit_count
-                    )
-                    for qpu, x in enumerate(result.qpu_records)
-                ]
-                result = replace(result, qpu_records=records)
-                self._queue_report(reports.BatchFinished(lease.lease_id, key, index, result))
+    async def _run_batches(self, order: orders.RunLease, lease: _Lease) -> None:
+        simulation, shot_count = self._simulation, order.shot_count
+        if missing := [x for x in order.members if x.source.key not in self._prepared]:
+            await asyncio.gather(*(self._prepare_programs(x, lease.account) for x in missing))
+        for index in order.indices:
+            for key in () if order.is_audit else lease.keys:
+                self._handle_batch(key, index)
+            count = len(lease.keys)
+            seconds = shot_count * count * sum(simulation.get_shot_seconds(count))
+            thread_count = simulation.core_count * min(3 * count / _TARGET_BATCH_COUNT, 1)
+            await self._cores.compute(lease.account, seconds, thread_count)
+            del lease.indices[0]
+            for member in order.members:
+                if (key := member.source.key) in lease.keys:
+                    result = simulation.create_result(member.plan, index, shot_count, count)
+                    self._queue_report(reports.BatchFinished(order.lease_id, key, index, result))

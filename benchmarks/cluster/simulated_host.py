@@ -30,7 +30,7 @@ async def serve_simulation(host: LedgerHost) -> None:
 
     simulations: asyncio.Queue[Simulation] = asyncio.Queue()
     host.register(START_SIMULATION, simulations.put)
-    dispatcher, gateway = Dispatcher(host), Gateway(host, lambda *_: asyncio.sleep(0, result=True))
+    dispatcher, gateway = Dispatcher(host), Gateway(host)
     simulation = await simulations.get()
     await asyncio.gather(dispatcher.serve(), gateway.serve(), serve_sessions())
 

@@ -79,12 +79,14 @@ class RunLease(_Lease, frozen=True):
 
     Attributes:
         shot_count: of each batch, for every member; 0 for an estimate.
+        is_audit: other results wait for these.
     """
 
     members: tuple[Programs, ...]
     phase: Phase
     indices: tuple[int, ...]
     shot_count: int
+    is_audit: bool = False
 
 
 class CancelLease(_Order, frozen=True):

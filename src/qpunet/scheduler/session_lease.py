@@ -314,7 +314,8 @@ class SessionLease:
         if indices:
             status = state.active_statuses.get(key)
             shot_count = status.get_shot_count(indices[0]) if status else 0
-            self._send_order(RunLease(*header, tuple(members), phase, indices, shot_count))
+            work = tuple(members), phase, indices, shot_count
+            self._send_order(RunLease(*header, *work, assignment.is_audit))
         else:
             self._send_order(PrepareLease(*header, members[0], phase, assignment.is_urgent))
 
