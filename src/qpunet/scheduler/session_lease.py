@@ -314,8 +314,9 @@ class SessionLease:
         if indices:
             status = state.active_statuses.get(key)
             shot_count = status.get_shot_count(indices[0]) if status else 0
-            work = tuple(members), phase, indices, shot_count
-            self._send_order(RunLease(*header, *work, assignment.is_audit))
+            self._send_order(
+                RunLease(*header, tuple(members), phase, indices, shot_count, assignment.is_audit)
+            )
         else:
             self._send_order(PrepareLease(*header, members[0], phase, assignment.is_urgent))
 
