@@ -26,11 +26,12 @@ from benchmarks.cluster import simulated_host
 from benchmarks.cluster.simulated_executor import Costs, Simulation, build_samples, perturb_result
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.durable_files import copy_directory_durably
-from qpunet.ledger.entries import CancelSweep, CommitBatch, CommitPlan, Entry, SubmitSweep
+from qpunet.ledger.entries import CancelSweep, CommitBatches, CommitPlan, Entry, SubmitSweep
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica
 from qpunet.ledger.state import format_row_key
+from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration
 from tests.support.ledger_cluster import LedgerCluster
@@ -50,9 +51,9 @@ class Workload:
     def create_sweep(self, name: str, size: int = 1, shots: int = 10**12) -> SubmitSweep:
         return SubmitSweep("user", name, name, [replace(self.spec, shots=shots)] * size)
 
-    def create_batch(self, key: ConfigurationKey, index: int) -> CommitBatch:
-        result = perturb_result(self.result)
-        return CommitBatch(key, index, self.plan.program_digest, result)
+    def create_batch(self, key: ConfigurationKey, index: int) -> CommitBatches:
+        sums = BatchSums.from_result(index, perturb_result(self.result))
+        return CommitBatches(key, self.plan.program_digest, sums)
 
     async def start_configuration(self, cluster: LedgerCluster) -> ConfigurationKey:
         sweep = self.create_sweep("main")

@@ -21,14 +21,12 @@ def _plant_double_count() -> None:
 
     from qpunet.ledger import sampling
 
-    def count_batch(
-        original: Any, state: Any, status: Any, index: int, result: Any, *args: Any
-    ) -> Any:
-        if index == 1:
-            result = replace(result, tally=replace(result.tally, errors=2 * result.tally.errors))
-        return original(state, status, index, result, *args)
+    def count_batches(original: Any, state: Any, status: Any, sums: Any) -> Any:
+        errors = sum(batch.errors for batch in sums.batches if batch.batch_index == 1)
+        tally = replace(sums.totals.tally, errors=sums.totals.tally.errors + errors)
+        return original(state, status, replace(sums, totals=replace(sums.totals, tally=tally)))
 
-    _wrap_function(sampling, "_count_batch", count_batch)
+    _wrap_function(sampling, "count_batches", count_batches)
 
 
 def _plant_lost_acknowledgement() -> None:
@@ -97,16 +95,14 @@ def _plant_partial_commit() -> None:
     """One batch commits without its last QPU's record."""
     from msgspec.structs import replace
 
-    from qpunet.ledger import sampling
+    from qpunet.spec.batch_sums import BatchSums
 
-    def commit_batch(original: Any, state: Any, entry: Any, *args: Any) -> Any:
-        if entry.batch_index == 1:
-            result = replace(entry.result, qpu_records=entry.result.qpu_records[:-1])
-            entry = replace(entry, result=result)
-        return original(state, entry, *args)
+    def create_sums(original: Any, index: int, result: Any) -> Any:
+        if index == 1:
+            result = replace(result, qpu_records=result.qpu_records[:-1])
+        return original(index, result)
 
-    _wrap_function(sampling, "commit_batch", commit_batch)
-    _wrap_function(sampling, "require_complete_batch", lambda *_: None)
+    _wrap_function(BatchSums, "from_result", create_sums)
 
 
 def _plant_wrong_reuse() -> None:

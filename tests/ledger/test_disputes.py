@@ -19,7 +19,13 @@ from qpunet.ledger.entries import (
 from qpunet.ledger.reuse import renew_reuse_key
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import SELF_AUDIT_REASON, DisputeCause
-from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
+from tests.support.ledger_entries import (
+    create_batch,
+    create_plan,
+    create_sweep,
+    get_digest,
+    get_key,
+)
 
 
 def create_shared_batch(key, index, **options):
@@ -55,7 +61,7 @@ def test_a_mismatch_disputes_every_holder_of_the_batch(ledger, monkeypatch, caus
     ledger.reload()
     expected = {name: get_counts(ledger, key) for name, key in keys.items()}
     batch = create_shared_batch(keys[reporter], 1, seed=1, errors=0)
-    entry = DisputeBatch(batch.key, 1, batch.result.shot_digest)
+    entry = DisputeBatch(batch.key, 1, get_digest(batch))
     for _ in range(2):
         ledger.apply(entry if cause is DisputeCause.REPLAY_MISMATCH else CommitResults([batch]))
         ledger.reload()
@@ -72,7 +78,7 @@ def test_a_mismatch_disputes_every_holder_of_the_batch(ledger, monkeypatch, caus
 
 def test_an_equal_replay_disputes_nothing(ledger):
     ledger.apply(batch := create_batch(key := ledger.start_configuration(), 0))
-    for index, digest in [(0, batch.result.shot_digest), (1, "of an uncommitted batch")]:
+    for index, digest in [(0, get_digest(batch)), (1, "of an uncommitted batch")]:
         assert ledger.apply(DisputeBatch(key, index, digest)).status == "duplicate"
     assert (get_counts(ledger, key), get_disputes(ledger, key)) == (("running", 100, 1), [None])
 

@@ -6,40 +6,60 @@ import pytest
 from msgspec.structs import replace
 
 from qpunet.ledger import reuse
-from qpunet.ledger.entries import CancelSweep, ReuseBatches, ReuseConfiguration
+from qpunet.ledger.batch_groups import can_share_sums
+from qpunet.ledger.entries import (
+    APPLIED,
+    CancelSweep,
+    CommitResults,
+    ReuseBatches,
+    ReuseConfiguration,
+)
 from qpunet.ledger.model import Totals
 from qpunet.spec.batches import LinkStatistics, combine_digests
-from tests.support.ledger_entries import BATCH_SIZE, create_batch, create_sweep, get_key
+from tests.support.ledger_entries import (
+    BATCH_SIZE,
+    create_batch,
+    create_result,
+    create_sweep,
+    get_key,
+    wrap_results,
+)
 
 
-def create_shared_batch(key, index, shot_count=BATCH_SIZE):
+def create_shared_result(index, shot_count=BATCH_SIZE):
     """Return a batch whose result depends only on `index` and `shot_count`."""
     generator = random.Random(f"{index} {shot_count}")
-    batch = create_batch(shot_count, index, shot_count=shot_count, errors=generator.randrange(3))
+    result = create_result(shot_count, index, shot_count=shot_count, errors=generator.randrange(3))
     statistics = LinkStatistics(
         max_pair_age=generator.randrange(1000) * BATCH_SIZE // shot_count,
         link_attempt_count=[generator.randrange(1000), index],
     )
-    result = replace(batch.result, link_statistics=statistics, costs={"qpu_cpu_ns": shot_count})
-    return replace(batch, key=key, result=result)
+    return replace(result, link_statistics=statistics, costs={"qpu_cpu_ns": shot_count})
 
 
 def compute_fresh_results(shots, max_errors):
     totals, digests = Totals(), []
     while totals.shot_count < shots and totals.tally.errors < (max_errors or float("inf")):
         shot_count = min(BATCH_SIZE, shots - totals.shot_count)
-        result = create_shared_batch(None, len(digests), shot_count).result
-        totals = totals.add(result)
+        result = create_shared_result(len(digests), shot_count)
+        totals = totals.merge(Totals.from_result(result))
         digests.append(result.shot_digest)
     return replace(totals, costs={}), combine_digests(digests)
 
 
-def advance_configuration(ledger, key, index):
-    """Reuse or run a batch, as the scheduler would."""
-    if reuse.find_batch(ledger.state, key, index):
-        return ledger.apply(ReuseBatches(key, (index,)))
-    shot_count = ledger.state.get_status(key).get_shot_count(index)
-    return ledger.apply(create_shared_batch(key, index, shot_count).pack())
+def advance_configuration(ledger, key, first_index, max_batch_count=1, step=1):
+    """Reuse or run some batches, as a host would. They may overlap committed ones."""
+    if reuse.find_batch(ledger.state, key, first_index):
+        ledger.apply(ReuseBatches(key, (first_index,)))
+        return
+    status, entries = ledger.state.get_status(key), []
+    for index in range(first_index, status.batch_count, step)[:max_batch_count]:
+        result = create_shared_result(index, status.get_shot_count(index))
+        entry = wrap_results(key, {index: result})
+        if entries and can_share_sums(status, entries[-1].sums.batches[-1], *entry.sums.batches):
+            entry = replace(entry, sums=entries.pop().sums.merge(entry.sums))
+        entries.append(entry)
+    assert ledger.apply(CommitResults(entries)) == APPLIED
 
 
 def run_configuration(ledger, name, **options):
@@ -50,8 +70,11 @@ def run_configuration(ledger, name, **options):
 
 
 @pytest.mark.parametrize("max_shared_bytes", [0, reuse.MAX_SHARED_BYTES])
+@pytest.mark.parametrize("max_batch_count", [1, 9])
 @pytest.mark.parametrize("seed", range(4))
-def test_interleaved_configurations_equal_fresh_runs(ledger, monkeypatch, seed, max_shared_bytes):
+def test_interleaved_configurations_equal_fresh_runs(
+    ledger, monkeypatch, seed, max_batch_count, max_shared_bytes
+):
     monkeypatch.setattr(reuse, "MAX_SHARED_BYTES", max_shared_bytes)
     generator, keys = random.Random(seed), []
     while len(keys) < 30 or ledger.state.active_statuses:
@@ -63,7 +86,8 @@ def test_interleaved_configurations_equal_fresh_runs(ledger, monkeypatch, seed, 
             continue
         status = generator.choice(list(ledger.state.active_statuses.values()))
         index = min(status.prefix_length + generator.randrange(4), status.batch_count - 1)
-        assert advance_configuration(ledger, status.key, index).status != "rejected"
+        batch_count, step = generator.randint(1, max_batch_count), generator.choice([1, 1, 2])
+        advance_configuration(ledger, status.key, index, batch_count, step)
         if generator.random() < 0.005:
             ledger.apply(CancelSweep(status.key.sweep_id))
             ledger.reload()
@@ -112,7 +136,7 @@ def test_irreproducible_batches_are_not_reused(ledger):
 
 
 def test_a_source_that_reaches_max_errors_before_its_last_batch_is_not_copied_whole(ledger):
-    error_counts = [create_shared_batch(None, index).result.tally.errors for index in range(20)]
+    error_counts = [create_shared_result(index).tally.errors for index in range(20)]
     batch_count = error_counts.index(0, 3) + 1
     shots, max_errors = batch_count * BATCH_SIZE, sum(error_counts[:batch_count])
     run_configuration(ledger, "source", shots=shots)

@@ -11,7 +11,7 @@ from qpunet.ledger.records import Record
 from qpunet.ledger.shared_values import extract_shared_values
 from qpunet.ledger.transitions import apply_record
 from qpunet.spec.batches import combine_digests
-from tests.support.ledger_entries import BATCH_SIZE, create_batch, create_sweep, get_key
+from tests.support.ledger_entries import BATCH_SIZE, create_batch, create_sweep, get_digest, get_key
 from tests.support.ledger_state import ledger  # noqa: F401
 
 
@@ -65,7 +65,7 @@ def test_the_outcome_digest_of_many_batches_needs_only_the_last_pages(ledger, mo
     monkeypatch.setattr(DigestPageTable, "list_digests", record_page)
     for count, index in enumerate(sorted(range(2000), key=lambda i: i + 300 * generator.random())):
         ledger.apply(batch := create_batch(key, index))
-        digests[index] = batch.result.shot_digest
+        digests[index] = get_digest(batch)
         if count == 1000:
             ledger.reload()
         if count % 97 == 0 or count == 1999:

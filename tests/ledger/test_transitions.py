@@ -13,11 +13,19 @@ from qpunet.ledger.entries import (
     RequestEstimates,
     RevokeUser,
 )
-from qpunet.ledger.model import ConfigurationKey, hash_token
+from qpunet.ledger.model import ConfigurationKey, Totals, hash_token
 from qpunet.network.compression import compute_digest
 from qpunet.spec.batches import Tally, combine_digests
 from qpunet.spec.states import DisputeCause
-from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
+from tests.support.ledger_entries import (
+    create_batch,
+    create_plan,
+    create_result,
+    create_sweep,
+    get_digest,
+    get_key,
+    wrap_results,
+)
 
 
 def test_retried_submission_makes_no_second_sweep(ledger):
@@ -68,7 +76,7 @@ def test_totals_do_not_depend_on_order_duplicates_or_restarts(ledger, seed, max_
     ledger.reload()
     status = ledger.state.get_status(key)
     assert (status.state, status.committed_shots) == ("completed", sum(shots[:length]))
-    assert status.outcome_digest == combine_digests(b.result.shot_digest for b in batches[:length])
+    assert status.outcome_digest == combine_digests(map(get_digest, batches[:length]))
     assert ledger.state.active_statuses == {}
     assert ledger.database.read_rows("held_results") == []
 
@@ -76,18 +84,22 @@ def test_totals_do_not_depend_on_order_duplicates_or_restarts(ledger, seed, max_
 @pytest.mark.parametrize(
     "change",
     [
-        lambda result: {"qpu_records": result.qpu_records[:1]},
-        lambda result: {"qpu_records": result.qpu_records * 2},
-        lambda result: {"qpu_records": [replace(r, shot_count=99) for r in result.qpu_records]},
-        lambda result: {"qpu_records": [replace(r, digest="") for r in result.qpu_records]},
-        lambda result: {"tally": Tally(64)},
-        lambda result: {"shot_count": 99},
+        lambda sums: {"batches": ()},
+        lambda sums: {"batches": sums.batches * 2},
+        lambda sums: {"batches": (sums.batches[0]._replace(batch_index=-1),)},
+        lambda sums: {"batches": (sums.batches[0]._replace(batch_index=10),)},
+        lambda sums: {"batches": (sums.batches[0]._replace(shot_count=99),)},
+        lambda sums: {"batches": (sums.batches[0]._replace(shot_digest=""),)},
+        lambda sums: {"batches": (sums.batches[0]._replace(errors=0),)},
+        lambda sums: {"totals": replace(sums.totals, tally=Tally(64, errors=1))},
+        lambda sums: {"totals": replace(sums.totals, shot_count=99)},
+        lambda sums: {"totals": replace(sums.totals, batch_count=2)},
     ],
 )
-def test_incomplete_batch_is_rejected(ledger, change):
+def test_inconsistent_sums_are_rejected(ledger, change):
     key = ledger.start_configuration()
     batch = create_batch(key, 0)
-    outcome = ledger.apply(replace(batch, result=replace(batch.result, **change(batch.result))))
+    outcome = ledger.apply(replace(batch, sums=replace(batch.sums, **change(batch.sums))))
     assert outcome.status == "rejected"
     assert ledger.state.get_totals(key).shot_count == 0
     assert ledger.apply(batch).status == "applied"
@@ -96,8 +108,6 @@ def test_incomplete_batch_is_rejected(ledger, change):
 @pytest.mark.parametrize(
     "change",
     [
-        {"batch_index": -1},
-        {"batch_index": 10},
         {"program_digest": "other"},
         {"key": ConfigurationKey("unknown", 0)},
     ],
@@ -176,14 +186,14 @@ def test_packed_counters_add_like_integers(ledger, max_errors, bit_counts):
         return replace(value, **lists)
 
     for index in generator.sample(range(40), 40):
-        batch, length = create_batch(key, index), generator.choice([2, 2, 2, 2, 3])
-        statistics = fill_lists(batch.result.link_statistics, length)
-        tally = fill_lists(batch.result.tally, length)
-        batch = replace(
-            batch, result=replace(batch.result, link_statistics=statistics, tally=tally)
-        )
-        assert batch.pack().unpack_result() == batch.result
-        assert ledger.apply(batch.pack() if index % 7 else batch).status == "applied"
+        result, length = create_result(key, index), generator.choice([2, 2, 2, 2, 3])
+        statistics = fill_lists(result.link_statistics, length)
+        result = replace(result, link_statistics=statistics, tally=fill_lists(result.tally, length))
+        batch = wrap_results(key, {index: result})
+        totals = batch.sums.totals.unpack()
+        assert totals == Totals.from_result(result)
+        unpacked = replace(batch, sums=replace(batch.sums, totals=totals))
+        assert ledger.apply(batch if index % 7 else unpacked).status == "applied"
         if index % 5 == 0:
             ledger.reload()
     totals = ledger.state.get_totals(key)
@@ -192,9 +202,11 @@ def test_packed_counters_add_like_integers(ledger, max_errors, bit_counts):
 
 
 def test_malformed_packed_counters_do_not_decode():
-    entry_json = msgspec.json.encode(create_batch(ConfigurationKey("a", 0), 0).pack())
+    entry_json = msgspec.json.encode(create_batch(ConfigurationKey("a", 0), 0))
     with pytest.raises(msgspec.ValidationError, match="does not describe 0 bytes"):
-        msgspec.json.decode(entry_json.replace(b"[[0,0,", b"[[0,1,"), type=Entry)
+        msgspec.json.decode(
+            entry_json.replace(b'"counters":[[0,0,', b'"counters":[[0,1,'), type=Entry
+        )
 
 
 def test_delayed_retries_neither_restore_nor_revoke_a_token(ledger):

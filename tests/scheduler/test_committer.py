@@ -8,7 +8,13 @@ from qpunet.ledger.entries import APPLIED
 from qpunet.scheduler.committer import Committer
 from qpunet.spec.batches import Tally
 from tests.support.ledger_cluster import run_async, wait_until
-from tests.support.ledger_entries import create_batch, create_sweep, get_key
+from tests.support.ledger_entries import (
+    create_batch,
+    create_result,
+    create_sweep,
+    get_key,
+    wrap_results,
+)
 
 
 class RecordingHost:
@@ -29,10 +35,25 @@ async def test_a_backlog_of_large_results_delays_another_user_by_one_entry(ledge
         ledger.apply(sweep)
         tally = Tally(outcome_counts=dict.fromkeys(range(outcome_count), 1))
         for index in range(20):
-            entry = create_batch(get_key(sweep), index)
-            entry = replace(entry, result=replace(entry.result, tally=tally))
+            result = replace(create_result(None, index), tally=tally)
+            entry = wrap_results(get_key(sweep), {index: result})
             committer.add_result(entry, lambda key, _: committed_keys.append(key))
     task = asyncio.create_task(committer.serve())
     await wait_until(lambda: len(committed_keys) == 40)
     task.cancel()
     assert [result.key for result in host.entries[1].results] == [get_key(small)] * 20
+
+
+@run_async
+async def test_queued_batches_share_sums_unless_they_are_shared_or_committed(ledger):
+    key, committed_keys = ledger.start_configuration(), []
+    ledger.apply(create_batch(key, 4))
+    committer = Committer(host := RecordingHost(ledger.state))
+    for index in [0, 1, 3, 4, 5, 6, 2, 7, 8]:
+        entry = replace(create_batch(key, index), is_shared=index == 8)
+        committer.add_result(entry, lambda key, _: committed_keys.append(key))
+    task = asyncio.create_task(committer.serve())
+    await wait_until(lambda: len(committed_keys) == 9)
+    task.cancel()
+    [entry] = host.entries
+    assert [x.sums.indices for x in entry.results] == [[0, 1, 3], [4], [5, 6], [2, 7], [8]]

@@ -10,7 +10,7 @@ from qpunet.scheduler.reuse_keys import add_reuse_keys
 from qpunet.scheduler.session_lease import _copy_alternatives
 from qpunet.worker.subprocess_operations import run_task
 from qpunet.worker.subprocess_tasks import CompileTask
-from tests.support.ledger_entries import create_batch, create_plan
+from tests.support.ledger_entries import create_plan, create_result
 
 CIRCUIT = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.002}
 
@@ -64,7 +64,7 @@ def test_only_the_last_bits_of_a_prediction_may_differ(tmp_path, factor, is_equa
 
 
 def test_an_audit_covers_each_count_of_a_batch_exactly():
-    result = create_batch(None, 0, errors=40).result
+    result = create_result(None, 0, errors=40)
     expected = compute_result_fingerprint(result)
     assert compute_result_fingerprint(replace(result, costs={"qpu_cpu_ns": 1})) == expected
     for part in ("tally", "link_statistics"):

@@ -26,7 +26,7 @@ async def test_a_workers_batches_are_committed_only_after_their_release(ledger, 
             ledger.apply(CancelSweep(key.sweep_id))
             host.handle_change({key})
         host.send_grant(releases=[Release(event.hold_id)] * 2)
-        assert [x.batch_index for x in host.list_commits()] == [0, 1] * (decision == "release")
+        assert host.list_committed_indices() == [[0, 1]] * (decision == "release")
         for call in host.gateway.committer.add_result.call_args_list:
             assert not host.take_events(HoldEnded)
             call.args[1](key, None)
@@ -42,7 +42,7 @@ async def test_the_batches_of_an_unfinished_lease_outlive_its_session(ledger):
         host.take_events(ResultsHeld)
         host.gateway.held_results.queue_state()  # As for a new leader.
         host.release_holds()
-        assert [entry.batch_index for entry in host.list_commits()] == [0]
+        assert host.list_committed_indices() == [[0]]
 
 
 @pytest.mark.parametrize("seed", [0, 1])
@@ -57,7 +57,7 @@ async def test_a_batch_that_contradicts_the_ledger_is_audited_itself(ledger, see
             [event] = host.take_events(ResultsHeld)
             assert event.conflicting_indices == (1,) and not host.list_commits()
             host.send_grant(releases=[Release(event.hold_id)])
-        assert len(host.list_commits()) == 2
+        assert host.list_committed_indices() == [[0, 1]]
 
 
 @pytest.mark.parametrize("is_worker", [False, True])

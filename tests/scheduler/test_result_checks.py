@@ -12,7 +12,7 @@ from qpunet.ledger.reuse import find_batch
 from qpunet.pipeline.compilation import compile_configuration
 from qpunet.scheduler.estimate_publisher import build_judgement
 from qpunet.scheduler.ledger_feed import LedgerFeed
-from qpunet.scheduler.result_checks import check_batch, check_run, check_worker_plan
+from qpunet.scheduler.result_checks import build_checked_sums, check_run, check_worker_plan
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
 from qpunet.spec.estimates import RunResult
@@ -22,6 +22,7 @@ from tests.support.ledger_entries import (
     BATCH_SIZE,
     create_batch,
     create_plan,
+    create_result,
     create_sweep,
     get_key,
 )
@@ -49,15 +50,16 @@ def start_configuration(ledger, name="sweep"):
         ({"qpu_records": [QpuRecord("0", BATCH_SIZE, -1)] * 2}, "lowest count"),
         ({"tally": Tally(BATCH_SIZE, outcome_counts={-1: 1})}, "lowest count"),
         ({"tally": Tally(BATCH_SIZE, outcome_counts={1: 1})}, "length of an outcome"),
-        ({"reused_digest": "0"}, "reused_digest"),
+        ({"qpu_records": [QpuRecord("0", BATCH_SIZE, 0)] * 4}, "QPU record count"),
+        ({"qpu_records": [QpuRecord("0", BATCH_SIZE - 1, 0)] * 2}, "digest of 100 shots"),
+        ({"qpu_records": [QpuRecord("", BATCH_SIZE, 0)] * 2}, "digest of 100 shots"),
     ],
 )
-def test_a_malformed_batch_is_rejected(ledger, fields, message):
-    entry = create_batch(start_configuration(ledger), 0)
-    check_batch(ledger.state, entry.pack(), (0,) * 8)
-    malformed = replace(entry, result=replace(entry.result, **fields))
+def test_a_malformed_batch_is_rejected(fields, message):
+    plan, result = create_plan(None).plan, create_result(None, 0)
+    build_checked_sums(plan, 0, result, (0,) * 8)
     with pytest.raises(RejectionError, match=message):
-        check_batch(ledger.state, malformed.pack(), (0,) * 8)
+        build_checked_sums(plan, 0, replace(result, **fields), (0,) * 8)
 
 
 @pytest.mark.parametrize("rate", [-1.0, math.nan, math.inf])
@@ -124,7 +126,7 @@ def test_a_plan_that_cannot_be_scheduled_stops_no_other_configuration(ledger):
 def test_unshared_batches_count_but_are_not_offered(ledger):
     key, other_key = start_configuration(ledger), start_configuration(ledger, "other")
     for index, is_shared in enumerate([True, False]):
-        ledger.apply(CommitResults([create_batch(key, index)], is_shared))
+        ledger.apply(replace(create_batch(key, index), is_shared=is_shared))
     assert ledger.state.get_status(key).committed_shots == 2 * BATCH_SIZE
     assert [bool(find_batch(ledger.state, other_key, index)) for index in (0, 1)] == [True, False]
 

@@ -35,7 +35,13 @@ from qpunet.scheduler.protocol import (
 )
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.spec.estimates import RunResult
-from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
+from tests.support.ledger_entries import (
+    create_plan,
+    create_result,
+    create_sweep,
+    get_key,
+    wrap_results,
+)
 
 RATE = 1e-9
 
@@ -271,20 +277,22 @@ class AuditedCluster:
             self._report_results(machine, lease, key, fingerprints, [CommitPlan(key, plan)])
 
     def _finish_batches(self, machine, lease, key):
-        entries = {
-            index: self._compute_entry(machine, lease, key, index) for index in lease.indices
-        }
-        fingerprints = {i: compute_result_fingerprint(entries[i].result) for i in entries}
-        self._report_results(machine, lease, key, fingerprints, list(entries.values()))
+        results = {i: self._compute_result(machine, lease, key, i) for i in lease.indices}
+        fingerprints = {i: compute_result_fingerprint(results[i]) for i in results}
+        entries = [
+            wrap_results(key, {index: result})
+            if lease.phase == "sample"
+            else CommitEstimateRun(key, self.state.get_estimate(key).runs_key, index, result)
+            for index, result in results.items()
+        ]
+        self._report_results(machine, lease, key, fingerprints, entries)
 
-    def _compute_entry(self, machine, lease, key, index):
+    def _compute_result(self, machine, lease, key, index):
         fault = machine.fault * machine.is_affected(index)
         if lease.phase == "estimate":
-            result = RunResult(RATE * 2.0**fault, 0, 0, 1)
-            return CommitEstimateRun(key, self.state.get_estimate(key).runs_key, index, result)
+            return RunResult(RATE * 2.0**fault, 0, 0, 1)
         shot_count = self.state.get_status(key).get_shot_count(index)
-        entry = create_batch(None, index, shot_count=shot_count, errors=self.error_count + fault)
-        return replace(entry, key=key)
+        return create_result(None, index, shot_count=shot_count, errors=self.error_count + fault)
 
     def _apply_grant(self, host, grant):
         sessions = {x.session_id: x for x in self.machines.values() if x.host == host}

@@ -13,7 +13,7 @@ from qpunet.scheduler.gateway import Gateway
 from qpunet.scheduler.protocol import Assignment, Grant, Release, ResultsHeld
 from qpunet.spec.batches import LinkStatistics, Tally
 from qpunet.spec.engine_version import ENGINE_VERSION
-from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
+from tests.support.ledger_entries import create_plan, create_result, create_sweep, get_key
 
 SUMMARY_JSON = '{"links": [], "observable_count": 0, "measurement_count": 0}'
 
@@ -36,7 +36,7 @@ class GatewayHost:
         self.gateway = Gateway(Mock(state=ledger.state))
         [self.handle_change] = self.gateway.host.subscribe.call_args.args
         self.handle_change(None)
-        self.gateway.committer = Mock()
+        self.gateway.committer = Mock(take_shared_bytes=lambda size: False)
         info = ExecutorInfo("name", "machine", 1, 1, 1, is_computing=is_computing)
         self.session = self.gateway.open_session(info, is_worker=is_worker)
         self._lease_ids = itertools.count()
@@ -54,7 +54,7 @@ class GatewayHost:
         key = order.members[0].source.key
         statistics = LinkStatistics(qpu_occupied_time=[0, 0], qpu_stall_time=[0, 0])
         tally = Tally(100, qpu_detection_events=[0, 0])
-        result = create_batch(key, index, seed=seed).result
+        result = create_result(key, index, seed=seed)
         result = replace(result, link_statistics=statistics, tally=tally)
         self.session.send_reports([BatchFinished(order.lease_id, key, index, result)])
 
@@ -72,6 +72,9 @@ class GatewayHost:
 
     def release_holds(self):
         self.send_grant(releases=[Release(x.hold_id) for x in self.take_events(ResultsHeld)])
+
+    def list_committed_indices(self):
+        return [entry.sums.indices for entry in self.list_commits()]
 
     def list_commits(self):
         return [call.args[0] for call in self.gateway.committer.add_result.call_args_list]

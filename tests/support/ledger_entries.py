@@ -1,10 +1,12 @@
 """Entries for ledger tests."""
 
+import functools
 import random
 
-from qpunet.ledger.entries import CommitBatch, CommitPlan, SubmitSweep
+from qpunet.ledger.entries import CommitBatches, CommitPlan, SubmitSweep
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.network.compression import compute_digest
+from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.batches import BatchResult, LinkStatistics, QpuRecord, Tally
 
 BATCH_SIZE = 100
@@ -44,9 +46,23 @@ def create_plan(
     )
 
 
-def create_batch(key, index, *, shot_count=BATCH_SIZE, errors=1, qpu_count=2, seed=0, duration=1):
+def create_result(key, index, *, shot_count=BATCH_SIZE, errors=1, qpu_count=2, seed=0, duration=1):
     generator = random.Random(f"{key}/{index}/{seed}")
     records = [QpuRecord(generator.randbytes(16).hex(), shot_count, 2) for _ in range(qpu_count)]
     tally = Tally(shot_count, errors=errors)
-    result = BatchResult(shot_count, records, LinkStatistics(duration=duration), tally)
-    return CommitBatch(key, index, PROGRAM_DIGEST, result)
+    return BatchResult(shot_count, records, LinkStatistics(duration=duration), tally)
+
+
+def wrap_results(key, results, **fields):
+    """Return one entry for `results`, which maps ascending indices to `BatchResult`s."""
+    sums = functools.reduce(BatchSums.merge, map(BatchSums.from_result, results, results.values()))
+    return CommitBatches(key, PROGRAM_DIGEST, sums, **fields)
+
+
+def create_batch(key, index, **options):
+    return wrap_results(key, {index: create_result(key, index, **options)})
+
+
+def get_digest(entry):
+    [batch] = entry.sums.batches
+    return batch.shot_digest

@@ -6,10 +6,11 @@ from qpunet.ledger import estimates, reuse, sampling
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
-    CommitBatch,
+    CommitBatches,
     CommitEstimateRun,
     DisputeBatch,
     Outcome,
+    ResultEntry,
 )
 from qpunet.ledger.errors import MismatchError
 from qpunet.ledger.holders import list_holders
@@ -19,26 +20,37 @@ from qpunet.ledger.statuses import require_current_plan, require_status, update_
 from qpunet.spec.states import DisputeCause
 
 
-def commit_result(
-    state: LedgerState, entry: CommitBatch | CommitEstimateRun, is_shared: bool = True
-) -> Outcome:
+def commit_result(state: LedgerState, entry: ResultEntry) -> Outcome:
     """Apply `entry`. If it contradicts a recorded result, dispute that and raise MismatchError."""
     require_current_plan(state, entry.key, entry.discard_count)
-    try:
-        if isinstance(entry, CommitBatch):
-            outcome = sampling.commit_batch(state, entry, is_shared)
-        else:
-            outcome = estimates.commit_run(state, entry)
-    except MismatchError:
-        if isinstance(entry, CommitBatch):
-            repetition = DisputeBatch(entry.key, entry.batch_index, entry.result.shot_digest)
-            _dispute_batch(state, repetition, DisputeCause.DUPLICATE_MISMATCH)
-        else:
-            _dispute_run(state, entry)
-        raise
+    if isinstance(entry, CommitBatches):
+        outcome = _commit_batches(state, entry)
+    else:
+        outcome = _commit_run(state, entry)
     if entry.is_self_audited and outcome == APPLIED:
         sampling.mark_self_audited(state, entry.key)
     return outcome
+
+
+def _commit_batches(state: LedgerState, entry: CommitBatches) -> Outcome:
+    sampling.require_valid_batches(state, entry)
+    if not (mismatches := sampling.list_mismatches(state, entry)):
+        return sampling.commit_batches(state, entry)
+    for batch in mismatches:
+        repetition = DisputeBatch(entry.key, batch.batch_index, batch.shot_digest)
+        _dispute_batch(state, repetition, DisputeCause.DUPLICATE_MISMATCH)
+    raise MismatchError(
+        f"batch {batch.batch_index} is not reproducible: a repetition gave the shot digest "
+        f"{batch.shot_digest}, which is not the recorded one"
+    )
+
+
+def _commit_run(state: LedgerState, entry: CommitEstimateRun) -> Outcome:
+    try:
+        return estimates.commit_run(state, entry)
+    except MismatchError:
+        _dispute_run(state, entry)
+        raise
 
 
 def dispute_replayed_batch(state: LedgerState, entry: DisputeBatch) -> Outcome:

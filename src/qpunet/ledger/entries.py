@@ -1,16 +1,14 @@
 """The entries of the ledger. Applying any entry a second time counts nothing twice."""
 
 import hashlib
-from typing import ClassVar, Literal, Self
+from typing import ClassVar, Literal
 
 import msgspec
-from msgspec.structs import replace
 
-from qpunet.ledger.counters import PackedCounters, pack_counters
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.network.members import Member
-from qpunet.spec.batches import BatchResult
+from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import SupersessionCause
 
@@ -31,10 +29,6 @@ class _Entry(msgspec.Struct, frozen=True, tag=True):
     def blob_digests(self) -> set[str]:
         """The blobs that a host must hold before it acknowledges this entry."""
         return set()
-
-    def pack(self) -> Self:
-        """Return an equivalent entry in the form that is cheapest to apply."""
-        return self
 
 
 class CallerEntry(_Entry, frozen=True, kw_only=True):
@@ -180,35 +174,25 @@ class ReuseBatches(_Entry, frozen=True):
         return _TYPICAL_BATCH_BYTES * len(self.batch_indices)
 
 
-class CommitBatch(_Entry, frozen=True, gc=False):
-    """Commits one whole batch.
+class CommitBatches(_Entry, frozen=True, gc=False):
+    """Commits whole batches of one configuration, all or none. See `qpunet.ledger.batch_groups`.
+
+    It is rejected if the ledger has any of them already.
 
     Attributes:
-        program_digest: names the programs that ran it.
-        counters: after `pack`, the lists of the link statistics and the tally of `result`.
-        discard_count: that of the configuration when it was leased, which identifies the plan.
+        program_digest: names the programs that ran them.
+        discard_count: that of the configuration when they were leased, which identifies the plan.
         is_self_audited: as in `CommitPlan`.
+        is_shared: other configurations may reuse them. A short batch is shared in any case.
     """
 
     is_bulk = True
     key: ConfigurationKey
-    batch_index: int
     program_digest: str
-    result: BatchResult
-    counters: PackedCounters | None = None
+    sums: BatchSums
     discard_count: int | None = None
     is_self_audited: bool = False
-
-    def pack(self) -> Self:
-        if self.counters:
-            return self
-        statistics, tally, counters = pack_counters(self.result.link_statistics, self.result.tally)
-        result = replace(self.result, link_statistics=statistics, tally=tally)
-        return replace(self, result=result, counters=counters)
-
-    def unpack_result(self) -> BatchResult:
-        """Return the result with all of its lists."""
-        return self.counters.unpack_result(self.result) if self.counters else self.result
+    is_shared: bool = True
 
 
 class EndConfiguration(_Entry, frozen=True):
@@ -240,7 +224,7 @@ class CommitEstimateRun(_Entry, frozen=True):
     """Commits one run of an estimate. It shows in no result until a `PublishEstimate` covers it.
 
     Attributes:
-        discard_count, is_self_audited: as in `CommitBatch`.
+        discard_count, is_self_audited: as in `CommitBatches`.
     """
 
     is_bulk = True
@@ -252,16 +236,14 @@ class CommitEstimateRun(_Entry, frozen=True):
     is_self_audited: bool = False
 
 
-class CommitResults(_Entry, frozen=True):
-    """Commits the confirmed, packed batches and runs that one host has collected, each by itself.
+ResultEntry = CommitBatches | CommitEstimateRun
 
-    Attributes:
-        is_shared: whether other configurations may reuse its full-size batches one by one.
-    """
+
+class CommitResults(_Entry, frozen=True):
+    """Commits the confirmed results that one host has collected, each by itself."""
 
     is_bulk = True
-    results: list[CommitBatch | CommitEstimateRun]
-    is_shared: bool = True
+    results: list[ResultEntry]
 
 
 class PublishEstimate(_Entry, frozen=True):
@@ -375,7 +357,7 @@ Entry = (
     | DiscardPlan
     | SupersedePlan
     | DisputeBatch
-    | CommitBatch
+    | CommitBatches
     | ReuseConfiguration
     | ReuseBatches
     | EndConfiguration

@@ -5,11 +5,9 @@ from bisect import bisect_left
 from typing import Literal, NamedTuple
 
 import msgspec
-from msgspec.structs import replace
 
 from qpunet.errors import InvalidInputError
-from qpunet.ledger.counters import PackedCounters
-from qpunet.spec.batches import BatchResult, LinkStatistics, Tally
+from qpunet.spec.batch_sums import Totals as Totals
 from qpunet.spec.plans import ConfigurationKey as ConfigurationKey
 from qpunet.spec.plans import Phase as Phase
 from qpunet.spec.plans import Plan as Plan
@@ -237,13 +235,6 @@ class EstimateStatus(msgspec.Struct, frozen=True):
         return self.state in ACTIVE_STATES
 
 
-class SharedBatch(msgspec.Struct, frozen=True, array_like=True):
-    """A batch that other configurations may reuse, in the form of a packed `CommitBatch`."""
-
-    result: BatchResult
-    counters: PackedCounters | None
-
-
 class ReuseSources(msgspec.Struct, frozen=True):
     """The ended configurations of one reuse key.
 
@@ -258,41 +249,3 @@ class ReuseSources(msgspec.Struct, frozen=True):
     is_disputed: bool = False
     sole_key: ConfigurationKey | None = None
     is_self_audited: bool = False
-
-
-class Totals(msgspec.Struct, frozen=True):
-    """Sums over a configuration's committed batches. Values may exceed 64 bits.
-
-    Attributes:
-        counters: the part of the lists of `link_statistics` and `tally` that is still packed.
-    """
-
-    shot_count: int = 0
-    batch_count: int = 0
-    link_statistics: LinkStatistics = LinkStatistics()
-    tally: Tally = Tally()
-    correction_bit_count: int = 0
-    costs: dict[str, int] = {}
-    counters: PackedCounters | None = None
-
-    def unpack(self) -> "Totals":
-        """Return equal totals without `counters`."""
-        if self.counters is None:
-            return self
-        statistics, tally = self.counters.merge_into(self.link_statistics, self.tally)
-        return replace(self, link_statistics=statistics, tally=tally, counters=None)
-
-    def add(self, result: BatchResult, counters: PackedCounters | None = None) -> "Totals":
-        """Return these totals with `result` and its `counters` included."""
-        sums = self.counters.add(counters) if self.counters and counters else None
-        if self.counters and counters and not sums:
-            return self.unpack().add(result, counters)
-        return Totals(
-            self.shot_count + result.shot_count,
-            self.batch_count + 1,
-            self.link_statistics.merge(result.link_statistics),
-            self.tally.merge(result.tally),
-            self.correction_bit_count + sum(r.correction_bit_count for r in result.qpu_records),
-            self.costs | {name: self.costs.get(name, 0) + n for name, n in result.costs.items()},
-            sums or counters or self.counters,
-        )

@@ -5,7 +5,7 @@ A configuration copies what it reuses into its own rows, so it never depends on 
     plan_sources     by input digest, a configuration that has the plan
     reuse_sources    by reuse key, the ended configurations whose sums can be copied as a whole
     prefix_totals    a configuration's sums without its short last batch
-    shared_batches   single batches: all short ones, and the latest `MAX_SHARED_BYTES` of the others
+    shared_batches   by first index, all short batches and the latest `MAX_SHARED_BYTES` of others
     shared_pages     the keys and sizes of those others, in pages, in order of commit
     shared_counts    the indices of the first and the last page, and the sum of the sizes
 """
@@ -15,15 +15,16 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from qpunet.ledger.batch_groups import find_defect
 from qpunet.ledger.model import (
     ConfigurationKey,
     ConfigurationStatus,
     Plan,
     ReuseSources,
-    SharedBatch,
     Totals,
 )
 from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
+from qpunet.spec.batch_sums import BatchSums
 
 # These limits are part of the state machine: changing one needs a new ledger format.
 MAX_SHARED_BYTES = 128 << 20
@@ -31,7 +32,7 @@ _PAGE_LENGTH = 64
 _ROW_OVERHEAD_BYTES = 1 << 10
 _OUTCOME_BYTES = 16
 _MAX_PREFIX_COUNT = 32
-_MAX_BATCHES_PER_PLAN = 64
+MAX_SUMS_PER_PLAN = 64
 """Bounds the time to apply a plan. `ReuseBatches` entries bring any further batches."""
 
 _SUCCESSOR_SUFFIX = "+"
@@ -42,11 +43,13 @@ class _Prefix(NamedTuple):
     totals: Totals
 
 
-def _format_batch_key(reuse_key: str, status: ConfigurationStatus, batch_index: int) -> str:
+def format_batch_key(reuse_key: str, status: ConfigurationStatus, batch_index: int) -> str:
+    """Return the key in `shared_batches` of the sums that start with `batch_index`."""
     return f"{reuse_key}/{batch_index}/{status.get_shot_count(batch_index)}"
 
 
-def _get_sources(state: LedgerState, reuse_key: str | None) -> ReuseSources | None:
+def get_sources(state: LedgerState, reuse_key: str | None) -> ReuseSources | None:
+    """Return what is offered under `reuse_key`, or None if nothing may be."""
     sources = state.reuse_sources.get(reuse_key) if reuse_key else None
     return None if sources is None or sources.is_disputed else sources
 
@@ -76,13 +79,13 @@ def mark_disputed(state: LedgerState, reuse_key: str | None) -> None:
 
 def mark_self_audited(state: LedgerState, reuse_key: str | None) -> None:
     """Record that the results under `reuse_key` include a self-audited one."""
-    if reuse_key and (sources := _get_sources(state, reuse_key)):
+    if reuse_key and (sources := get_sources(state, reuse_key)):
         state.reuse_sources[reuse_key] = replace(sources, is_self_audited=True)
 
 
 def has_self_audited_results(state: LedgerState, reuse_key: str | None) -> bool:
     """Return whether `mark_self_audited` applies to the results under `reuse_key`."""
-    return bool((sources := _get_sources(state, reuse_key)) and sources.is_self_audited)
+    return bool((sources := get_sources(state, reuse_key)) and sources.is_self_audited)
 
 
 def renew_reuse_key(state: LedgerState, plan: Plan) -> Plan:
@@ -101,7 +104,7 @@ def get_original_reuse_key(plan: Plan) -> str | None:
 def register_prefix(state: LedgerState, status: ConfigurationStatus, reuse_key: str | None) -> None:
     """Offer the sums of a configuration that ends, unless they have a gap."""
     length = status.committed_shots // status.batch_size
-    sources = _get_sources(state, reuse_key)
+    sources = get_sources(state, reuse_key)
     if reuse_key and sources and length and not status.later_batches:
         # Only a source that stopped at `max_errors` can serve an equal `max_errors`.
         own = {length: status.key}
@@ -110,24 +113,23 @@ def register_prefix(state: LedgerState, status: ConfigurationStatus, reuse_key: 
         state.reuse_sources[reuse_key] = replace(sources, prefixes=dict(longest), sole_key=None)
 
 
-def share_batch(
-    state: LedgerState,
-    status: ConfigurationStatus,
-    reuse_key: str,
-    batch_index: int,
-    batch: SharedBatch,
-) -> None:
-    """Offer the new `batch`, and evict the oldest batches beyond the limit."""
-    if _get_sources(state, reuse_key) is None:
+def share_batches(state: LedgerState, status: ConfigurationStatus, sums: BatchSums) -> None:
+    """Offer the new `sums`, if their batches are consecutive."""
+    reuse_key, totals = state.get_reuse_key(status.key), sums.totals
+    is_consecutive = sums.batches[-1].batch_index < sums.first_index + totals.batch_count
+    if not (reuse_key and is_consecutive and get_sources(state, reuse_key)):
         return
-    row_key = _format_batch_key(reuse_key, status, batch_index)
-    state.shared_batches[row_key] = replace(batch, result=batch.result.copy_for_reuse())
-    if batch.result.shot_count == status.batch_size:
-        size = _ROW_OVERHEAD_BYTES + _OUTCOME_BYTES * len(batch.result.tally.outcome_counts)
-        _queue_eviction(state, row_key, size + (len(batch.counters.data) if batch.counters else 0))
+    row_key = format_batch_key(reuse_key, status, sums.first_index)
+    if state.shared_batches.get(row_key) is None:
+        state.shared_batches[row_key] = BatchSums(sums.batches, totals.remove_costs(), True)
+        if totals.shot_count >= status.batch_size:
+            queue_eviction(state, row_key, totals)
 
 
-def _queue_eviction(state: LedgerState, row_key: str, size_bytes: int) -> None:
+def queue_eviction(state: LedgerState, row_key: str, totals: Totals) -> None:
+    """Account for a new row of `shared_batches`, and evict the oldest ones beyond the limit."""
+    size_bytes = _ROW_OVERHEAD_BYTES + _OUTCOME_BYTES * len(totals.tally.outcome_counts)
+    size_bytes += len(totals.counters.data) if totals.counters else 0
     counts, pages = state.shared_counts, state.shared_pages
     first, last, total_bytes = (counts.get(name) or 0 for name in ("first", "last", "bytes"))
     pages[str(last)] = page = (pages.get(str(last)) or {}) | {row_key: size_bytes}
@@ -142,34 +144,56 @@ def _queue_eviction(state: LedgerState, row_key: str, size_bytes: int) -> None:
     counts["first"], counts["last"], counts["bytes"] = first, last, total_bytes
 
 
-def find_batch(state: LedgerState, key: ConfigurationKey, batch_index: int) -> SharedBatch | None:
-    """Return the result of a batch of the running configuration `key`, if the ledger has it."""
-    status = state.active_statuses.get(key)
-    batch_format = state.get_batch_format(key) if status else None
-    reuse_key = batch_format.reuse_key if batch_format else None
-    sources = _get_sources(state, reuse_key)
-    if status and reuse_key and sources and sources.sole_key != key:
-        return state.shared_batches.get(_format_batch_key(reuse_key, status, batch_index))
-    return None
+def get_shared_key(state: LedgerState, key: ConfigurationKey) -> str | None:
+    """Return the reuse key of `key`, if it is running and another configuration has had that."""
+    reuse_key = state.get_reuse_key(key) if key in state.active_statuses else None
+    sources = get_sources(state, reuse_key)
+    return reuse_key if sources and sources.sole_key != key else None
+
+
+def _find_sums(
+    state: LedgerState, status: ConfigurationStatus, reuse_key: str, first_index: int
+) -> BatchSums | None:
+    sums = state.shared_batches.get(format_batch_key(reuse_key, status, first_index))
+    return None if sums is None or find_defect(status, sums) else sums
+
+
+def find_batch(state: LedgerState, key: ConfigurationKey, batch_index: int) -> BatchSums | None:
+    """Return shared sums that start with `batch_index`, and that the running `key` can count."""
+    if (reuse_key := get_shared_key(state, key)) is None:
+        return None
+    sums = _find_sums(state, status := state.active_statuses[key], reuse_key, batch_index)
+    return None if sums is None or any(map(status.has_batch, sums.indices)) else sums
+
+
+def find_shared_digests(
+    state: LedgerState, key: ConfigurationKey, batch_indices: list[int]
+) -> dict[int, str]:
+    """Return by index the digests in the shared sums that start with one of `batch_indices`."""
+    if (reuse_key := get_shared_key(state, key)) is None:
+        return {}
+    found = (_find_sums(state, state.active_statuses[key], reuse_key, i) for i in batch_indices)
+    return {x.batch_index: x.shot_digest for sums in filter(None, found) for x in sums.batches}
 
 
 def iterate_next_batches(
     state: LedgerState, status: ConfigurationStatus, reuse_key: str | None
-) -> Iterator[tuple[int, SharedBatch]]:
-    """Yield the indices and results of some consecutive batches after the prefix of `status`."""
-    if reuse_key and _get_sources(state, reuse_key):
-        for index in range(status.prefix_length, status.batch_count)[:_MAX_BATCHES_PER_PLAN]:
-            batch = state.shared_batches.get(_format_batch_key(reuse_key, status, index))
-            if batch is None:
+) -> Iterator[BatchSums]:
+    """Yield some shared sums that continue the prefix of `status` without a gap."""
+    if reuse_key and get_sources(state, reuse_key):
+        index = status.prefix_length
+        for _ in range(MAX_SUMS_PER_PLAN):
+            if (sums := _find_sums(state, status, reuse_key, index)) is None:
                 return
-            yield index, batch
+            yield sums
+            index += len(sums.batches)
 
 
 def find_prefix(
     state: LedgerState, status: ConfigurationStatus, reuse_key: str | None
 ) -> _Prefix | None:
     """Return the longest stored prefix of which a fresh run of `status` would count every batch."""
-    sources = _get_sources(state, reuse_key) or ReuseSources()
+    sources = get_sources(state, reuse_key) or ReuseSources()
     for length, key in sorted(sources.prefixes.items(), reverse=True):
         if length * status.batch_size > status.requested_shots:
             continue
@@ -192,7 +216,7 @@ def copy_prefix(
     if (prefix := find_prefix(state, status, reuse_key)) is None:
         return status
     totals, length = prefix.totals, prefix.totals.batch_count
-    state.totals[format_row_key(status.key)] = replace(totals, costs=dict.fromkeys(totals.costs, 0))
+    state.totals[format_row_key(status.key)] = totals.remove_costs()
     for page_index in range(-(-length // DIGEST_PAGE_SIZE)):
         page = state.digest_pages[format_row_key(prefix.source, page_index)]
         state.digest_pages[format_row_key(status.key, page_index)] = {
@@ -208,9 +232,9 @@ def can_complete(state: LedgerState, status: ConfigurationStatus, plan: Plan) ->
     prefix = find_prefix(state, status, plan.reuse_key)
     totals = prefix.totals if prefix else Totals()
     status, error_count = replace(status, prefix_length=totals.batch_count), totals.tally.errors
-    for index, batch in iterate_next_batches(state, status, plan.reuse_key):
+    for sums in iterate_next_batches(state, status, plan.reuse_key):
         if status.is_complete(error_count):
             break
-        status = replace(status, prefix_length=index + 1)
-        error_count += batch.result.tally.errors
+        status = replace(status, prefix_length=status.prefix_length + len(sums.batches))
+        error_count += sums.totals.tally.errors
     return status.is_complete(error_count)

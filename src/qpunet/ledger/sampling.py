@@ -1,27 +1,26 @@
 """The transitions of a configuration's sampling: its plan, its batches and its end."""
 
-from bisect import bisect_left
+from bisect import bisect_right
+from itertools import groupby
 
 from msgspec.structs import replace
 
 from qpunet.ledger import estimates, holders, reuse
-from qpunet.ledger.counters import PackedCounters
+from qpunet.ledger.batch_groups import find_defect
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
-    CommitBatch,
+    CommitBatches,
     CommitPlan,
     Outcome,
     ReuseBatches,
     ReuseConfiguration,
 )
-from qpunet.ledger.errors import MismatchError, RejectionError
+from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.model import (
-    BatchFormat,
     ConfigurationKey,
     ConfigurationState,
     ConfigurationStatus,
-    SharedBatch,
 )
 from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
 from qpunet.ledger.statuses import (
@@ -30,7 +29,7 @@ from qpunet.ledger.statuses import (
     require_status,
     update_status,
 )
-from qpunet.spec.batches import BatchResult
+from qpunet.spec.batch_sums import BatchOutcome, BatchSums
 from qpunet.spec.states import SELF_AUDIT_REASON
 
 
@@ -89,10 +88,10 @@ def commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
     if (status := store_plan(state, entry)) is None:
         return DUPLICATE
     holders.register_holder(state, entry.plan.reuse_key, entry.key)
-    for batch_index, batch in reuse.iterate_next_batches(state, status, entry.plan.reuse_key):
+    for sums in reuse.iterate_next_batches(state, status, entry.plan.reuse_key):
         if _is_complete(state, status):
             break
-        status = _add_batch(state, status, batch_index, batch.result, batch.counters)
+        status = _add_batches(state, status, sums)
     _store_progress(state, status)
     if entry.is_self_audited:
         mark_self_audited(state, entry.key)
@@ -154,141 +153,90 @@ def reuse_batches(state: LedgerState, entry: ReuseBatches) -> Outcome:
     for batch_index in entry.batch_indices:
         if state.get_phase(entry.key) != "sample" or _is_complete(state, status):
             break
-        batch = reuse.find_batch(state, entry.key, batch_index)
-        if batch and not status.has_batch(batch_index):
-            status = _add_batch(state, status, batch_index, batch.result, batch.counters)
+        sums = reuse.find_batch(state, entry.key, batch_index)
+        if sums and not any(map(status.has_batch, sums.indices)):
+            status = _add_batches(state, status, sums)
     if status is previous:
         return DUPLICATE
     _store_progress(state, status)
     return APPLIED
 
 
-def commit_batch(state: LedgerState, entry: CommitBatch, is_shared: bool = True) -> Outcome:
-    """Apply `entry`, or raise MismatchError if the ledger has other shots for its batch."""
-    key, batch_index = entry.key, entry.batch_index
-    status, batch_format = require_planned_batch(state, entry)
-    if status.has_batch(batch_index):
-        require_digest(entry, state.get_recorded_digest(key, batch_index))
-        return DUPLICATE
-    require_active(status)
-    if shared := reuse.find_batch(state, key, batch_index):
-        require_digest(entry, shared.result.shot_digest)
-    elif batch_format.reuse_key and (is_shared or entry.result.shot_count < status.batch_size):
-        batch = SharedBatch(entry.result, entry.counters)
-        reuse.share_batch(state, status, batch_format.reuse_key, batch_index, batch)
-    _store_progress(state, _add_batch(state, status, batch_index, entry.result, entry.counters))
-    return APPLIED
-
-
-def require_planned_batch(
-    state: LedgerState, entry: CommitBatch
-) -> tuple[ConfigurationStatus, BatchFormat]:
-    """Reject `entry` unless it is a whole batch of the current plan of its configuration."""
+def require_valid_batches(state: LedgerState, entry: CommitBatches) -> None:
+    """Reject `entry` unless it has whole batches of the current plan of its configuration."""
     status, batch_format = require_status(state, entry.key), state.get_batch_format(entry.key)
     if batch_format is None:
         raise RejectionError(f"configuration {format_row_key(entry.key)} has no plan")
-    require_complete_batch(entry, status, batch_format)
-    return status, batch_format
+    if entry.program_digest != (expected := batch_format.program_digest):
+        raise RejectionError(f"program_digest is {entry.program_digest}, expected {expected}")
+    if defect := find_defect(status, entry.sums):
+        raise RejectionError(defect)
 
 
-def require_complete_batch(
-    entry: CommitBatch, status: ConfigurationStatus, batch_format: BatchFormat
-) -> None:
-    """Reject `entry` unless it holds every QPU's record and a tally of all of the batch's shots."""
-    batch_index, result = entry.batch_index, entry.result
-    if not 0 <= batch_index < status.batch_count:
-        raise RejectionError(f"batch_index = {batch_index} is not in [0, {status.batch_count})")
-    shot_count = status.get_shot_count(batch_index)
-    complete_record_count = sum(
-        bool(record.digest) and record.shot_count == shot_count for record in result.qpu_records
-    )
-    for name, actual, expected in [
-        ("program_digest", entry.program_digest, batch_format.program_digest),
-        ("shot_count", result.shot_count, shot_count),
-        ("tally.shot_count", result.tally.shot_count, shot_count),
-        ("QPU record count", len(result.qpu_records), batch_format.qpu_count),
-        ("complete QPU record count", complete_record_count, batch_format.qpu_count),
-    ]:
-        if actual != expected:
-            raise RejectionError(f"batch {batch_index} has {name} {actual}, expected {expected}")
+def list_mismatches(state: LedgerState, entry: CommitBatches) -> list[BatchOutcome]:
+    """Return the batches of `entry` for which the ledger has other shots."""
+    key, status = entry.key, require_status(state, entry.key)
+    digests = reuse.find_shared_digests(state, key, entry.sums.indices)
+    for index in filter(status.has_batch, entry.sums.indices):
+        digests[index] = state.get_recorded_digest(key, index) or ""
+    return [
+        x for x in entry.sums.batches if digests.get(x.batch_index) not in (None, x.shot_digest)
+    ]
 
 
-def require_digest(entry: CommitBatch, recorded_digest: str | None) -> None:
-    """Raise MismatchError unless the shots of `entry` have `recorded_digest`."""
-    if recorded_digest != entry.result.shot_digest:
-        raise MismatchError(
-            f"batch {entry.batch_index} is not reproducible: two runs gave the shot digests "
-            f"{recorded_digest} and {entry.result.shot_digest}"
-        )
+def commit_batches(state: LedgerState, entry: CommitBatches) -> Outcome:
+    """Apply the valid `entry`, which contradicts no recorded batch."""
+    status, sums = require_status(state, entry.key), entry.sums
+    if recorded_indices := list(filter(status.has_batch, sums.indices)):
+        if len(recorded_indices) == len(sums.batches):
+            return DUPLICATE
+        raise RejectionError(f"the batches {recorded_indices} are committed already")
+    require_active(status)
+    if entry.is_shared or sums.totals.shot_count < status.batch_size:
+        reuse.share_batches(state, status, sums)
+    _store_progress(state, _add_batches(state, status, sums))
+    return APPLIED
 
 
-def _add_batch(
-    state: LedgerState,
-    status: ConfigurationStatus,
-    batch_index: int,
-    result: BatchResult,
-    counters: PackedCounters | None,
+def _add_batches(
+    state: LedgerState, status: ConfigurationStatus, sums: BatchSums
 ) -> ConfigurationStatus:
-    """Count or hold a new batch, and return the status that the caller must store."""
-    if batch_index == status.prefix_length and not status.later_batches:
-        status = _count_batch(state, status, batch_index, result, counters)
-        return replace(status, prefix_length=batch_index + 1)
-    status = add_later_batch(state, status, batch_index, result, counters)
-    while status.later_batches[:1] == (status.prefix_length,) and not _is_complete(state, status):
-        status = extend_prefix(state, status)
-    return status
-
-
-def add_later_batch(
-    state: LedgerState,
-    status: ConfigurationStatus,
-    batch_index: int,
-    result: BatchResult,
-    counters: PackedCounters | None,
-) -> ConfigurationStatus:
-    """Add a batch to `later_batches`. With `max_errors` it is held, and otherwise counted."""
-    later, offset = status.later_batches, bisect_left(status.later_batches, batch_index)
-    status = replace(status, later_batches=(*later[:offset], batch_index, *later[offset:]))
+    """Count or hold new batches, and return the status that the caller must store."""
+    later, length, offset = sorted([*status.later_batches, *sums.indices]), status.prefix_length, 0
     if status.max_errors is None:
-        status = _count_batch(state, status, batch_index, result, counters)
+        status = count_batches(state, status, sums)
+        offset = bisect_right(range(len(later)), length, key=lambda rank: later[rank] - rank)
     else:
-        unpacked = counters.unpack_result(result) if counters else result
-        state.held_results[format_row_key(status.key, batch_index)] = unpacked
-    return status
+        state.held_results[format_row_key(status.key, sums.first_index)] = sums
+        while later[offset : offset + 1] == [length + offset] and not _is_complete(state, status):
+            row_key = format_row_key(status.key, length + offset)
+            status = count_batches(state, status, held := state.held_results[row_key])
+            del state.held_results[row_key]
+            offset += len(held.batches)
+            status = replace(status, prefix_length=length + offset)
+    return replace(status, prefix_length=length + offset, later_batches=tuple(later[offset:]))
 
 
-def _count_batch(
-    state: LedgerState,
-    status: ConfigurationStatus,
-    batch_index: int,
-    result: BatchResult,
-    counters: PackedCounters | None = None,
+def count_batches(
+    state: LedgerState, status: ConfigurationStatus, sums: BatchSums
 ) -> ConfigurationStatus:
+    """Add `sums` to the totals and the digests, and return `status` with their shots."""
     row_key, totals = format_row_key(status.key), state.get_packed_totals(status.key)
+    shot_count = sums.totals.shot_count
     # Maxima cannot be subtracted, so a top-up needs separate sums without the short last batch.
-    if result.shot_count < status.batch_size:
+    if shot_count < status.batch_size:
         state.prefix_totals[row_key] = totals if status.batch_count > 1 else None
     elif totals.shot_count % status.batch_size and (full := state.prefix_totals.get(row_key)):
-        state.prefix_totals[row_key] = full.add(result, counters)
-    state.totals[row_key] = totals.add(result, counters)
-    page_key = format_row_key(status.key, batch_index // DIGEST_PAGE_SIZE)
-    page = state.digest_pages.get(page_key) or {}
-    state.digest_pages[page_key] = page | {batch_index: result.shot_digest}
+        state.prefix_totals[row_key] = full.merge(sums.totals)
+    state.totals[row_key] = totals.merge(sums.totals)
+    for page_index, batches in groupby(sums.batches, lambda x: x.batch_index // DIGEST_PAGE_SIZE):
+        page_key = format_row_key(status.key, page_index)
+        digests = {batch.batch_index: batch.shot_digest for batch in batches}
+        state.digest_pages[page_key] = (state.digest_pages.get(page_key) or {}) | digests
     return replace(
         status,
-        committed_shots=status.committed_shots + result.shot_count,
-        reused_shots=status.reused_shots + (result.shot_count if result.reused_digest else 0),
-    )
-
-
-def extend_prefix(state: LedgerState, status: ConfigurationStatus) -> ConfigurationStatus:
-    """Move the first of `later_batches` into the prefix, and count it if it was held."""
-    if status.max_errors is not None:
-        row_key = format_row_key(status.key, status.prefix_length)
-        status = _count_batch(state, status, status.prefix_length, state.held_results[row_key])
-        del state.held_results[row_key]
-    return replace(
-        status, prefix_length=status.prefix_length + 1, later_batches=status.later_batches[1:]
+        committed_shots=status.committed_shots + shot_count,
+        reused_shots=status.reused_shots + (shot_count if sums.is_reused else 0),
     )
 
 

@@ -19,7 +19,6 @@ from qpunet.ledger.model import (
     Plan,
     Position,
     ReuseSources,
-    SharedBatch,
     StoredSweep,
     Totals,
     User,
@@ -30,7 +29,7 @@ from qpunet.ledger.sweep_table import SweepTable
 from qpunet.ledger.tables import ResidentTable, RowCache, RowSource, Table
 from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.network.members import Member
-from qpunet.spec.batches import BatchResult
+from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.estimates import RunResult
 
 
@@ -50,6 +49,7 @@ class LedgerState:
         active_estimates: the queued and running estimates.
         estimate_groups: their keys, by `runs_key`.
         plan_sources, reuse_sources, prefix_totals, shared_*: see `qpunet.ledger.reuse`.
+        held_results: by first index, the `later_batches` of a configuration with `max_errors`.
         source: the rows of the last checkpoint.
         holder_pages: see `qpunet.ledger.holders`.
         epoch_ends: the last index of each earlier epoch that has a record.
@@ -80,13 +80,13 @@ class LedgerState:
         self.plans = Table("plans", Plan, source, cache, expansion=1)
         self.totals = Table("totals", Totals, source, cache)
         self.digest_pages = DigestPageTable(source, cache)
-        self.held_results = Table("held_results", BatchResult, source, cache)
+        self.held_results = Table("held_results", BatchSums, source, cache)
         self.estimates = Table("estimates", EstimateStatus, source, cache, expansion=2)
         self.estimate_runs = Table("estimate_runs", dict[int, RunResult], source, cache)
         self.plan_sources = Table("plan_sources", ConfigurationKey, source, cache)
         self.reuse_sources = Table("reuse_sources", ReuseSources, source, cache)
         self.prefix_totals = Table("prefix_totals", Totals, source, cache)
-        self.shared_batches = Table("shared_batches", SharedBatch, source, cache)
+        self.shared_batches = Table("shared_batches", BatchSums, source, cache)
         self.shared_pages = Table("shared_pages", dict[str, int], source, cache)
         self.shared_counts = ResidentTable("shared_counts", int, source)
         self.holder_pages = Table("holder_pages", tuple[ConfigurationKey, ...], source, cache)
@@ -203,8 +203,16 @@ class LedgerState:
         """Return the shot digest of a batch that is committed or held, or None."""
         if digest := self.get_batch_digest(key, batch_index):
             return digest
-        held = self.held_results.get(format_row_key(key, batch_index))
-        return held.shot_digest if held else None
+        status = self.get_status(key)
+        if status is None or not status.has_batch(batch_index):
+            return None
+        return self._get_held_digest(key, batch_index)
+
+    def _get_held_digest(self, key: ConfigurationKey, batch_index: int) -> str | None:
+        for first_index in range(batch_index, -1, -1):
+            if sums := self.held_results.get(format_row_key(key, first_index)):
+                return sums.batches[batch_index - first_index].shot_digest
+        return None
 
     def get_batch_digests(self, key: ConfigurationKey) -> dict[int, str]:
         """Return the shot digests of an existing configuration's committed batches, in order."""

@@ -16,7 +16,7 @@ from qpunet.ledger.entries import (
     AddWorkerCredential,
     CallerEntry,
     CancelSweep,
-    CommitBatch,
+    CommitBatches,
     CommitEstimateRun,
     CommitPlan,
     CommitResults,
@@ -116,7 +116,7 @@ def _dispatch_entry(state: LedgerState, entry: Entry) -> Outcome:
     match entry:
         case CommitResults():
             return _commit_results(state, entry)
-        case CommitBatch() | CommitEstimateRun():
+        case CommitBatches() | CommitEstimateRun():
             return disputes.commit_result(state, entry)
         case CommitPlan():
             return sampling.commit_plan(state, entry)
@@ -178,10 +178,10 @@ def _commit_results(state: LedgerState, entry: CommitResults) -> Outcome:
     reason = None
     for result in entry.results:
         try:
-            disputes.commit_result(state, result, entry.is_shared)
+            disputes.commit_result(state, result)
         except MismatchError as error:
             reason = f"configuration {format_row_key(result.key)}: {error}"
-        except RejectionError:  # The configuration has ended since its host checked it.
+        except RejectionError:  # The configuration has ended, or has some of the batches.
             continue
     return Outcome("applied", reason)
 

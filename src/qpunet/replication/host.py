@@ -13,7 +13,7 @@ import msgspec
 from qpunet.durable_files import create_private_directory
 from qpunet.errors import StorageFullError, UnavailableError
 from qpunet.ledger.entries import (
-    CommitBatch,
+    CommitBatches,
     CommitResults,
     Entry,
     Outcome,
@@ -348,7 +348,7 @@ class LedgerHost:
         driver = self._driver
         if isinstance(entry, RequestEntry) and entry.request_id is None:
             entry = msgspec.structs.replace(entry, request_id=secrets.token_hex(16))
-        request = AppendRequest(self._host_state.member, msgspec.json.encode(entry.pack()))
+        request = AppendRequest(self._host_state.member, msgspec.json.encode(entry))
         if (size := len(request.entry_json)) > MAX_ENTRY_BYTES:
             return Outcome(
                 "rejected", f"the entry has {size} bytes; the limit is {MAX_ENTRY_BYTES}"
@@ -364,7 +364,7 @@ class LedgerHost:
         is_distributed = not entry.blob_digests
         method = (
             messages.APPEND_BATCH
-            if isinstance(entry, CommitBatch | CommitResults)
+            if isinstance(entry, CommitBatches | CommitResults)
             else messages.APPEND
         )
 

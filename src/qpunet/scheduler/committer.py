@@ -6,17 +6,22 @@ import logging
 import time
 from collections import deque
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from qpunet.errors import StorageFullError, UnavailableError
+from qpunet.ledger.batch_groups import can_share_sums
 from qpunet.ledger.entries import (
-    CommitBatch,
+    CommitBatches,
     CommitEstimateRun,
     CommitPlan,
     CommitResults,
     Entry,
     Outcome,
+    ResultEntry,
 )
+from qpunet.ledger.state import LedgerState
 from qpunet.network.concurrency import Notifier, TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.spec.plans import ConfigurationKey
@@ -30,30 +35,52 @@ _CONCURRENT_PLAN_COUNT = 16
 _MAX_MODEL_BYTES = 512 << 20
 
 _SHARED_BYTES_PER_S, _SHARED_BURST_S = 128 << 10, 60.0
-"""Storing a batch for reuse doubles its cost, and faster commits would soon evict it anyway."""
+"""A batch that is stored for reuse shares no sums, and faster commits would soon evict it."""
 
-_MAX_ENTRY_BYTES, _MAX_RESULT_COUNT = 1 << 20, 256
-"""Applying a larger entry would delay reads."""
+_MAX_ENTRY_BYTES, _MAX_ENTRY_COUNT = 192 << 10, 4
+"""Of one `CommitResults`, and of those in flight. Applying a larger one would delay reads."""
 
-_MAX_ENTRY_COUNT = 4
+_MAX_SUMMED_BATCH_COUNT = 256
 _RESULT_BYTES, _ITEM_BYTES = 800, 48
-"""About the JSON of a result without lists, and that of each QPU record or outcome count."""
+"""About the JSON of a result without lists, and that of each batch or outcome count."""
 
 _HandleCommit = Callable[[ConfigurationKey, str | None], None]
 
 
-class _Result(NamedTuple):
-    entry: CommitBatch | CommitEstimateRun
-    handle_commit: _HandleCommit
+@dataclass(slots=True)
+class _Result:
+    entry: ResultEntry
+    callbacks: list[_HandleCommit]
 
 
-def estimate_result_bytes(entry: CommitBatch | CommitEstimateRun) -> int:
+def estimate_result_bytes(entry: ResultEntry) -> int:
     """Return about the size of `entry` in the ledger."""
     if isinstance(entry, CommitEstimateRun):
         return _RESULT_BYTES
-    item_count = len(entry.result.qpu_records) + len(entry.result.tally.outcome_counts)
-    counter_bytes = len(entry.counters.data) * 4 // 3 if entry.counters else 0
+    totals = entry.sums.totals
+    item_count = totals.batch_count + len(totals.tally.outcome_counts)
+    counter_bytes = len(totals.counters.data) * 4 // 3 if totals.counters else 0
     return _RESULT_BYTES + _ITEM_BYTES * item_count + counter_bytes
+
+
+def merge_entries(state: LedgerState, entry: ResultEntry, later: ResultEntry) -> ResultEntry | None:
+    """Return one entry for two of one configuration, or None if they must stay apart.
+
+    A batch that the ledger has already would get the other ones rejected.
+    """
+    if not (isinstance(entry, CommitBatches) and isinstance(later, CommitBatches)):
+        return None
+    status, sums = state.active_statuses.get(entry.key), entry.sums
+    if (
+        status is None
+        or entry.is_shared
+        or replace(later, sums=sums) != entry
+        or len(sums.batches) + len(later.sums.batches) > _MAX_SUMMED_BATCH_COUNT
+        or not can_share_sums(status, sums.batches[-1], later.sums.batches[0])
+        or any(map(status.has_batch, (sums.batches[-1].batch_index, *later.sums.indices)))
+    ):
+        return None
+    return replace(entry, sums=sums.merge(later.sums))
 
 
 class Committer:
@@ -63,7 +90,9 @@ class Committer:
         self._host = host
         self._results: dict[str, deque[_Result]] = {}
         """By user, in the order of their turns."""
-        self._result_count = 0
+        self._last_results: dict[ConfigurationKey, _Result] = {}
+        """Of each configuration, the newest queued one."""
+        self._queued_bytes = 0
         self._changed = Notifier()
         self._tasks = TaskSet()
         self._entry_count = 0
@@ -72,15 +101,17 @@ class Committer:
         self._model_freed = Notifier()
         self._plan_limits = [asyncio.Semaphore(_CONCURRENT_PLAN_COUNT) for _ in range(2)]
 
-    def add_result(
-        self,
-        entry: CommitBatch | CommitEstimateRun,
-        handle_commit: _HandleCommit,
-    ) -> None:
+    def add_result(self, entry: ResultEntry, handle_commit: _HandleCommit) -> None:
         """Queue a confirmed result. `handle_commit` later gets its key and any rejection."""
-        queue = self._results.setdefault(self._host.state.sweeps[entry.key.sweep_id].owner, deque())
-        queue.append(_Result(entry, handle_commit))
-        self._result_count += 1
+        state, last = self._host.state, self._last_results.get(entry.key)
+        if last and (merged := merge_entries(state, last.entry, entry)):
+            self._queued_bytes += estimate_result_bytes(merged) - estimate_result_bytes(last.entry)
+            last.entry = merged
+            last.callbacks.append(handle_commit)
+            return
+        result = self._last_results[entry.key] = _Result(entry, [handle_commit])
+        self._results.setdefault(state.sweeps[entry.key.sweep_id].owner, deque()).append(result)
+        self._queued_bytes += estimate_result_bytes(entry)
         if self._is_entry_due():
             self._changed.notify()
 
@@ -89,51 +120,51 @@ class Committer:
         try:
             while True:
                 await self._changed.wait_until(self._is_entry_due)
-                results, size = self._take_results()
                 self._entry_count += 1
-                self._tasks.start(self._commit_results(results, self._take_shared_bytes(size)))
+                self._tasks.start(self._commit_results(self._take_results()))
         finally:
             await self._tasks.cancel()
 
-    def _take_results(self) -> tuple[list[_Result], int]:
-        """Return the results of the next entry and their size. A user who is served goes last."""
+    def _take_results(self) -> list[_Result]:
+        """Return the results of the next entry. A user who is served goes last."""
         results, size = list[_Result](), 0
         for user, queue in list(self._results.items()):
             previous_count = len(results)
-            while queue and len(results) < _MAX_RESULT_COUNT:
+            while queue:
                 result_bytes = estimate_result_bytes(queue[0].entry)
                 if results and size + result_bytes > _MAX_ENTRY_BYTES:
                     break
-                results.append(queue.popleft())
+                results.append(result := queue.popleft())
                 size += result_bytes
+                if self._last_results[result.entry.key] is result:
+                    del self._last_results[result.entry.key]
             if len(results) > previous_count:
                 del self._results[user]
                 if queue:
                     self._results[user] = queue
-        self._result_count -= len(results)
-        return results, size
+        self._queued_bytes -= size
+        return results
 
     def _is_entry_due(self) -> bool:
-        min_count = _MAX_RESULT_COUNT // 2 if self._entry_count else 1
-        return self._result_count >= min_count and self._entry_count < _MAX_ENTRY_COUNT
+        min_bytes = _MAX_ENTRY_BYTES // 2 if self._entry_count else 1
+        return self._queued_bytes >= min_bytes and self._entry_count < _MAX_ENTRY_COUNT
 
-    async def _commit_results(self, results: list[_Result], is_shared: bool) -> None:
+    async def _commit_results(self, results: list[_Result]) -> None:
         rejection = None
         try:
-            outcome = await self.append_entry(
-                CommitResults([result.entry for result in results], is_shared)
-            )
+            outcome = await self.append_entry(CommitResults([result.entry for result in results]))
             rejection = outcome.reason if outcome.status == "rejected" else None
         finally:
             self._entry_count -= 1
             self._changed.notify()
             for result in results:
-                result.handle_commit(result.entry.key, rejection)
+                for handle_commit in result.callbacks:
+                    handle_commit(result.entry.key, rejection)
         if outcome.reason:
             _logger.error("the ledger dropped a result: %s", outcome.reason)
 
-    def _take_shared_bytes(self, size: int) -> bool:
-        """Return whether results of `size` bytes are within the rate at which they are shared."""
+    def take_shared_bytes(self, size: int) -> bool:
+        """Return whether a batch of `size` bytes is within the rate at which batches are shared."""
         now = time.monotonic()
         shared_until = max(self._shared_until, now) + size / _SHARED_BYTES_PER_S
         if is_shared := shared_until < now + _SHARED_BURST_S:

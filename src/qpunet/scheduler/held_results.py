@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
-from qpunet.ledger.entries import CommitBatch, CommitEstimateRun
-from qpunet.ledger.reuse import find_batch
+from qpunet.ledger.entries import CommitEstimateRun, ResultEntry
+from qpunet.ledger.sampling import list_mismatches
 from qpunet.ledger.state import LedgerState
 from qpunet.scheduler.protocol import HoldEnded, HoldId, Release, ResultsHeld
 from qpunet.spec.plans import ConfigurationKey
@@ -17,25 +17,21 @@ from qpunet.spec.plans import ConfigurationKey
 if TYPE_CHECKING:
     from qpunet.scheduler.gateway import Gateway
 
-ResultEntry = CommitBatch | CommitEstimateRun
-
 
 @dataclass(slots=True)
 class _Hold:
     event: ResultsHeld
-    entries: dict[int, ResultEntry]
+    entries: list[ResultEntry]
     handle_decision: Callable[[Release | None], None] | None
     pending_count: int = 0
 
 
-def _differs_from_ledger(state: LedgerState, entry: ResultEntry) -> bool:
+def _list_conflicts(state: LedgerState, entry: ResultEntry) -> list[int]:
+    """Return the indices of the results in `entry` that differ from the ledger's."""
     if isinstance(entry, CommitEstimateRun):
         run = state.get_estimate_runs(entry.runs_key).get(entry.run_index)
-        return run is not None and run != entry.result
-    digest = state.get_recorded_digest(entry.key, entry.batch_index)
-    if digest is None and (shared := find_batch(state, entry.key, entry.batch_index)):
-        digest = shared.result.shot_digest
-    return digest is not None and digest != entry.result.shot_digest
+        return [] if run in (None, entry.result) else [entry.run_index]
+    return [batch.batch_index for batch in list_mismatches(state, entry)]
 
 
 class HeldResults:
@@ -48,10 +44,10 @@ class HeldResults:
     def add_hold(
         self,
         event: ResultsHeld,
-        entries: dict[int, ResultEntry],
+        entries: list[ResultEntry],
         handle_decision: Callable[[Release | None], None] | None = None,
     ) -> None:
-        """Keep `entries` by index, and tell the leader.
+        """Keep `entries`, and tell the leader.
 
         Args:
             handle_decision: for a plan, which its lease keeps. It gets None for a discard.
@@ -75,7 +71,7 @@ class HeldResults:
             hold.handle_decision(release)
             return
         state = self._gateway.host.state
-        indices = tuple(i for i in hold.entries if _differs_from_ledger(state, hold.entries[i]))
+        indices = tuple(index for entry in hold.entries for index in _list_conflicts(state, entry))
         if not set(indices) <= set(hold.event.conflicting_indices):
             self._remove_hold(hold)
             self.add_hold(replace(hold.event, conflicting_indices=indices), hold.entries)
@@ -87,7 +83,7 @@ class HeldResults:
                 self._remove_hold(hold)
 
         hold.event, hold.pending_count = replace(hold.event, is_released=True), len(hold.entries)
-        for entry in hold.entries.values():
+        for entry in hold.entries:
             marked_entry = replace(entry, is_self_audited=release.is_self_audited)
             self._gateway.committer.add_result(marked_entry, handle_commit)
 

@@ -8,15 +8,13 @@ from typing import Annotated
 import msgspec
 import zstandard
 
-from qpunet.ledger.counters import list_counters
-from qpunet.ledger.entries import CommitBatch
 from qpunet.ledger.errors import RejectionError
-from qpunet.ledger.sampling import require_complete_batch
-from qpunet.ledger.state import LedgerState
 from qpunet.network.compression import MAX_BLOB_BYTES
 from qpunet.scheduler.traits import predict_shot_seconds
-from qpunet.spec.batches import COST_NAMES
+from qpunet.spec.batch_sums import BatchSums
+from qpunet.spec.batches import COST_NAMES, BatchResult
 from qpunet.spec.configuration import MAX_BATCH_SIZE
+from qpunet.spec.counters import list_counters
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.plans import Plan
@@ -123,21 +121,22 @@ def check_worker_plan(plan: Plan) -> None:
         raise RejectionError(f"serialized_plan is invalid: {error}") from error
 
 
-def check_batch(state: LedgerState, entry: CommitBatch, expected_lengths: tuple[int, ...]) -> None:
-    """Check a packed batch of a configuration with a plan."""
-    batch_format, result, counters = state.get_batch_format(entry.key), entry.result, entry.counters
-    status = state.get_status(entry.key)
-    assert batch_format and status
-    require_complete_batch(entry, status, batch_format)
-    tally = result.tally
-    statistics, shot_count = result.link_statistics, result.shot_count
+def build_checked_sums(
+    plan: Plan, batch_index: int, result: BatchResult, expected_lengths: tuple[int, ...]
+) -> BatchSums:
+    """Return the sums of a batch of `plan`, if it has every QPU's record and plausible counts."""
+    records, tally, shot_count = result.qpu_records, result.tally, result.shot_count
+    _require_range("the QPU record count", len(records), plan.qpu_count, plan.qpu_count)
+    for record in records:
+        if not 0 < len(record.digest) <= _MAX_DIGEST_LENGTH or record.shot_count != shot_count:
+            raise RejectionError(f"{record!r:.200} lacks a digest of {shot_count} shots")
     _require_range("tally.errors", tally.errors, 0, shot_count - max(tally.discards, 0))
     _require_range("tally.impossible_shots", tally.impossible_shots, 0, shot_count)
     _require_range("the outcome count", sum(tally.outcome_counts.values()), 0, shot_count)
-    if result.reused_digest is not None:
-        raise RejectionError("reused_digest is set")
+    sums = BatchSums.from_result(batch_index, result)
+    statistics, counters = result.link_statistics, sums.totals.counters
     values = [tally.discards, *result.costs.values(), *tally.outcome_counts.values()]
-    values += [*tally.outcome_counts, *(x.correction_bit_count for x in result.qpu_records)]
+    values += [*tally.outcome_counts, *[record.correction_bit_count for record in records]]
     _require_range("the highest cost", max(result.costs.values(), default=0), -math.inf, _MAX_COST)
     outcome_bit_count = max(tally.outcome_counts, default=0).bit_length()
     lists = [] if counters else list_counters(statistics, tally)
@@ -149,8 +148,7 @@ def check_batch(state: LedgerState, entry: CommitBatch, expected_lengths: tuple[
     _require_range("the length of an outcome", outcome_bit_count, 0, expected_lengths[-1])
     if result.costs.keys() - COST_NAMES:
         raise RejectionError("costs has an unknown key")
-    if any(len(record.digest) > _MAX_DIGEST_LENGTH for record in result.qpu_records):
-        raise RejectionError(f"a record's digest has more than {_MAX_DIGEST_LENGTH} characters")
+    return sums
 
 
 def check_run(result: RunResult) -> None:

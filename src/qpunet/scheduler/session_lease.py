@@ -22,9 +22,10 @@ from qpunet.leases.orders import (
     Source,
 )
 from qpunet.ledger.entries import (
-    CommitBatch,
+    CommitBatches,
     CommitEstimateRun,
     CommitPlan,
+    ResultEntry,
     ReuseBatches,
     ReuseConfiguration,
     SupersedePlan,
@@ -32,10 +33,10 @@ from qpunet.ledger.entries import (
 from qpunet.ledger.errors import RejectionError
 from qpunet.ledger.model import Position
 from qpunet.ledger.reuse import can_complete, renew_reuse_key
+from qpunet.ledger.sampling import require_valid_batches
 from qpunet.network.compression import compress_blob
-from qpunet.scheduler.committer import estimate_result_bytes
+from qpunet.scheduler.committer import estimate_result_bytes, merge_entries
 from qpunet.scheduler.fingerprints import compute_plan_fingerprint, compute_result_fingerprint
-from qpunet.scheduler.held_results import ResultEntry
 from qpunet.scheduler.lease_builder import build_source
 from qpunet.scheduler.protocol import (
     PLAN_INDEX,
@@ -49,10 +50,16 @@ from qpunet.scheduler.protocol import (
     SearchStarted,
     ShotCost,
 )
-from qpunet.scheduler.result_checks import check_batch, check_plan, check_run, check_worker_plan
+from qpunet.scheduler.result_checks import (
+    build_checked_sums,
+    check_plan,
+    check_run,
+    check_worker_plan,
+)
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
 from qpunet.scheduler.traits import find_plan_source, get_decoder_name, is_plan_shareable
+from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.optional_decoders import PLUGIN_PREFIX
 from qpunet.spec.plans import ConfigurationKey, Plan
@@ -81,7 +88,8 @@ class _Member:
 
     Attributes:
         indices: those that lack a result so far.
-        entries, fingerprints: by index, a worker's results and what an audit compares.
+        entries: a worker's results, summed as they arrive.
+        fingerprints: by index, what an audit compares.
         reported_at: the monotonic time of the last of them.
     """
 
@@ -89,7 +97,7 @@ class _Member:
     programs: Programs | None = None
     indices: set[int] = field(default_factory=set)
     discard_count: int = 0
-    entries: dict[int, ResultEntry] = field(default_factory=dict)
+    entries: list[ResultEntry] = field(default_factory=list)
     fingerprints: dict[int, Fingerprint] = field(default_factory=dict)
     reported_at: float = 0.0
     shot_count: int = 0
@@ -365,7 +373,7 @@ class SessionLease:
             raise RejectionError(f"index {report.index} is not leased")
         key, plan = report.key, member.programs.plan
         member.indices.remove(report.index)
-        entry: CommitBatch | CommitEstimateRun
+        entry: ResultEntry
         if isinstance(report, reports.BatchFinished) != (self.assignment.phase == "sample"):
             raise RejectionError(f"{type(report).__name__} does not belong to this lease")
         if isinstance(report, reports.RunFinished):
@@ -373,8 +381,7 @@ class SessionLease:
             entry = CommitEstimateRun(key, format_runs_key(key, plan), report.index, report.result)
             self._run_count += 1
         else:
-            entry = CommitBatch(key, report.index, plan.program_digest, report.result).pack()
-            check_batch(self._gateway.host.state, entry, self._gateway.get_list_lengths(key))
+            entry = self._build_batch_entry(plan, report)
             self._measure_batch(member, entry)
         entry = replace(entry, discard_count=member.discard_count)
         if not (self.session.is_worker or self.assignment.is_audit):
@@ -385,10 +392,27 @@ class SessionLease:
         member.fingerprints[report.index] = compute_result_fingerprint(report.result, has_plugin)
         member.reported_at = self.session.reported_at
         if not self.assignment.is_audit:
-            member.entries[report.index], self._unaudited_members[key] = entry, member
+            state, entries = self._gateway.host.state, member.entries
+            if entries and (merged := merge_entries(state, entries[-1], entry)):
+                entries[-1] = merged
+            else:
+                entries.append(entry)
+            self._unaudited_members[key] = member
         elif not member.indices:
             lease_id, count = self.assignment.lease_id, member.discard_count
             self.session.queue_event(AuditFinished(lease_id, key, count, member.fingerprints))
+
+    def _build_batch_entry(self, plan: Plan, report: reports.BatchFinished) -> CommitBatches:
+        """An audit's batch is only compared, so it needs no check."""
+        gateway, key = self._gateway, report.key
+        if self.assignment.is_audit:
+            sums = BatchSums.from_result(report.index, report.result)
+            return CommitBatches(key, plan.program_digest, sums)
+        sums = build_checked_sums(plan, report.index, report.result, gateway.get_list_lengths(key))
+        entry = CommitBatches(key, plan.program_digest, sums)
+        require_valid_batches(gateway.host.state, entry)
+        size = estimate_result_bytes(entry)
+        return replace(entry, is_shared=gateway.committer.take_shared_bytes(size))
 
     def _hold_results(self) -> None:
         """All members go at once, so that their windows are equal and can share an audit."""
@@ -416,9 +440,9 @@ class SessionLease:
             self._report_failure(key, f"the ledger rejected a result: {rejection}")
         self._end_pending()
 
-    def _measure_batch(self, member: _Member, entry: CommitBatch) -> None:
-        get_cost = entry.result.costs.get
-        member.shot_count += entry.result.shot_count
+    def _measure_batch(self, member: _Member, entry: CommitBatches) -> None:
+        get_cost = entry.sums.totals.costs.get
+        member.shot_count += entry.sums.totals.shot_count
         member.link_ns += get_cost("link_cpu_ns", 0) * len(self.assignment.keys)
         member.other_ns += get_cost("qpu_cpu_ns", 0) + get_cost("decoder_cpu_ns", 0)
         if not member.indices:
@@ -450,7 +474,7 @@ class SessionLease:
             return None
         decision = asyncio.Future[Release | None]()
         event = self._describe_hold(key, fingerprints)
-        self._gateway.held_results.add_hold(event, {}, decision.set_result)
+        self._gateway.held_results.add_hold(event, [], decision.set_result)
         return await asyncio.shield(decision)
 
     async def _commit_plan(self, source: Source, plan: Plan, is_self_audited: bool) -> None:

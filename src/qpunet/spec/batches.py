@@ -119,7 +119,6 @@ class BatchResult(msgspec.Struct, frozen=True, gc=False):
         costs: measured resource use, which differs between attempts: `qpu_cpu_ns`, `link_cpu_ns`,
             `decoder_cpu_ns`, and `<plane>_bytes` and `<plane>_messages` for the planes
             `correction`, `link` and `record`.
-        reused_digest: the `shot_digest` of the original, in a result of `copy_for_reuse`.
     """
 
     shot_count: int
@@ -127,22 +126,11 @@ class BatchResult(msgspec.Struct, frozen=True, gc=False):
     link_statistics: LinkStatistics
     tally: Tally
     costs: dict[str, int] = {}
-    reused_digest: str | None = None
 
     @property
     def shot_digest(self) -> str:
         """The digest of the batch's shots. The tally is not part of it."""
-        return self.reused_digest or combine_digests(record.digest for record in self.qpu_records)
-
-    def copy_for_reuse(self) -> "BatchResult":
-        """Return a smaller result with equal counts and digest, and with zero costs."""
-        bit_count = sum(record.correction_bit_count for record in self.qpu_records)
-        return msgspec.structs.replace(
-            self,
-            qpu_records=[QpuRecord("", self.shot_count, bit_count)],
-            costs=dict.fromkeys(self.costs, 0),
-            reused_digest=self.shot_digest,
-        )
+        return combine_digests(record.digest for record in self.qpu_records)
 
 
 def combine_digests(digests: Iterable[str]) -> str:

@@ -11,8 +11,7 @@ from itertools import zip_longest
 
 from msgspec.structs import replace
 
-from qpunet.ledger import model
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
+from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, Plan
 from qpunet.ledger.released.model import Attestation, Audit, PeerAudit, SharedBatch
 from qpunet.ledger.released.state import ReleasedState
 from qpunet.ledger.state import DIGEST_PAGE_SIZE, format_row_key
@@ -160,12 +159,11 @@ def compare_repetition(
     return differing_ids
 
 
-def find_unaudited_origin(state: ReleasedState, batch: model.SharedBatch) -> Audit | None:
+def find_unaudited_origin(state: ReleasedState, batch: SharedBatch) -> Audit | None:
     """Return the audit that a shared batch needs, unless its worker has passed one since.
 
     Any open audit of its source may be the one that verifies a worker's plan.
     """
-    assert isinstance(batch, SharedBatch)
     if batch.origin is None:
         return None
     source, audit = batch.origin
@@ -180,13 +178,13 @@ def mark_worker_results(state: ReleasedState, results_key: str) -> None:
         state.worker_results[results_key] = ()
 
 
-def _format_worker_keys(plan: model.Plan, index: int, digest: str) -> tuple[str, str]:
+def _format_worker_keys(plan: Plan, index: int, digest: str) -> tuple[str, str]:
     """Return the row of a batch in `batch_workers`, and its key there. Copies have the same."""
     return f"{plan.stream_key}/{index // DIGEST_PAGE_SIZE}", f"{index}/{digest[:16]}"
 
 
 def record_batch_worker(
-    state: ReleasedState, plan: model.Plan, index: int, digest: str, worker_id: str
+    state: ReleasedState, plan: Plan, index: int, digest: str, worker_id: str
 ) -> None:
     """Record that `worker_id` has computed batch `index` with the shot digest `digest`."""
     page_key, batch_key = _format_worker_keys(plan, index, digest)

@@ -3,7 +3,8 @@
 from qpunet.ledger import entries
 from qpunet.ledger.entries import RequestEntry
 from qpunet.ledger.model import ConfigurationKey
-from qpunet.ledger.released.model import Attestation, Plan
+from qpunet.ledger.released.model import Attestation, BatchResult, Plan
+from qpunet.spec.counters import PackedCounters
 
 
 class CommitPlan(entries.CommitPlan, frozen=True):
@@ -12,9 +13,15 @@ class CommitPlan(entries.CommitPlan, frozen=True):
     plan: Plan
 
 
-class CommitBatch(entries.CommitBatch, frozen=True):
-    """`attestation` is set for a worker's result, and for a host's audit."""
+class CommitBatch(entries._Entry, frozen=True):
+    """Commits one batch. `attestation` is set for a worker's result, and for a host's audit."""
 
+    key: ConfigurationKey
+    batch_index: int
+    program_digest: str
+    result: BatchResult
+    counters: PackedCounters | None = None
+    discard_count: int | None = None
     attestation: Attestation | None = None
 
 

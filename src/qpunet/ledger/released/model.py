@@ -4,6 +4,8 @@ import msgspec
 
 from qpunet.ledger import model
 from qpunet.ledger.model import ConfigurationKey
+from qpunet.spec import batches
+from qpunet.spec.counters import PackedCounters
 
 
 class Plan(model.Plan, frozen=True):
@@ -92,7 +94,24 @@ class Replacement(msgspec.Struct, frozen=True):
     keeps_counts: bool = False
 
 
-class SharedBatch(model.SharedBatch, frozen=True):
-    """`origin` has the configuration that committed a worker's batch, and its audit."""
+class BatchResult(batches.BatchResult, frozen=True):
+    """In a shared batch, `reused_digest` is the `shot_digest` of the original."""
 
+    reused_digest: str | None = None
+
+    @property
+    def shot_digest(self) -> str:
+        return self.reused_digest or super().shot_digest
+
+
+class SharedBatch(msgspec.Struct, frozen=True, array_like=True):
+    """A batch that other configurations may reuse.
+
+    Attributes:
+        counters: the lists of the link statistics and the tally of `result`.
+        origin: the configuration that committed a worker's batch, and its audit.
+    """
+
+    result: BatchResult
+    counters: PackedCounters | None
     origin: tuple[ConfigurationKey, Audit] | None = None

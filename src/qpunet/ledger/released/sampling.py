@@ -2,12 +2,12 @@
 
 from msgspec.structs import replace
 
-from qpunet.ledger import model, reuse, sampling
+from qpunet.ledger import reuse, sampling
 from qpunet.ledger.entries import APPLIED, DUPLICATE, Outcome, ReuseBatches, ReuseConfiguration
 from qpunet.ledger.errors import MismatchError, RejectionError
 from qpunet.ledger.estimates import retain_decoder
 from qpunet.ledger.model import ConfigurationKey, ConfigurationState, ConfigurationStatus, Totals
-from qpunet.ledger.released import audits, estimates
+from qpunet.ledger.released import audits, batches, estimates
 from qpunet.ledger.released.entries import CommitBatch, CommitPlan
 from qpunet.ledger.released.model import Audit, Plan, SharedBatch
 from qpunet.ledger.released.state import ReleasedState
@@ -52,7 +52,7 @@ def commit_plan(state: ReleasedState, entry: CommitPlan) -> Outcome:
         return DUPLICATE
     if status.prefix_length and entry.plan.needs_audit:
         audits.open_batch_audit(state, status, audits.PLAN_AUDIT)
-    for batch_index, batch in reuse.iterate_next_batches(state, status, entry.plan.reuse_key):
+    for batch_index, batch in batches.iterate_next_batches(state, status, entry.plan.reuse_key):
         if _is_complete(state, status):
             break
         status = _reuse_batch(state, status, batch_index, batch)
@@ -65,7 +65,7 @@ def _can_complete(state: ReleasedState, status: ConfigurationStatus, plan: Plan)
     prefix = reuse.find_prefix(state, status, plan.reuse_key)
     totals = prefix.totals if prefix else Totals()
     status, error_count = replace(status, prefix_length=totals.batch_count), totals.tally.errors
-    for index, batch in reuse.iterate_next_batches(state, status, plan.reuse_key):
+    for index, batch in batches.iterate_next_batches(state, status, plan.reuse_key):
         if _is_final_prefix(state, status, error_count) or audits.find_unaudited_origin(
             state, batch
         ):
@@ -95,7 +95,7 @@ def reuse_batches(state: ReleasedState, entry: ReuseBatches) -> Outcome:
     for batch_index in entry.batch_indices:
         if state.get_phase(entry.key) != "sample" or _is_complete(state, status):
             break
-        batch = reuse.find_batch(state, entry.key, batch_index)
+        batch = batches.find_batch(state, entry.key, batch_index)
         if batch and not status.has_batch(batch_index):
             status = _reuse_batch(state, status, batch_index, batch)
     if status is previous:
@@ -122,10 +122,10 @@ def commit_batch(
     elif plan.planner_id and batch_index == audits.PLAN_AUDIT.index:
         audit = audits.PLAN_AUDIT
     batch = SharedBatch(entry.result, entry.counters, (key, audit) if audit else None)
-    if shared := reuse.find_batch(state, key, batch_index):
+    if shared := batches.find_batch(state, key, batch_index):
         _require_digest(state, entry, shared.result.shot_digest, plan, is_trusted)
     elif plan.reuse_key and (is_shared or entry.result.shot_count < status.batch_size):
-        reuse.share_batch(state, status, plan.reuse_key, batch_index, batch)
+        batches.share_batch(state, status, plan.reuse_key, batch_index, batch)
     if audit:
         audits.mark_worker_results(state, plan.reuse_key or format_row_key(key))
         audits.open_batch_audit(state, status, audit)
@@ -143,14 +143,15 @@ def require_planned_batch(
     plan = state.get_plan(entry.key)
     if plan is None or state.is_being_replaced(entry.key):
         raise RejectionError(f"configuration {format_row_key(entry.key)} has no plan")
-    return sampling.require_planned_batch(state, entry)[0], plan
+    batches.require_complete_batch(entry, status := require_status(state, entry.key), plan)
+    return status, plan
 
 
 def _require_digest(
     state: ReleasedState, entry: CommitBatch, digest: str | None, plan: Plan, is_trusted: bool
 ) -> None:
     try:
-        sampling.require_digest(entry, digest)
+        batches.require_digest(entry, digest)
     except MismatchError as error:
         if is_trusted and require_status(state, entry.key).state != "failed":
             finish_configuration(state, entry.key, "failed", str(error))
@@ -159,7 +160,7 @@ def _require_digest(
 
 
 def _reuse_batch(
-    state: ReleasedState, status: ConfigurationStatus, batch_index: int, batch: model.SharedBatch
+    state: ReleasedState, status: ConfigurationStatus, batch_index: int, batch: SharedBatch
 ) -> ConfigurationStatus:
     if audit := audits.find_unaudited_origin(state, batch):
         audits.open_batch_audit(state, status, audit)
@@ -171,9 +172,9 @@ def _reuse_batch(
 
 
 def _add_batch(
-    state: ReleasedState, status: ConfigurationStatus, batch_index: int, batch: model.SharedBatch
+    state: ReleasedState, status: ConfigurationStatus, batch_index: int, batch: SharedBatch
 ) -> ConfigurationStatus:
-    status = sampling.add_later_batch(state, status, batch_index, batch.result, batch.counters)
+    status = batches.add_later_batch(state, status, batch_index, batch)
     return _extend_prefix(state, status)
 
 
@@ -189,7 +190,7 @@ def _extend_prefix(state: ReleasedState, status: ConfigurationStatus) -> Configu
                 f"{_get_min_shots(state, status.key)} shots"
             )
             status = replace(status, reason=reason)
-        status = sampling.extend_prefix(state, status)
+        status = batches.extend_prefix(state, status)
     return status
 
 

@@ -4,9 +4,17 @@ from typing import Any, cast
 
 from qpunet.ledger import model
 from qpunet.ledger.model import ConfigurationKey, Phase
-from qpunet.ledger.released.model import Audit, PeerAudit, Plan, Replacement, SharedBatch
+from qpunet.ledger.released.model import (
+    Audit,
+    BatchResult,
+    PeerAudit,
+    Plan,
+    Replacement,
+    SharedBatch,
+)
 from qpunet.ledger.state import LedgerState, format_row_key
-from qpunet.ledger.tables import ResidentTable
+from qpunet.ledger.tables import ResidentTable, Table
+from qpunet.spec.batch_sums import BatchSums
 
 _Keys = tuple[ConfigurationKey, ...]
 
@@ -24,6 +32,9 @@ class ReleasedState(LedgerState):
         refuted_workers: by worker ID, why its results are no longer accepted.
         replacements: by the row key of the configuration that is being computed again.
     """
+
+    shared_batches: Table[Any]
+    held_results: Table[Any]
 
     def __init__(self, state: LedgerState) -> None:
         self.__dict__ = vars(state)
@@ -44,6 +55,7 @@ class ReleasedState(LedgerState):
         self.tables += self.released_tables
         self.plans.set_value_type(Plan)
         self.shared_batches.set_value_type(SharedBatch)
+        self.held_results.set_value_type(BatchResult)
         for replacement in self.replacements.rows.values():
             if (status := self.statuses[format_row_key(replacement.key)]).is_active:
                 self.active_statuses[status.key] = status
@@ -55,7 +67,12 @@ class ReleasedState(LedgerState):
             for row_key in list(table.rows):
                 del table[row_key]
         self.plans.set_value_type(model.Plan)
-        self.shared_batches.set_value_type(model.SharedBatch)
+        self.shared_batches.set_value_type(BatchSums)
+        self.held_results.set_value_type(BatchSums)
+
+    def _get_held_digest(self, key: ConfigurationKey, batch_index: int) -> str | None:
+        held = self.held_results.get(format_row_key(key, batch_index))
+        return held.shot_digest if held else None
 
     def get_plan(self, key: ConfigurationKey) -> Plan | None:
         return cast(Plan | None, super().get_plan(key))

@@ -1,6 +1,6 @@
 """A batch's counts for each QPU, link and observable, packed so that adding them is one operation.
 
-Every host adds every batch. As lists, its several hundred integers cost more than all other work.
+As lists, its several hundred integers cost more than all other work.
 """
 
 import struct
@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from qpunet.spec.batches import BatchResult, LinkStatistics, Tally
+from qpunet.spec.batches import LinkStatistics, Tally
 
 # The stored order. Ledgers depend on it.
 _STATISTICS_FIELDS = (
@@ -63,11 +63,6 @@ class PackedCounters(msgspec.Struct, frozen=True, array_like=True, gc=False):
             statistics.merge(replace(LinkStatistics(), **statistics_lists)),
             tally.merge(replace(Tally(), **tally_lists)),
         )
-
-    def unpack_result(self, result: BatchResult) -> BatchResult:
-        """Return `result` with these counters added to its lists."""
-        statistics, tally = self.merge_into(result.link_statistics, result.tally)
-        return replace(result, link_statistics=statistics, tally=tally)
 
 
 def list_counters(statistics: LinkStatistics, tally: Tally) -> list[list[int]]:
