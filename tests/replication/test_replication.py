@@ -14,11 +14,11 @@ import pytest
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.errors import StorageFullError, UnavailableError
 from qpunet.ledger.entries import SetMembers
+from qpunet.ledger.entry_parts import MAX_ENTRY_BYTES
 from qpunet.ledger.replica import DATABASE_NAME
 from qpunet.network.compression import compute_digest
 from qpunet.network.rpc import RpcEndpoint
 from qpunet.replication.etcd.client import EtcdClient
-from qpunet.replication.host import MAX_ENTRY_BYTES
 from qpunet.replication.protocol import messages
 from qpunet.replication.protocol.etcd_layout import get_client_url
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until

@@ -9,10 +9,12 @@ import pytest
 
 from faults.simulation.host import SimulatedHost
 from faults.simulation.scripts import _Stage
+from qpunet.ledger.replica import Replica
 from qpunet.network import rpc
 from qpunet.network.streams import MessageStream
 from qpunet.replication.protocol import messages
-from tests.support.ledger_cluster import run_async
+from tests.support.ledger_cluster import LedgerCluster, run_async
+from tests.support.ledger_entries import create_large_sweep, get_key
 
 
 def test_a_host_catches_up_although_each_page_takes_12_seconds():
@@ -63,3 +65,19 @@ async def test_a_timeout_closes_only_a_connection_that_receives_nothing(monkeypa
     await asyncio.wait([call])
     assert writer.transport.abort.called != is_receiving
     receiving.cancel()
+
+
+@run_async
+async def test_a_large_submission_is_replicated_in_small_records(tmp_path):
+    sweep = create_large_sweep("large", 3 << 20, circuit=b"H 0")
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        follower = (await cluster.find_leader() + 1) % 3
+        assert (await cluster.append(follower, sweep, [b"H 0"])).status == "applied"
+        assert (await cluster.append(follower, sweep, [b"H 0"])).status == "duplicate"
+    replica = Replica(cluster.identities[follower].ledger_directory)
+    await replica.open()
+    replica.apply_through(replica.head.position.index)
+    records = filter(None, map(replica.get_record, range(replica.head.position.index + 1)))
+    assert 64 << 10 < max(len(record.payload) for record in records) < 256 << 10
+    assert replica.state.get_spec(get_key(sweep)) == sweep.configurations[0]
+    await replica.close()

@@ -3,6 +3,8 @@
 import functools
 import random
 
+from msgspec.structs import replace
+
 from qpunet.ledger.entries import CommitBatches, CommitPlan, SubmitSweep
 from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.network.compression import compute_digest
@@ -19,6 +21,13 @@ def create_sweep(
     digest = compute_digest(circuit) if circuit else None
     spec = ConfigurationSpec("{}", shots, max_errors, digest, **fields)
     return SubmitSweep("alice", name, name, [spec] * configuration_count)
+
+
+def create_large_sweep(name, size_bytes, **options):
+    """Return a sweep that has somewhat more than `size_bytes` when it is compressed."""
+    sweep, text = create_sweep(name, **options), random.Random(name).randbytes(size_bytes).hex()
+    spec = replace(sweep.configurations[0], configuration_json=f'{{"label":"{text}"}}')
+    return replace(sweep, configurations=[spec])
 
 
 def get_key(sweep, index=0):

@@ -347,6 +347,31 @@ class LabelEpoch(_Entry, frozen=True):
     increment: int
 
 
+class EntryPart(_Entry, frozen=True):
+    """A piece of a large entry. The last one applies it. See `qpunet.ledger.entry_parts`.
+
+    Attributes:
+        digest: of the concatenated `data` of all parts, which is the entry's compressed JSON.
+        sweep_id: set if the entry is a `SubmitSweep`.
+        entry_bytes, entry_blobs: in the last part, the size and the `blob_digests` of the entry.
+    """
+
+    digest: str
+    part_index: int
+    data: bytes
+    sweep_id: str | None = None
+    entry_bytes: int = 0
+    entry_blobs: list[str] = []
+
+    @property
+    def copied_bytes(self) -> int:
+        return self.entry_bytes
+
+    @property
+    def blob_digests(self) -> set[str]:
+        return set(self.entry_blobs)
+
+
 MAX_LABEL_INCREMENT = 1 << 32
 """A label stays exact as a JavaScript number for about four million epochs."""
 
@@ -375,6 +400,7 @@ Entry = (
     | RegisterCertificate
     | SetEngineVersion
     | LabelEpoch
+    | EntryPart
 )
 
 

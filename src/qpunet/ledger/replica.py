@@ -18,6 +18,7 @@ from qpunet.ledger.entries import (
     AddUser,
     AddWorkerCredential,
     CancelSweep,
+    EntryPart,
     Outcome,
     RequestEstimates,
     RevokeUser,
@@ -55,7 +56,12 @@ _logger = logging.getLogger(__name__)
 
 def _has_request(record: Record) -> bool:
     """Return whether `record` holds something that the cluster cannot compute again."""
-    return any(isinstance(entry, _USER_ENTRIES) for entry in record.entries)
+    return any(
+        bool(entry.sweep_id and entry.entry_bytes)
+        if isinstance(entry, EntryPart)
+        else isinstance(entry, _USER_ENTRIES)
+        for entry in record.entries
+    )
 
 
 def _is_in_history(database: Database, record: Record) -> bool:

@@ -52,6 +52,7 @@ class LedgerState:
         held_results: by first index, the `later_batches` of a configuration with `max_errors`.
         source: the rows of the last checkpoint.
         holder_pages: see `qpunet.ledger.holders`.
+        entry_parts, open_entries: see `qpunet.ledger.entry_parts`.
         epoch_ends: the last index of each earlier epoch that has a record.
         epoch_labels: by epoch, the number that clients see in its stead: see `LabelEpoch`.
         versions: under `engine`, that of the last `SetEngineVersion`. Under `ledger`, the format
@@ -90,6 +91,8 @@ class LedgerState:
         self.shared_pages = Table("shared_pages", dict[str, int], source, cache)
         self.shared_counts = ResidentTable("shared_counts", int, source)
         self.holder_pages = Table("holder_pages", tuple[ConfigurationKey, ...], source, cache)
+        self.entry_parts = Table("entry_parts", bytes, source)
+        self.open_entries = ResidentTable("open_entries", tuple[int, int], source)
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
         self.batch_formats: dict[ConfigurationKey, BatchFormat] = {}
         self.changed_keys: set[ConfigurationKey] = set()

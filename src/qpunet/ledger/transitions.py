@@ -6,7 +6,7 @@ from typing import assert_never, cast
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.ledger import disputes, estimates, holders, sampling, submissions, upgrades
+from qpunet.ledger import disputes, entry_parts, estimates, holders, sampling, submissions, upgrades
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
@@ -25,6 +25,7 @@ from qpunet.ledger.entries import (
     EndConfiguration,
     EndEstimate,
     Entry,
+    EntryPart,
     LabelEpoch,
     Outcome,
     PublishEstimate,
@@ -160,6 +161,9 @@ def _dispatch_entry(state: LedgerState, entry: Entry) -> Outcome:
             return _label_epoch(state, entry)
         case SetEngineVersion():
             return upgrades.set_engine_version(state, entry)
+        case EntryPart():
+            whole_entry = entry_parts.add_part(state, entry)
+            return _apply_once(state, whole_entry) if whole_entry else APPLIED
         case _:
             assert_never(entry)
 

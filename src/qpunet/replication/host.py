@@ -16,12 +16,14 @@ from qpunet.ledger.entries import (
     CommitBatches,
     CommitResults,
     Entry,
+    EntryPart,
     Outcome,
     RegisterCertificate,
     RequestEntry,
     SetMembers,
     SubmitSweep,
 )
+from qpunet.ledger.entry_parts import MAX_ENTRY_BYTES, MAX_WHOLE_BYTES, MISSING_PARTS, split_entry
 from qpunet.ledger.model import Position
 from qpunet.ledger.state import LedgerState
 from qpunet.network.concurrency import run_first
@@ -44,9 +46,6 @@ from qpunet.replication.protocol.messages import (
 from qpunet.replication.revocation import Revocations
 from qpunet.replication.storage import StorageSettings
 from qpunet.replication.storage_maintenance import StorageMaintenance
-
-MAX_ENTRY_BYTES = 64 << 20
-"""Of an entry's JSON. Applying a larger one would delay a host's heartbeats too long."""
 
 _RECOVERY_TIMEOUT_S = 30.0
 _PEER_CONFIRMATION_DELAY_S = 0.03
@@ -83,6 +82,7 @@ class LedgerHost:
         self._host_state = driver.machine.host
         self._election = driver.machine.election
         self._changed = driver.changed
+        self._part_lock = asyncio.Lock()
         self.register(messages.APPEND, self._serve_append)
         self.register(messages.APPEND_BATCH, self._serve_append)
         self.register(messages.CHANGE_MEMBER, self.change_member)
@@ -336,7 +336,7 @@ class LedgerHost:
         """Return the outcome of `entry` once it and `blobs` are majority-durable and in `state`.
 
         After an `UnavailableError` the entry may still commit. Repeating it is safe.
-        Each blob of the entry extends `timeout`.
+        Each blob of the entry extends `timeout`, and each part of a large entry restarts it.
         """
         with self._driver.blobs.pin(digests := entry.blob_digests):
             timeout += TIMEOUT_PER_BLOB_S * len(digests)
@@ -348,8 +348,8 @@ class LedgerHost:
         driver = self._driver
         if isinstance(entry, RequestEntry) and entry.request_id is None:
             entry = msgspec.structs.replace(entry, request_id=secrets.token_hex(16))
-        request = AppendRequest(self._host_state.member, msgspec.json.encode(entry))
-        if (size := len(request.entry_json)) > MAX_ENTRY_BYTES:
+        entry_json = msgspec.json.encode(entry)
+        if (size := len(entry_json)) > MAX_ENTRY_BYTES:
             return Outcome(
                 "rejected", f"the entry has {size} bytes; the limit is {MAX_ENTRY_BYTES}"
             )
@@ -360,7 +360,22 @@ class LedgerHost:
             # Only the leader knows whether another host could accept the entry.
             await self.call_leader(messages.REQUIRE_SPACE, None)
             raise UnavailableError(f"host {self.name} cannot store a blob: {error}") from error
+        if size <= MAX_WHOLE_BYTES:
+            return await self._propose_entry(entry, entry_json, timeout)
+        *parts, last_part = await asyncio.to_thread(split_entry, entry, entry_json)
+        del entry_json
+        while True:
+            for part in parts:
+                async with self._part_lock:  # Concurrent parts would form one large record.
+                    await self._propose_entry(part, msgspec.json.encode(part), timeout)
+            outcome = await self._propose_entry(last_part, msgspec.json.encode(last_part), timeout)
+            if outcome.reason != MISSING_PARTS:
+                return outcome
 
+    async def _propose_entry(
+        self, entry: Entry | RequestEntry, entry_json: bytes, timeout: float
+    ) -> Outcome:
+        driver, request = self._driver, AppendRequest(self._host_state.member, entry_json)
         is_distributed = not entry.blob_digests
         method = (
             messages.APPEND_BATCH
@@ -430,7 +445,8 @@ class LedgerHost:
                 self._driver.blobs.get_path(digest)
         except (ValueError, msgspec.DecodeError) as error:
             return AppendResponse(Outcome("rejected", f"invalid entry: {error}"), Position())
-        if isinstance(entry, SubmitSweep) and not self.state.get_sweep(entry.sweep_id):
+        sweep_id = entry.sweep_id if isinstance(entry, SubmitSweep | EntryPart) else None
+        if sweep_id and not self.state.get_sweep(sweep_id):
             leader.require_space()
         proposal = events.ProposeRequest(request.origin, entry, request.entry_json)
         return await self._driver.send_request(events.PROPOSE, proposal)
