@@ -1,4 +1,4 @@
-"""Measures the ledger alone, on real hosts: latency, failover, leader CPU, size and restart.
+"""Measures the ledger alone, on real hosts: costs, latency, failover, leader CPU and restart.
 
 Run it from the repository's root: `python -m benchmarks.cluster.ledger latency`. Plans and batches
 have the size of the reference configuration's, which is compiled once.
@@ -14,7 +14,6 @@ import tempfile
 import time
 from collections.abc import Awaitable
 from contextlib import closing
-from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
@@ -23,57 +22,17 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from benchmarks.cluster import simulated_host
-from benchmarks.cluster.simulated_executor import Costs, Simulation, build_samples, perturb_result
+from benchmarks.cluster.ledger_costs import measure_costs
+from benchmarks.cluster.ledger_workload import SWEEP_SIZE, Workload, build_workload
+from benchmarks.cluster.simulated_executor import Costs, Simulation
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.durable_files import copy_directory_durably
-from qpunet.ledger.entries import CancelSweep, CommitBatches, CommitPlan, Entry, SubmitSweep
-from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
+from qpunet.ledger.entries import CancelSweep, CommitPlan, Entry
+from qpunet.ledger.model import ConfigurationKey
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica
 from qpunet.ledger.state import format_row_key
-from qpunet.spec.batch_sums import BatchSums
-from qpunet.spec.batches import BatchResult
-from qpunet.spec.configuration import Configuration
 from tests.support.ledger_cluster import LedgerCluster
-
-SWEEP_SIZE = 300
-
-
-@dataclass
-class Workload:
-    """Entries that have the reference configuration's size."""
-
-    spec: ConfigurationSpec
-    plan: Plan
-    decoder_model: bytes
-    result: BatchResult
-
-    def create_sweep(self, name: str, size: int = 1, shots: int = 10**12) -> SubmitSweep:
-        return SubmitSweep("user", name, name, [replace(self.spec, shots=shots)] * size)
-
-    def create_batch(self, key: ConfigurationKey, index: int) -> CommitBatches:
-        sums = BatchSums.from_result(index, perturb_result(self.result))
-        return CommitBatches(key, self.plan.program_digest, sums)
-
-    async def start_configuration(self, cluster: LedgerCluster) -> ConfigurationKey:
-        sweep = self.create_sweep("main")
-        await cluster.append(0, sweep)
-        key = ConfigurationKey(sweep.sweep_id, 0)
-        await cluster.append(0, CommitPlan(key, self.plan), [self.decoder_model])
-        return key
-
-
-def build_workload(directory: Path, plan_options: dict[str, str]) -> Workload:
-    generator = "surface_code:rotated_memory_x"
-    values = {
-        "circuit": {"generator": generator, "distance": 31, "rounds": 54, "noise": 0.001},
-        "network": {"qpu_count": 64},
-        "qpu": {"t2": "60 s"},
-        "plan": plan_options,
-    }
-    configuration = Configuration.model_validate(values)
-    spec = ConfigurationSpec(configuration.model_dump_json(), configuration.shots)
-    return Workload(spec, *build_samples(configuration, directory))
 
 
 async def measure_seconds(operation: Awaitable[object]) -> float:
@@ -235,6 +194,7 @@ async def measure_restart(directory: Path, workload: Workload, options: argparse
 
 
 MEASUREMENTS = {
+    "costs": measure_costs,
     "latency": measure_latency,
     "failover": measure_failover,
     "leader": measure_leader,
@@ -246,7 +206,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurements", nargs="+", choices=MEASUREMENTS)
     parser.add_argument("--hosts", type=int, default=3)
-    parser.add_argument("--repeats", type=int, default=10, help="faults of each kind")
+    parser.add_argument("--repeats", type=int, default=10, help="faults of each kind, or sweeps")
+    parser.add_argument("--lease-size", type=int, default=8, choices=[1, 2, 4, 8, 16, 32])
     parser.add_argument("--rate", type=float, default=1.9, help="batches a second on each host")
     parser.add_argument("--users", type=int, default=1, help="each with a sweep")
     parser.add_argument("--seconds", type=float, default=15, help="of warm-up, and of measurement")
