@@ -64,14 +64,24 @@ def start_hosts(directory: Path) -> Iterator[Client]:
         yield cleanup.enter_context(Client(directory / "0/client.toml"))
 
 
-def write_simulation(directory: Path, options: argparse.Namespace) -> None:
+def add_simulation_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--workers", type=int, default=1000, help=f"a multiple of {_PROCESS_COUNT}")
+    add("--cores", type=int, default=8, help="of each worker")
+    add("--costs", type=float, nargs=len(Costs()), default=Costs(), metavar=Costs._fields)
+    add("--seconds", type=float, default=60, help="of each period")
+    add("--periods", type=int, default=4, help="not counting those of faults")
+    add("--samples", type=Path, help="a file that keeps the real plan and batch for later runs")
+
+
+def create_simulation(directory: Path, options: argparse.Namespace) -> Simulation:
     path = options.samples or directory / "samples"
     if not path.exists():
         samples = build_samples(create_sweep(1).configurations[0], directory / "programs")
         path.write_bytes(msgspec.msgpack.encode(Simulation(*samples, 1)))
     simulation = msgspec.msgpack.decode(path.read_bytes(), type=Simulation)
     simulation.core_count, simulation.costs = options.cores, Costs(*options.costs)
-    (directory / "simulation").write_bytes(msgspec.msgpack.encode(simulation))
+    return simulation
 
 
 class Measurement:
@@ -200,20 +210,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    add = parser.add_argument
-    add("--workers", type=int, default=1000, help=f"a multiple of {_PROCESS_COUNT}")
-    add("--cores", type=int, default=8, help="of each worker")
-    add("--users", type=int, default=40, help="each keeps about 300 configurations queued")
-    add("--costs", type=float, nargs=len(Costs()), default=Costs(), metavar=Costs._fields)
-    add("--seconds", type=float, default=60, help="of each period")
-    add("--periods", type=int, default=4, help="before the first fault")
-    add("--faults", nargs="*", choices=[*_HOST_FAULTS, "lose-workers"], default=[])
-    add("--samples", type=Path, help="a file that keeps the real plan and batch for later runs")
+    add_simulation_arguments(parser)
+    parser.add_argument("--users", type=int, default=40, help="each keeps about 300 queued")
+    parser.add_argument("--faults", nargs="*", choices=[*_HOST_FAULTS, "lose-workers"], default=[])
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="many-workers-") as name:
-        write_simulation(Path(name), options)
+        simulation = create_simulation(Path(name), options)
+        Path(name, "simulation").write_bytes(msgspec.msgpack.encode(simulation))
         with start_hosts(Path(name)) as client:
             uvloop.run(run_benchmark(Path(name), client, options))
 
