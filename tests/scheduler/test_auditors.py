@@ -83,6 +83,24 @@ def test_a_third_worker_decides_between_two(ledger):
     assert sorted(cluster.exclusions) == ["a:1", "c:1"]
 
 
+def test_a_disagreement_without_a_third_machine_ends(ledger):
+    cluster = create_cluster_without_auditing_hosts(ledger, "a:1", "b:1")
+    cluster.machines["a:1"].fault = 1
+    key = cluster.submit_sweep(shots=100)
+    for _ in range(30):
+        run_without_hosts(cluster)
+        cluster.advance_time(60)
+    assert cluster.get_counts(key) == ("failed", 0, 0) and not cluster.exclusions
+    assert "no audit reproduces its batch 0" in cluster.state.get_status(key).reason
+
+
+def test_an_audit_that_blocks_on_every_machine_ends(ledger):
+    cluster, _ = start_host_audit(ledger)
+    hold_ids = set(cluster.holds)
+    cluster.advance_time(4000)
+    assert hold_ids and not hold_ids & cluster.holds.keys()
+
+
 def test_two_workers_of_one_machine_do_not_outvote_another_machine(ledger):
     cluster = create_cluster_without_auditing_hosts(ledger, "a:1", "b:1", "a:2")
     cluster.machines["a:1"].fault = cluster.machines["a:2"].fault = 1

@@ -63,7 +63,7 @@ def test_a_fault_that_lasts_commits_nothing_wrong(ledger, first_wrong_index):
 def count_errors_with_one_wrong_batch(ledger, wrong_index, audits_all):
     cluster = AuditedCluster(ledger, [])
     options = {"is_affected": lambda index: index == wrong_index, "audits_all": audits_all}
-    cluster.connect_machine("a", fault=1, **options)
+    cluster.connect_machine(f"a:{wrong_index}", fault=1, **options)
     key = cluster.submit_sweep(shots=2001)
     cluster.run_until_idle()
     cluster.connect_machine("b")
@@ -383,12 +383,11 @@ def test_an_exclusion_makes_hosts_audit_the_verified_workers_again(ledger):
     cluster.run_until_idle(stop=lambda: set("abc") <= set(cluster.list_auditors()))
     cluster.machines["c"].fault = 1
     cluster.run_until_idle(stop=lambda: cluster.exclusions)
-    auditors = cluster.scheduler._audits.auditors
+    auditors = cluster.scheduler.audits.auditors
     verified_ids = [x for x in "ab" if x in auditors._verified["sample", None]]
     assert list(cluster.exclusions) == ["c"] and len(verified_ids) < 2
 
 
-@pytest.mark.xfail(reason="the ledger names no worker", strict=True, raises=AssertionError)
 def test_an_exclusion_disputes_the_batches_of_its_worker_that_no_audit_repeated(ledger):
     cluster = AuditedCluster(ledger, ["a"])
     machine, key = cluster.machines["a"], commit_plan(cluster, shots=2000)

@@ -18,9 +18,11 @@ from qpunet.ledger.entries import (
     CommitResults,
     EndConfiguration,
     ReuseBatches,
+    SuspectWorker,
 )
 from qpunet.ledger.reuse import find_batch
 from qpunet.scheduler.fingerprints import compute_result_fingerprint
+from qpunet.scheduler.held_results import mark_entry
 from qpunet.scheduler.ledger_feed import LedgerFeed
 from qpunet.scheduler.protocol import (
     PLAN_INDEX,
@@ -33,7 +35,9 @@ from qpunet.scheduler.protocol import (
     SessionOpened,
     ShotCost,
 )
+from qpunet.scheduler.repetitions import Repetitions
 from qpunet.scheduler.scheduler import Scheduler
+from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
 from tests.support.ledger_entries import (
     create_plan,
@@ -94,6 +98,7 @@ class AuditedCluster:
         add_work = self.scheduler.add_work
         self.scheduler.add_work = lambda *x: add_work(*x[:3], self._adapt_traits(x[3]))
         self.feed = LedgerFeed(self.scheduler, state)
+        self.repetitions = Repetitions(self.scheduler.audits, state)
         while self.feed.update_next():
             pass
         for machine in self.machines.values():
@@ -147,8 +152,11 @@ class AuditedCluster:
             self.state.changed_keys.clear()
             assert not self.feed.failures
             self.scheduler.review_restrictions(may_gain_machines=True)
+            decisions = self.repetitions.advance(self.now)
             self.scheduler.grant_leases(self.now)
-            if self.scheduler.verdicts:
+            if decisions := decisions or self.repetitions.advance(self.now):
+                self.ledger.apply(decisions[0])
+            elif self.scheduler.verdicts:
                 work, verdict = self.scheduler.verdicts.popitem()
                 self.ledger.apply(EndConfiguration(work.key, *verdict))
             elif self.scheduler.grants:
@@ -196,7 +204,7 @@ class AuditedCluster:
         if lease.is_audit:
             self.audits.append((name, lease))
         for key in lease.keys:
-            if self.state.get_phase(key) != lease.phase:
+            if self.state.get_phase(key) != lease.phase and not (lease.is_audit and lease.indices):
                 continue
             if lease.kind == "plan":
                 self._finish_plan(machine, lease, key)
@@ -261,10 +269,15 @@ class AuditedCluster:
             self.holds[hold_id] = machine.host, event, entries
             self._send(machine, event)
         else:
-            self._commit_entries(entries, is_self_audited=False)
+            self._commit_entries(entries)
 
-    def _commit_entries(self, entries, is_self_audited):
-        entries = [replace(entry, is_self_audited=is_self_audited) for entry in entries]
+    def _release_hold(self, event, entries, release):
+        if event.is_plan:
+            self._commit_entries([replace(entries[0], is_self_audited=release.is_self_audited)])
+        else:
+            self._commit_entries([mark_entry(entry, event, release) for entry in entries])
+
+    def _commit_entries(self, entries):
         is_plan = isinstance(entries[0], CommitPlan)
         self.ledger.apply(entries[0] if is_plan else CommitResults(entries))
 
@@ -272,6 +285,7 @@ class AuditedCluster:
         plan = create_plan(key, reuse_key=self.get_reuse_key(key)).plan
         serialized_plan = "/".join(machine.plan).encode()
         plan = replace(plan, serialized_plan=serialized_plan, timeline_digest=self.timeline)
+        plan = replace(plan, engine_version=ENGINE_VERSION)
         if not self.state.get_plan(key):
             fingerprints = {PLAN_INDEX: machine.plan}
             self._report_results(machine, lease, key, fingerprints, [CommitPlan(key, plan)])
@@ -302,11 +316,14 @@ class AuditedCluster:
         for session_id, lease_id in grant.revocations:
             if machine := sessions.get(session_id):
                 machine.leases[:] = [x for x in machine.leases if x.lease_id != lease_id]
-        for hold_id, is_self_audited in [*((x, None) for x in grant.discards), *grant.releases]:
+        for worker_id in grant.suspect_ids:
+            self.ledger.apply(SuspectWorker(worker_id))
+        releases = {release.hold_id: release for release in grant.releases}
+        for hold_id in [*grant.discards, *releases]:
             if hold := self.holds.pop(hold_id, None):
                 _, event, entries = hold
-                if is_self_audited is not None:
-                    self._commit_entries(entries, is_self_audited)
+                if hold_id not in grant.discards:
+                    self._release_hold(event, entries, releases[hold_id])
                 self.feed.handle_change(self.state.changed_keys)
                 self.scheduler.handle_event(host, 0, HoldEnded(hold_id), self.now)
                 if event.is_plan and event.worker_id in self.machines:

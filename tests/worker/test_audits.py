@@ -265,6 +265,31 @@ def test_audits_of_all_results_find_one_wrong_batch(client, worker_file, start_w
         assert get_outcomes(wait_for_results(client, sweep_id)) == compute_outcomes(sweep)
 
 
+def test_an_exclusion_disputes_only_the_wrong_results_of_its_worker(client, start_worker, tmp_path):
+    """An audit repeats the wrong batch in some attempts, and then excludes the worker too early."""
+    keys = {"shots": 32 * 512, "batch_size": 512}
+    for _ in range(30):
+        for name in ("no-fault", "one-wrong-batch"):
+            shutil.rmtree(tmp_path / name, ignore_errors=True)
+        with start_worker() as faulty:
+            right_id = client.submit(create_faulty_sweep(tmp_path / "no-fault", **keys))
+            wait_for_results(client, right_id)
+            wrong_id = client.submit(create_faulty_sweep(tmp_path / "one-wrong-batch", **keys))
+            wait_until(partial(has_exited_or_completed, client, faulty, wrong_id), 600)
+            if faulty.process.poll() is None:
+                outcomes = get_outcomes(client.get_results(wrong_id))
+                last_id = client.submit(create_faulty_sweep(tmp_path / "wrong-tally"))
+                wait_for_exclusion(client, faulty, last_id, "batch")
+                client.cancel(last_id)
+                break
+        client.cancel(wrong_id)
+    wait_until(lambda: client.get_results(wrong_id)["configurations"][0]["disputed"], 600)
+    results = client.get_results(wrong_id)
+    assert "does not reproduce a faulty worker's" in results["configurations"][0]["reason"]
+    assert get_outcomes(results) == outcomes
+    assert not client.get_results(right_id)["configurations"][0]["disputed"]
+
+
 def test_a_replay_disputes_a_batch_that_no_audit_repeated(client, start_worker, tmp_path):
     """An audit repeats the wrong batch in some attempts, and then excludes the worker."""
     for _ in range(30):

@@ -2,13 +2,14 @@
 
 from msgspec.structs import replace
 
-from qpunet.ledger import estimates, reuse, sampling
+from qpunet.ledger import estimates, reuse, sampling, unaudited
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
     CommitBatches,
     CommitEstimateRun,
     DisputeBatch,
+    EndRepetition,
     Outcome,
     ResultEntry,
 )
@@ -29,6 +30,8 @@ def commit_result(state: LedgerState, entry: ResultEntry) -> Outcome:
         outcome = _commit_run(state, entry)
     if entry.is_self_audited and outcome == APPLIED:
         sampling.mark_self_audited(state, entry.key)
+    if entry.unaudited and outcome == APPLIED:
+        unaudited.record_results(state, entry.unaudited)
     return outcome
 
 
@@ -49,7 +52,8 @@ def _commit_run(state: LedgerState, entry: CommitEstimateRun) -> Outcome:
     try:
         return estimates.commit_run(state, entry)
     except MismatchError:
-        _dispute_run(state, entry)
+        cause = DisputeCause.DUPLICATE_MISMATCH
+        _dispute_run(state, entry.key, entry.runs_key, entry.run_index, cause)
         raise
 
 
@@ -59,6 +63,43 @@ def dispute_replayed_batch(state: LedgerState, entry: DisputeBatch) -> Outcome:
         return DUPLICATE
     _dispute_batch(state, entry, DisputeCause.REPLAY_MISMATCH)
     return APPLIED
+
+
+def end_repetition(state: LedgerState, entry: EndRepetition) -> Outcome:
+    """Apply `entry`."""
+    if (results := unaudited.get_results(state, entry.worker_id, entry.number)) is None:
+        return DUPLICATE
+    unaudited.remove_results(state, entry.worker_id, entry.number)
+    indices, cause = entry.wrong_indices, DisputeCause.FAULTY_WORKER
+    if indices is None:
+        indices, cause = tuple(results.fingerprints), DisputeCause.UNREPEATABLE
+    if results.runs_key:
+        for index in indices:
+            _dispute_run(state, results.key, results.runs_key, index, cause)
+    elif indices and require_status(state, results.key).discard_count == results.discard_count:
+        _dispute_copies(state, results.key, indices, cause)
+    return APPLIED
+
+
+def _dispute_copies(
+    state: LedgerState, source: ConfigurationKey, indices: tuple[int, ...], cause: DisputeCause
+) -> None:
+    """Dispute `source` and whatever may have reused them, as far as they hold one of `indices`."""
+    reuse_key = state.get_reuse_key(source)
+    get_shot_count = require_status(state, source).get_shot_count
+    reuse.mark_disputed(state, reuse_key)
+    for key in [source, *list_holders(state, reuse_key)]:
+        status = require_status(state, key)
+        may_have_copies = status.reused_shots or (status.is_active and status.later_batches)
+        if (
+            (key == source or may_have_copies)
+            and state.get_reuse_key(key) == reuse_key
+            and any(
+                state.get_recorded_digest(key, i) and status.get_shot_count(i) == get_shot_count(i)
+                for i in indices
+            )
+        ):
+            dispute_configuration(state, key, cause)
 
 
 def _dispute_batch(state: LedgerState, repetition: DisputeBatch, cause: DisputeCause) -> None:
@@ -94,12 +135,13 @@ def dispute_configuration(state: LedgerState, key: ConfigurationKey, cause: Disp
     update_status(state, replace(status, reason=reason, dispute=cause))
 
 
-def _dispute_run(state: LedgerState, repetition: CommitEstimateRun) -> None:
+def _dispute_run(
+    state: LedgerState, source: ConfigurationKey, runs_key: str, index: int, cause: DisputeCause
+) -> None:
     """Delete the run, and flag each estimate that covers it, or may be about to."""
-    runs_key, index = repetition.runs_key, repetition.run_index
-    runs, cause = state.get_estimate_runs(runs_key), DisputeCause.DUPLICATE_MISMATCH
+    runs = state.get_estimate_runs(runs_key)
     state.estimate_runs[runs_key] = {other: runs[other] for other in runs if other != index}
-    for key in [repetition.key, *list_holders(state, runs_key)]:
+    for key in [source, *list_holders(state, runs_key)]:
         estimate = state.estimates[format_row_key(key)]
         is_affected = estimate.is_active or estimate.run_count > index
         if is_affected and estimate.runs_key == runs_key and not estimate.dispute:

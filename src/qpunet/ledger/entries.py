@@ -5,7 +5,7 @@ from typing import ClassVar, Literal
 
 import msgspec
 
-from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
+from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan, UnauditedResults
 from qpunet.ledger.worker_credentials import WorkerCredential
 from qpunet.network.members import Member
 from qpunet.spec.batch_sums import BatchSums
@@ -150,6 +150,26 @@ class DisputeBatch(_Entry, frozen=True):
     shot_digest: str
 
 
+class SuspectWorker(_Entry, frozen=True):
+    """Has all of a worker's `UnauditedResults` repeated, since another of its results was wrong."""
+
+    worker_id: str
+
+
+class EndRepetition(_Entry, frozen=True):
+    """Disputes what holds those of a suspect worker's `UnauditedResults` that are not confirmed.
+
+    Attributes:
+        number: their sequence number.
+        wrong_indices: those that differ, or None if no other machine could repeat any.
+    """
+
+    is_bulk = True
+    worker_id: str
+    number: int
+    wrong_indices: tuple[int, ...] | None
+
+
 class ReuseConfiguration(_Entry, frozen=True):
     """Completes a configuration with the plan of `source` and reused batches, or does nothing."""
 
@@ -184,6 +204,7 @@ class CommitBatches(_Entry, frozen=True, gc=False):
         discard_count: that of the configuration when they were leased, which identifies the plan.
         is_self_audited: as in `CommitPlan`.
         is_shared: other configurations may reuse them. A short batch is shared in any case.
+        unaudited: those that a worker has computed, and no other machine.
     """
 
     is_bulk = True
@@ -193,6 +214,7 @@ class CommitBatches(_Entry, frozen=True, gc=False):
     discard_count: int | None = None
     is_self_audited: bool = False
     is_shared: bool = True
+    unaudited: UnauditedResults | None = None
 
 
 class EndConfiguration(_Entry, frozen=True):
@@ -224,7 +246,7 @@ class CommitEstimateRun(_Entry, frozen=True):
     """Commits one run of an estimate. It shows in no result until a `PublishEstimate` covers it.
 
     Attributes:
-        discard_count, is_self_audited: as in `CommitBatches`.
+        discard_count, is_self_audited, unaudited: as in `CommitBatches`.
     """
 
     is_bulk = True
@@ -234,6 +256,7 @@ class CommitEstimateRun(_Entry, frozen=True):
     result: RunResult
     discard_count: int | None = None
     is_self_audited: bool = False
+    unaudited: UnauditedResults | None = None
 
 
 ResultEntry = CommitBatches | CommitEstimateRun
@@ -382,6 +405,8 @@ Entry = (
     | DiscardPlan
     | SupersedePlan
     | DisputeBatch
+    | SuspectWorker
+    | EndRepetition
     | CommitBatches
     | ReuseConfiguration
     | ReuseBatches

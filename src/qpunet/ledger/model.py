@@ -2,6 +2,7 @@
 
 import hashlib
 from bisect import bisect_left
+from collections.abc import Mapping
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -233,6 +234,25 @@ class EstimateStatus(msgspec.Struct, frozen=True):
     def is_active(self) -> bool:
         """Whether the estimate is queued or running."""
         return self.state in ACTIVE_STATES
+
+
+class UnauditedResults(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Batches of `key`, or with `runs_key` its runs, that only the worker's machine has computed.
+
+    Attributes:
+        discard_count: that of the configuration, which identifies the plan.
+        fingerprints: by index, what an audit compares.
+    """
+
+    worker_id: str
+    key: ConfigurationKey
+    discard_count: int
+    fingerprints: Mapping[int, tuple[str, str]]
+    runs_key: str | None = None
+
+    @property
+    def phase(self) -> Phase:
+        return "estimate" if self.runs_key else "sample"
 
 
 class ReuseSources(msgspec.Struct, frozen=True):

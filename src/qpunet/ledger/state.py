@@ -21,6 +21,7 @@ from qpunet.ledger.model import (
     ReuseSources,
     StoredSweep,
     Totals,
+    UnauditedResults,
     User,
     hash_token,
 )
@@ -53,6 +54,7 @@ class LedgerState:
         source: the rows of the last checkpoint.
         holder_pages: see `qpunet.ledger.holders`.
         entry_parts, open_entries: see `qpunet.ledger.entry_parts`.
+        unaudited_*, suspect_workers: see `qpunet.ledger.unaudited`.
         epoch_ends: the last index of each earlier epoch that has a record.
         epoch_labels: by epoch, the number that clients see in its stead: see `LabelEpoch`.
         versions: under `engine`, that of the last `SetEngineVersion`. Under `ledger`, the format
@@ -93,6 +95,9 @@ class LedgerState:
         self.holder_pages = Table("holder_pages", tuple[ConfigurationKey, ...], source, cache)
         self.entry_parts = Table("entry_parts", bytes, source)
         self.open_entries = ResidentTable("open_entries", tuple[int, int], source)
+        self.unaudited_results = Table("unaudited_results", UnauditedResults, source, cache)
+        self.unaudited_counts = Table("unaudited_counts", int, source, cache)
+        self.suspect_workers = ResidentTable("suspect_workers", int, source)
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
         self.batch_formats: dict[ConfigurationKey, BatchFormat] = {}
         self.changed_keys: set[ConfigurationKey] = set()

@@ -6,7 +6,16 @@ from typing import assert_never, cast
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.ledger import disputes, entry_parts, estimates, holders, sampling, submissions, upgrades
+from qpunet.ledger import (
+    disputes,
+    entry_parts,
+    estimates,
+    holders,
+    sampling,
+    submissions,
+    unaudited,
+    upgrades,
+)
 from qpunet.ledger.entries import (
     APPLIED,
     DUPLICATE,
@@ -24,6 +33,7 @@ from qpunet.ledger.entries import (
     DisputeBatch,
     EndConfiguration,
     EndEstimate,
+    EndRepetition,
     Entry,
     EntryPart,
     LabelEpoch,
@@ -41,6 +51,7 @@ from qpunet.ledger.entries import (
     SetTokensDisabled,
     SubmitSweep,
     SupersedePlan,
+    SuspectWorker,
 )
 from qpunet.ledger.errors import MismatchError, RejectionError
 from qpunet.ledger.model import (
@@ -127,6 +138,10 @@ def _dispatch_entry(state: LedgerState, entry: Entry) -> Outcome:
             return upgrades.supersede_plan(state, entry)
         case DisputeBatch():
             return disputes.dispute_replayed_batch(state, entry)
+        case SuspectWorker():
+            return unaudited.suspect_worker(state, entry.worker_id)
+        case EndRepetition():
+            return disputes.end_repetition(state, entry)
         case ReuseConfiguration():
             return sampling.reuse_configuration(state, entry)
         case ReuseBatches():

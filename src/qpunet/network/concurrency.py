@@ -5,6 +5,7 @@ import logging
 from collections import deque
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
@@ -101,7 +102,12 @@ class TaskSet:
         task = self._keyed_tasks.get(key)
         if task is None or task.done():
             task = self._keyed_tasks[key] = self.start(create_coroutine())
+            task.add_done_callback(partial(self._forget_key, key))
         return task
+
+    def _forget_key(self, key: str, task: asyncio.Task[Any]) -> None:
+        if self._keyed_tasks.get(key) is task:
+            del self._keyed_tasks[key]
 
     def _finish_task(self, task: asyncio.Task[Any]) -> None:
         self._tasks.discard(task)

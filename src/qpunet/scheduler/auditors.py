@@ -147,8 +147,9 @@ class Auditors:
         """This visits every machine, since a sample may miss the only independent one."""
         table, work = self._machines, window.work
         workers = self._filter_usable(window, table.by_worker_id.values(), now)
-        if separate := [x for x in workers if not is_same_machine(x.identity, window.worker_id)]:
-            return separate
+        separate = [x for x in workers if not is_same_machine(x.identity, window.worker_id)]
+        if separate or window.host is None:  # A suspect worker's own machine clears nothing.
+            return separate or None
         blocked = work.sweep.blocked_auditors
         deadlines = [blocked[x] for x in blocked if x[1] == work.traits.decoder]
         machines = *table.hosts, *table.standby_hosts, *table.by_worker_id.values()
@@ -173,7 +174,7 @@ class Auditors:
         """Those that hold the programs come first. A worker cannot settle its own disagreement."""
         work, restriction = window.work, window.work.audit_restriction
         used_ids = {*window.votes, *(lease.executor.identity for lease in window.audit_leases)}
-        if window.votes:
+        if window.votes or window.host is None:
             used_ids.add(window.worker_id)
 
         def is_reliable(executor: Executor) -> bool:

@@ -1,5 +1,6 @@
 """Leases the audits of windows, and releases or discards each window by its auditors' votes."""
 
+import math
 from collections import defaultdict
 from collections.abc import Callable
 from itertools import islice
@@ -24,6 +25,9 @@ _MAX_OFFER_COUNT = 32
 _MAX_MEMBER_COUNT = 16
 _MAX_VOTE_COUNT = 3
 """A window on which this many auditors give no decision is discarded."""
+
+_MAX_WAIT_S = 600.0
+"""For a machine that can decide a disagreement, or repeat committed results."""
 
 _WAIT_REASON = "waiting for a machine that can repeat a worker's result"
 _BLOCKED_REASON = f"{_WAIT_REASON}: an audit is blocked, so start a worker with another hostname"
@@ -79,7 +83,9 @@ class AuditTable:
 
     def describe_waits(self) -> dict[ConfigurationKey, str]:
         """Return the reason of each work with an audit that no connected machine can run."""
-        return {window.work.key: reason for window, reason in self._wait_reasons.items()}
+        return {
+            window.work.key: reason for window, reason in self._wait_reasons.items() if window.host
+        }
 
     def add_hold(self, host: str, event: ResultsHeld, work: Work | None, now: float) -> None:
         """Record results that `host` holds for `work`, or discard them if they are of no use."""
@@ -175,7 +181,11 @@ class AuditTable:
         if window.votes and not window.fingerprints:  # The worker is still planning.
             return
         candidates = self.auditors.list_candidates(window, now)
-        if candidates is None and not window.audit_leases:
+        if candidates is None and window.fingerprints:
+            window.deadline = min(window.deadline, now + _MAX_WAIT_S)
+        if candidates is None and now > window.deadline:
+            self._reject_window(window)
+        elif candidates is None and not window.audit_leases:
             self._settle_without_auditor(window)
         elif not candidates:
             is_blocked = bool(window.work.sweep.blocked_auditors)
@@ -218,6 +228,7 @@ class AuditTable:
     ) -> None:
         executor, work = lease.executor, window.work
         del lease.windows[work.key], window.audit_leases[lease]
+        window.deadline = math.inf
         work.sweep.blocked_auditors.pop((executor.identity, work.traits.decoder), None)
         if work.audit_restriction:
             work.audit_restriction.record_success(executor.machine)
@@ -266,16 +277,20 @@ class AuditTable:
         }
         if confirmed == window.get_claim():
             self._end_round(window)
+        elif window.host is None:
+            self._end_repetition(window, [confirmed])
         elif window.worker_id not in wrong_ids:
             self._reject_window(window)
-        for worker_id in sorted(wrong_ids - host_ids):
+        for worker_id in sorted(wrong_ids - host_ids - self.auditors.exclusions.keys()):
             self._exclude_worker(worker_id, reason)
         if is_trusted and not window.is_self_audited:
-            self.auditors.verify_workers(set(agreeing_ids) - host_ids, window)
+            self.auditors.verify_workers(
+                set(agreeing_ids) - host_ids - self.auditors.exclusions.keys(), window
+            )
 
     def _settle_without_auditor(self, window: Window) -> None:
         """Only a disagreement between connected workers is worth waiting for another machine."""
-        if not window.fingerprints:
+        if not window.fingerprints or (window.host is None and not window.votes):
             return
         is_connected = window.worker_id in self._machines.by_worker_id
         votes, digests = window.votes.values(), _list_exact_digests(window.get_claim())
@@ -290,16 +305,33 @@ class AuditTable:
             self._wait_reasons[window] = _DISAGREEMENT_REASON
 
     def _end_round(self, window: Window) -> None:
+        if window.host is None:
+            self._end_repetition(window, [window.get_claim()])
+            return
         self._revoke_audits(window)
-        del window.rounds[0]
-        window.votes = {}
+        indices, window.votes = window.rounds.pop(0), {}
+        if not window.is_self_audited:
+            window.audited_indices += indices
         if not window.rounds:
             self._remove_window(window)
-            releases = self._granter.grants[window.host].releases
-            releases += [Release(event.hold_id, window.is_self_audited) for event in window.holds]
+            for event in window.holds:
+                audited = tuple(i for i in window.audited_indices if i in event.fingerprints)
+                release = Release(event.hold_id, window.is_self_audited, audited)
+                self._granter.grants[window.host].releases.append(release)
+
+    def _end_repetition(self, window: Window, results: list[tuple[Fingerprint, ...]]) -> None:
+        """Decide against the committed results that any of `results` contradicts."""
+        if results:
+            columns = zip(window.rounds[0], window.get_claim(), *results, strict=True)
+            window.wrong_indices = tuple(i for i, *values in columns if len(set(values)) > 1)
+        self._revoke_audits(window)
+        self._remove_window(window)
 
     def _reject_window(self, window: Window) -> None:
         """Discard `window`, and keep its worker from computing the same again."""
+        if window.host is None:
+            self._end_repetition(window, [vote.fingerprints for vote in window.votes.values()])
+            return
         work, restriction = window.work, window.work.audit_restriction
         reason = f"no audit reproduces its {_describe_results(window)}"
         if not window.votes and restriction:
@@ -315,6 +347,8 @@ class AuditTable:
         if is_contradicted:
             self.auditors.withdraw_verifications()
             self.windows.audit_all_results(window.worker_id, work.traits.decoder)
+            if not work.traits.decoder:  # That may be random, or faulty on every worker.
+                self._suspect_worker(window.worker_id)
         if machine := self._machines.by_worker_id.get(window.worker_id):
             reason = f"worker {window.worker_id}: {reason}"
             self._reject_result(machine, work, reason, window.plan_lease is not None)
@@ -323,14 +357,20 @@ class AuditTable:
         self.auditors.exclusions[worker_id] = reason
         self.auditors.withdraw_verifications()
         for window in self.windows.list_windows():
-            if window.worker_id == worker_id:
+            if window.worker_id == worker_id and window.host:
                 self._discard_window(window)
             else:
                 window.votes.pop(worker_id, None)
         for host in self._machines.sessions:
             self._granter.grants[host].exclusions[worker_id] = reason
+        self._suspect_worker(worker_id)
+
+    def _suspect_worker(self, worker_id: str) -> None:
+        for host in self._machines.sessions:
+            self._granter.grants[host].suspect_ids.append(worker_id)
 
     def _discard_window(self, window: Window) -> None:
+        assert window.host is not None
         self._revoke_audits(window)
         self._remove_window(window)
         for event in window.holds:

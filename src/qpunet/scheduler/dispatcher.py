@@ -27,6 +27,7 @@ from qpunet.scheduler.protocol import (
     HostUpdate,
     ResultsHeld,
 )
+from qpunet.scheduler.repetitions import Repetitions
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
 from qpunet.spec.plans import ConfigurationKey, Phase
@@ -63,6 +64,7 @@ class _Term:
 
     scheduler: Scheduler
     feed: LedgerFeed
+    repetitions: Repetitions
     started_at: float
     reviewed_at: float = 0.0
     streams: dict[str, _Stream] = field(default_factory=dict)
@@ -132,6 +134,8 @@ class Dispatcher:
             if phase := state.get_phase(key):
                 end_key = partial(self._end_key, key, phase, Verdict("failed", reason))
                 self._tasks.start_once(f"end {key}", end_key)
+        for entry in term.repetitions.advance(now):
+            self._tasks.start_once(repr(entry), partial(self._host.append, entry))
         term.scheduler.decay_recent_usage(now)
         lacks_hosts = not all(map(term.scheduler.has_executor, state.members))
         has_lost_hosts = len(state.certificates.rows) > len(state.members)
@@ -174,7 +178,8 @@ class Dispatcher:
             scheduler = Scheduler(
                 lambda key, batch: find_batch(state, key, batch) is not None, secrets.randbits(62)
             )
-            self._term = _Term(scheduler, LedgerFeed(scheduler, state), time.monotonic())
+            feed, repetitions = LedgerFeed(scheduler, state), Repetitions(scheduler.audits, state)
+            self._term = _Term(scheduler, feed, repetitions, time.monotonic())
             self._changed.set()
         return self._term
 

@@ -12,6 +12,7 @@ from qpunet.errors import UnavailableError
 from qpunet.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
 from qpunet.leases.orders import Programs
 from qpunet.leases.reports import ExecutorInfo
+from qpunet.ledger.entries import SuspectWorker
 from qpunet.ledger.model import Position
 from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.ledger.statuses import require_status
@@ -214,6 +215,8 @@ class Gateway:
             self.held_results.discard_hold(hold_id)
         for release in grant.releases:
             self.held_results.release_hold(release)
+        for worker_id in grant.suspect_ids:
+            self.tasks.start(self.committer.append_entry(SuspectWorker(worker_id)))
         for worker_id, reason in grant.exclusions.items():
             _logger.warning("a worker is excluded", extra={"worker": worker_id, "reason": reason})
             self.exclusions[worker_id] = reason

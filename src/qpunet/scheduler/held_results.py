@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from qpunet.ledger.entries import CommitEstimateRun, ResultEntry
+from qpunet.ledger.model import UnauditedResults
 from qpunet.ledger.sampling import list_mismatches
 from qpunet.ledger.state import LedgerState
 from qpunet.scheduler.protocol import HoldEnded, HoldId, Release, ResultsHeld
@@ -32,6 +33,22 @@ def _list_conflicts(state: LedgerState, entry: ResultEntry) -> list[int]:
         run = state.get_estimate_runs(entry.runs_key).get(entry.run_index)
         return [] if run in (None, entry.result) else [entry.run_index]
     return [batch.batch_index for batch in list_mismatches(state, entry)]
+
+
+def mark_entry(entry: ResultEntry, event: ResultsHeld, release: Release) -> ResultEntry:
+    """Return an `entry` of a released hold, with what its audit has left open."""
+    if isinstance(entry, CommitEstimateRun):
+        indices, runs_key = {entry.run_index}, entry.runs_key
+    else:
+        indices, runs_key = set(entry.sums.indices), None
+    indices.difference_update(release.audited_indices)
+    fingerprints = {index: event.fingerprints[index] for index in sorted(indices)}
+    results = UnauditedResults(
+        event.worker_id, event.key, event.discard_count, fingerprints, runs_key
+    )
+    return replace(
+        entry, is_self_audited=release.is_self_audited, unaudited=results if indices else None
+    )
 
 
 class HeldResults:
@@ -84,8 +101,9 @@ class HeldResults:
 
         hold.event, hold.pending_count = replace(hold.event, is_released=True), len(hold.entries)
         for entry in hold.entries:
-            marked_entry = replace(entry, is_self_audited=release.is_self_audited)
-            self._gateway.committer.add_result(marked_entry, handle_commit)
+            self._gateway.committer.add_result(
+                mark_entry(entry, hold.event, release), handle_commit
+            )
 
     def discard_hold(self, hold_id: HoldId) -> None:
         """Forget a hold, unless it is being committed."""

@@ -174,10 +174,16 @@ class HoldEnded(_Event, frozen=True):
 
 
 class Release(NamedTuple):
-    """Lets a host commit a hold. With `is_self_audited`, only the worker's machine repeated it."""
+    """Lets a host commit a hold.
+
+    Attributes:
+        is_self_audited: only the worker's machine repeated some of its window.
+        audited_indices: those of its window that another machine has reproduced.
+    """
 
     hold_id: HoldId
     is_self_audited: bool = False
+    audited_indices: tuple[int, ...] = ()
 
 
 LeaseEvent = LeaseUsage | MemberFailed | SearchStarted | SearchFinished | AuditFinished | LeaseEnded
@@ -220,6 +226,8 @@ class Grant(msgspec.Struct, array_like=True):
         position: the ledger position that the host needs for `assignments`.
         releases, discards: the decisions on the host's holds.
         exclusions: by worker ID, why that worker may not compute any more.
+        suspect_ids: the workers for a `SuspectWorker`. Every host appends it, so that it outlives
+            this leader.
     """
 
     assignments: list[tuple[int, Assignment]] = []
@@ -229,6 +237,7 @@ class Grant(msgspec.Struct, array_like=True):
     releases: list[Release] = []
     discards: list[HoldId] = []
     exclusions: dict[str, str] = {}
+    suspect_ids: list[str] = []
 
 
 UPDATE = Method("update_sessions", HostUpdate, Grant, relay_interval_s=0.075)

@@ -77,7 +77,7 @@ class Scheduler:
         self._lifetime = placement.lifetime
         self._granter = Granter(queue, machines, searches, self._leases, placement, first_lease_id)
         windows = WindowTable(queue, machines, seed=first_lease_id)
-        self._audits = AuditTable(windows, machines, self._granter, self._reject_result)
+        self.audits = AuditTable(windows, machines, self._granter, self._reject_result)
         self.grants = self._granter.grants
         self.wake_holders = machines.wake_holders
         self.verdicts: dict[Work, Verdict] = {}
@@ -96,7 +96,7 @@ class Scheduler:
     def grant_leases(self, now: float) -> None:
         """Add to `grants`. Audits come first, since results wait for them."""
         self._placement.now = now
-        self._audits.lease_audits(now)
+        self.audits.lease_audits(now)
         self._granter.grant_leases()
 
     def add_work(
@@ -113,7 +113,7 @@ class Scheduler:
 
     def remove_work(self, work: Work) -> None:
         """Remove a work that has ended. The hosts cancel its leases."""
-        self._audits.remove_work(work)
+        self.audits.remove_work(work)
         machines = dict(work.machines)
         for machine, count in machines.items():
             machine.attach_work(work, -count)
@@ -132,7 +132,7 @@ class Scheduler:
         decoder_version: str | None = None,
     ) -> None:
         """Record the committed plan of `work`, and open its programs where it was compiled."""
-        self._audits.remove_work(work)  # Any other plan comes too late.
+        self.audits.remove_work(work)  # Any other plan comes too late.
         self.queue.set_plan(work, batch_size, shot_seconds, reuse_key)
         work.timeline = timeline
         if work.restriction:
@@ -157,20 +157,20 @@ class Scheduler:
         """Close the sessions of `host`, and forget the results that it holds."""
         for executor in self._sessions.pop(host, {}).values():
             self._close_session(executor)
-        self._audits.remove_host(host)
+        self.audits.remove_host(host)
         self.grants.pop(host, None)
 
     def handle_event(self, host: str, session_id: int, event: Event, now: float) -> None:
         """Apply an event of `host`, or of one of its sessions."""
         if isinstance(event, ResultsHeld):
-            self._audits.add_hold(host, event, self.queue.works.get(event.key), now)
+            self.audits.add_hold(host, event, self.queue.works.get(event.key), now)
         elif isinstance(event, HoldEnded):
-            self._audits.end_hold(event.hold_id)
+            self.audits.end_hold(event.hold_id)
         elif isinstance(event, SessionOpened):
             executor = self._machines.add_executor(host, session_id, event)
             self._sessions[host][session_id] = executor
             self._lifetime.record_arrival(executor.machine, now)
-            if reason := self._audits.auditors.exclusions.get(executor.identity):
+            if reason := self.audits.auditors.exclusions.get(executor.identity):
                 self.grants[host].exclusions[executor.identity] = reason
         else:
             self._handle_session_event(self._sessions[host], session_id, event, now)
@@ -210,7 +210,7 @@ class Scheduler:
         Those that were requested by `membership_index` wait for a former host's successor instead.
         """
         machines, hosts = self._machines.by_name.values(), self._machines.hosts
-        self._wait_reasons = self._audits.describe_waits()
+        self._wait_reasons = self.audits.describe_waits()
         runnable: dict[object, bool] = {}
         for work, restriction in self._restrictions.items():
             if restriction.is_retrying:
@@ -285,7 +285,7 @@ class Scheduler:
             self._wait_reasons,
             bool(self._machines.by_name),
             frozenset(self.queue.list_waiting_sweep_ids()),
-            dict(self._audits.windows.held_shots),
+            dict(self.audits.windows.held_shots),
         )
 
     def _close_session(self, executor: Executor) -> None:
@@ -297,7 +297,7 @@ class Scheduler:
         self._lifetime.record_departure(executor.machine)
 
     def _remove_lease(self, lease: ActiveLease) -> None:
-        self._audits.remove_lease(lease)
+        self.audits.remove_lease(lease)
         self._leases.remove_lease(lease)
 
     def _adopt_lease(self, executor: Executor, assignment: Assignment, now: float) -> None:
@@ -324,17 +324,17 @@ class Scheduler:
                 self._release_stalled_programs(lease.executor.machine, now)
         elif isinstance(event, SearchStarted):
             if not (lease.works[0].has_ended or lease.works[0].batch_size):
-                self._audits.windows.open_plan_window(lease, now)
+                self.audits.windows.open_plan_window(lease, now)
         elif isinstance(event, SearchFinished):
             search_key = lease.assignment.search_key
-            if search_key and self._audits.confirm_search(lease, event.content):
+            if search_key and self.audits.confirm_search(lease, event.content):
                 self.add_search_result(search_key, event.content)
         elif isinstance(event, AuditFinished):
-            self._audits.record_result(lease, event)
+            self.audits.record_result(lease, event)
         elif isinstance(event, MemberFailed):
             lease.has_failed = True
             if lease.assignment.is_audit:
-                self._audits.record_failure(lease, event, now)
+                self.audits.record_failure(lease, event, now)
             elif (work := self.queue.works.get(event.key)) and work in lease.works:
                 self._handle_failure(lease.executor.machine, work, event, now)
         else:

@@ -11,7 +11,7 @@ from qpunet.errors import UnavailableError
 from qpunet.leases.channel import REPORT_INTERVAL_S
 from qpunet.leases.orders import Order, ReleasePrograms
 from qpunet.leases.reports import Availability, ExecutorInfo, Prepared, Released, Report
-from qpunet.scheduler.protocol import Event, SessionOpened
+from qpunet.scheduler.protocol import Assignment, Event, SessionOpened
 from qpunet.scheduler.session_lease import SessionLease
 from qpunet.spec.plans import ConfigurationKey, Phase
 
@@ -148,11 +148,20 @@ class Session:
         self._prepared.pop(key, None)
         self.queue_order(ReleasePrograms(key))
 
+    def release_unused_programs(self, audit: Assignment) -> None:
+        """Close the programs that `audit` has opened for an ended configuration."""
+        for key in set(audit.keys) - self._prepared.keys():
+            if self._gateway.host.state.get_phase(key) is None:
+                self.queue_order(ReleasePrograms(key))
+
     def _handle_prepared(self, report: Prepared) -> None:
         is_new = report.key not in self._prepared
         has_space = not is_new or len(self._prepared) < _MAX_PREPARED_COUNT
         if has_space and self._gateway.track_key(self, report.key, report.phase):
             self._prepared[report.key] = report
             self.queue_event(report, is_urgent=is_new)
-        else:
+        elif not any(x.is_audit and report.key in x.keys for x in self._list_assignments()):
             self.queue_order(ReleasePrograms(report.key))
+
+    def _list_assignments(self) -> list[Assignment]:
+        return [lease.assignment for lease in self.leases.values()]

@@ -37,7 +37,7 @@ from qpunet.ledger.sampling import require_valid_batches
 from qpunet.network.compression import compress_blob
 from qpunet.scheduler.committer import estimate_result_bytes, merge_entries
 from qpunet.scheduler.fingerprints import compute_plan_fingerprint, compute_result_fingerprint
-from qpunet.scheduler.lease_builder import build_source
+from qpunet.scheduler.lease_builder import build_programs, build_source
 from qpunet.scheduler.protocol import (
     PLAN_INDEX,
     SHOTS_PER_RUN,
@@ -313,6 +313,11 @@ class SessionLease:
                         programs.source, programs, set(indices), discard_count
                     )
                     members.append(programs)
+            elif assignment.is_audit and (status := state.get_status(key)) and status.batch_size:
+                members.append(programs := build_programs(state, key))  # Its phase has ended.
+                self._members[key] = _Member(
+                    programs.source, programs, set(indices), status.discard_count
+                )
         if not members:
             return
         key = members[0].source.key
@@ -320,7 +325,7 @@ class SessionLease:
         user = state.sweeps[key.sweep_id].owner + ("/urgent" if assignment.is_urgent else "")
         header = assignment.lease_id, user
         if indices:
-            status = state.active_statuses.get(key)
+            status = state.get_status(key) if phase == "sample" else None
             shot_count = status.get_shot_count(indices[0]) if status else 0
             self._send_order(
                 RunLease(*header, tuple(members), phase, indices, shot_count, assignment.is_audit)
@@ -496,6 +501,8 @@ class SessionLease:
         for other in self._members:
             self._report_failure(other, "the lease ended without a result", is_transient=True)
         self._is_running, self._members = False, {}
+        if self.assignment.is_audit and self.assignment.indices:
+            self.session.release_unused_programs(self.assignment)
         self._hold_results()
         if self._run_count and key in self._progress:
             seconds = self._progress[key].cpu_seconds / self._run_count / SHOTS_PER_RUN

@@ -25,6 +25,11 @@ _MAX_UNUSED_S = 5.0
 _SCAN_INTERVAL_S = 0.5
 
 
+def sample_indices(seed: int, indices: list[int]) -> list[int]:
+    """Return those of a window's earlier `indices` that its audit repeats."""
+    return [random.Random(f"{seed} {indices}").choice(indices)]
+
+
 class Vote(NamedTuple):
     """What one host or worker computed for a window's current indices."""
 
@@ -36,6 +41,8 @@ class Vote(NamedTuple):
 class Window:
     """Results of one worker process for one configuration, or its plan, which `host` holds.
 
+    Without a `host`, they are committed results of a suspect worker.
+
     Attributes:
         fingerprints: by index. A plan's may still be missing.
         worker_seconds: the longest elapsed time of one of its leases, times the worker's cores.
@@ -43,10 +50,13 @@ class Window:
         votes: the auditors' results for the first of `rounds`, by `Executor.identity`.
         audit_leases: the running leases for the first of `rounds`.
         is_self_audited: a process of the worker's own machine has confirmed a round.
+        audited_indices: those that another machine has confirmed.
         search_digests: by `Executor.identity`, of the searches for a plan.
+        deadline: until when it waits for a further machine, if no connected one can decide it.
+        wrong_indices: of committed results, once they are decided. See `EndRepetition`.
     """
 
-    host: str
+    host: str | None
     worker_id: str
     work: Work
     opened_at: float
@@ -59,7 +69,10 @@ class Window:
     votes: dict[str, Vote] = field(default_factory=dict)
     audit_leases: dict[ActiveLease, None] = field(default_factory=dict)
     is_self_audited: bool = False
+    audited_indices: tuple[int, ...] = ()
     search_digests: dict[str, str] = field(default_factory=dict)
+    deadline: float = math.inf
+    wrong_indices: tuple[int, ...] | None = None
 
     @property
     def capability(self) -> tuple[str, str | None]:
@@ -98,7 +111,7 @@ class WindowTable:
         self._machines = machines
         self._seed = seed
         self._holds: dict[HoldId, _Hold] = {}
-        self._open: dict[tuple[str, str, Work], Window] = {}
+        self._open: dict[tuple[str | None, str, Work], Window] = {}
         self._changed: dict[Window, None] = {}
         self._next_scan_time = -math.inf
         self._suspects: set[tuple[str, str | None]] = set()
@@ -111,6 +124,16 @@ class WindowTable:
             window = Window(executor.host, executor.identity, work, now, now, lease)
             lease.windows[work.key], work.windows[window] = window, None
             self._queue_window(window, [(PLAN_INDEX,)])
+        return window
+
+    def open_committed_window(
+        self, worker_id: str, work: Work, fingerprints: dict[int, Fingerprint], now: float
+    ) -> Window:
+        """Return a window of committed results, all of which one lease repeats."""
+        window = Window(None, worker_id, work, now, now, fingerprints=fingerprints)
+        window.worker_seconds = work.batch_seconds * len(fingerprints)
+        work.windows[window] = None
+        self._queue_window(window, [tuple(sorted(fingerprints))])
         return window
 
     def add_hold(self, host: str, event: ResultsHeld, work: Work, now: float) -> Window | None:
@@ -149,7 +172,11 @@ class WindowTable:
         if (worker_id, decoder) not in self._suspects:
             self._suspects.add((worker_id, decoder))
             for window in self.closed_by_worker.get(worker_id, ()):
-                if not window.plan_lease and decoder in (None, window.work.traits.decoder):
+                if (
+                    window.holds
+                    and not window.plan_lease
+                    and decoder in (None, window.work.traits.decoder)
+                ):
                     window.rounds[1:] = self._choose_rounds(window)
 
     def remove_window(self, window: Window) -> None:
@@ -239,7 +266,6 @@ class WindowTable:
             (window.worker_id, x) in self._suspects for x in (None, work.traits.decoder)
         )
         if len(full) > 2 and not (is_suspect or any(event.audits_all for event in holds)):
-            earlier = sorted(full[:-1])
-            full = [random.Random(f"{self._seed} {earlier}").choice(earlier), full[-1]]
+            full = [*sample_indices(self._seed, sorted(full[:-1])), full[-1]]
             full += [index for event in window.holds for index in event.conflicting_indices]
         return [tuple(sorted(indices)) for indices in (set(full) - short, short) if indices]

@@ -16,6 +16,8 @@ class DisputeCause(StrEnum):
 
     DUPLICATE_MISMATCH = "duplicate_mismatch"
     REPLAY_MISMATCH = "replay_mismatch"
+    FAULTY_WORKER = "faulty_worker"
+    UNREPEATABLE = "unrepeatable"
     REFUTED = "refuted"
     UNAUDITED = "unaudited"
     BEING_REPLACED = "being_replaced"
@@ -43,6 +45,8 @@ class SupersessionCause(StrEnum):
 _DISPUTE_DESCRIPTIONS = {
     DisputeCause.DUPLICATE_MISMATCH: "a repetition gave another result than the committed one",
     DisputeCause.REPLAY_MISMATCH: "a replay gave other shots than the committed ones",
+    DisputeCause.FAULTY_WORKER: "another machine does not reproduce a faulty worker's result",
+    DisputeCause.UNREPEATABLE: "no other machine could repeat a faulty worker's result",
     DisputeCause.REFUTED: "an earlier release refuted these counts",
     DisputeCause.UNAUDITED: "these counts awaited an audit at the upgrade",
     DisputeCause.BEING_REPLACED: "these counts were being replaced at the upgrade",
