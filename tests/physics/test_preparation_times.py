@@ -322,3 +322,16 @@ def test_data_delay_beside_a_slow_link_does_not_lengthen_rounds():
     }
     compiled = compile_plan_file(text.replace(";", "\n"), plan, sections)
     assert get_mean_duration(simulate_batch(compiled, 8192)) < 1.05 * 9.35
+
+
+@pytest.mark.parametrize("success_probability", [1, 0.05])
+def test_ancilla_does_not_wait_for_the_pairs_of_its_second_partner(success_probability):
+    text = "M 0 1 3\nREPEAT 10 {\nCX 1 3\n}\nR 2\nCX 0 2\nCX 1 2\nCX 1 0\nM 2 0 1 3"
+    link = {"success_probability": success_probability, "attempt_time": 0.02 * success_probability}
+    evaluation = evaluate_text(text, [0, 0, 0, 1], link)
+    eager = change_options(evaluation, ScheduleOptions(0, timers=()))
+    for shot in range(8):
+        first, second = get_end_times(evaluation, model.GATE2, shot)[-3:-1]
+        assert second - first < 2 * TWO_QUBIT_S
+        assert np.diff(get_end_times(eager, model.GATE2, shot)[-3:-1]) > 0.05
+    assert evaluation.pilot.mean_duration_s < eager.pilot.mean_duration_s + 2 * TWO_QUBIT_S

@@ -114,9 +114,6 @@ def test_similar_efforts_give_similar_plans_with_state_teleportation():
     assert max(rates) < 1.3 * min(rates)
 
 
-@pytest.mark.xfail(
-    reason="the search and the router follow the order of the gates", raises=AssertionError
-)
 def test_order_of_gates_within_a_layer_does_not_change_the_rate():
     circuit = stim.Circuit(generate_circuit_text("surface_code:rotated_memory_x", 11, 11, 0.001))
     rates = []

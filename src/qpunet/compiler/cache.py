@@ -14,6 +14,7 @@ from typing import TypeVarTuple
 import numpy as np
 import psutil
 import xxhash
+from pydantic import BaseModel
 
 from qpunet.arrays import Array, pack_arrays, unpack_arrays
 from qpunet.file_locks import FileLock
@@ -107,7 +108,9 @@ def call_cached(
 
 
 def _hash_value(digest: xxhash.xxh3_128, value: object) -> int:
-    """Add nested tuples and dataclasses of arrays and numbers. Returns the arrays' byte count."""
+    """Add nested tuples and dataclasses of arrays, numbers and models. Returns the byte count."""
+    if isinstance(value, BaseModel):
+        value = repr(value)
     if dataclasses.is_dataclass(value):
         value = tuple(getattr(value, field.name) for field in dataclasses.fields(value))
     if isinstance(value, np.ndarray) and value.dtype.isalignedstruct:  # Padding is uninitialized.

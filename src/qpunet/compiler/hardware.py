@@ -22,6 +22,7 @@ LINK_CLASS = np.dtype(
 )
 """`pair_errors` is a fresh pair's probabilities of X, Z and Y."""
 QPU_VALUES = np.dtype([("t1", "f8"), ("t2", "f8"), ("protocol_error", "f8")])
+_QPU_ERROR_KEYS = ("t1", "t2", "protocol_error", "override")
 
 
 class LinkGraph(NamedTuple):
@@ -283,6 +284,17 @@ class Hardware:
         matrix = self.purification_rounds.copy()
         matrix[first, second] = matrix[second, first] = rounds
         return replace(self, purification_rounds=matrix)
+
+    def without_errors(self) -> Self:
+        """Return hardware that gives the same times, and has no errors unless they affect those."""
+        if self.min_pair_fidelity or self.purification_rounds.any():
+            return self
+        link_table, qpu_table = self.link_table.copy(), np.zeros_like(self.qpu_table)
+        link_table["fidelity"], link_table["pair_errors"] = 1, 0
+        qpu_table["t1"] = qpu_table["t2"] = np.inf
+        link = Link(cutoff=self.link.cutoff, max_parallel_attempts=self.link.max_parallel_attempts)
+        qpu = Qpu.model_validate({x: y for x, y in self.qpu if x not in _QPU_ERROR_KEYS})
+        return replace(self, link=link, qpu=qpu, qpu_table=qpu_table, link_table=link_table)
 
     @property
     def qpu_count(self) -> int:

@@ -47,7 +47,8 @@ def measure_routes(distributed: DistributedCircuit, hardware: Hardware) -> Route
     Raises:
         RefusalError: a pair is practically never delivered.
     """
-    routes = order_routes(distributed, np.arange(len(distributed.route_offsets) - 1), hardware)
+    offsets, qpus = distributed.route_offsets, distributed.route_qpus
+    routes = order_routes(offsets, qpus, np.arange(len(offsets) - 1), hardware)
     check_links(routes, hardware)
     pairs = np.flatnonzero(~routes.is_direct)
     if len(pairs):
@@ -58,7 +59,7 @@ def measure_routes(distributed: DistributedCircuit, hardware: Hardware) -> Route
             for key, pair in zip(keys, pairs.tolist(), strict=True)
         ]
         distinct_pairs, rows = np.unique(representatives, return_inverse=True)
-        times = _sample_pair_times(order_routes(distributed, distinct_pairs, hardware), hardware)
+        times = _sample_pair_times(order_routes(offsets, qpus, distinct_pairs, hardware), hardware)
         routes.pair_times[pairs] = times.mean(axis=1)[rows]
         routes.pair_deviations[pairs] = times.std(axis=1)[rows]
     return routes

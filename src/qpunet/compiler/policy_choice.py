@@ -2,7 +2,9 @@
 
 import math
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -67,23 +69,18 @@ def _choose_resolution(routes: Routes, hardware: Hardware, time_unit: int) -> in
 
 
 @dataclass(frozen=True)
-class _PolicyBuilder:
-    """Builds and compares the policies of one circuit.
+class _ProblemBuilder:
+    """Builds the schedules of one circuit.
 
     Attributes:
         routes: in the order of pairs.
         time_unit: the picoseconds of which timers are multiples.
-        order_graph: `graph` with the user's timers as dependencies.
-        has_prefetch_timers: whether the user's replace those of `add_prefetching`.
     """
 
-    protocols: DistributedCircuit
     hardware: Hardware
     routes: Routes
     graph: TaskGraph
     time_unit: int
-    order_graph: TaskGraph
-    has_prefetch_timers: bool
 
     def build_problem(self, policy: Policy, *, should_group: bool = False) -> TimingProblem:
         schedule = assign_clocks(self.graph, policy)
@@ -91,45 +88,20 @@ class _PolicyBuilder:
             anchors = policy.prefetch_timers["pair"].copy()
             schedule = group_steps(schedule, self.graph, self.routes, anchors)
         pairs = schedule.request_pairs
-        routes = order_routes(self.protocols, pairs, self.hardware)._replace(
+        routes = order_routes(self.routes.offsets, self.routes.qpus, pairs, self.hardware)._replace(
             pair_times=self.routes.pair_times[pairs],
             pair_deviations=self.routes.pair_deviations[pairs],
         )
         resolution = _choose_resolution(routes, self.hardware, self.time_unit)
         return TimingProblem(self.hardware, self.graph, policy, schedule, routes, resolution)
 
-    def measure_times(self, policy: Policy) -> timers.MeanTimes:
-        problem = self.build_problem(policy)
-        return timers.average_clocks(problem.schedule, problem.routes, *sample_clocks(problem))
-
-    def measure_total_wait(self, policy: Policy) -> float:
-        return timers.compute_total_wait(self.graph, self.measure_times(policy))
-
-    def choose_order(self, policy: Policy, cache_directory: Path | None) -> Array:
-        """Return the order of an event simulation for `policy`, whose own order is feasible."""
-        graph, pair_count, slot_counts = self.order_graph, len(policy.order), policy.slot_counts
-        if pair_count == 0:
-            return policy.order
-        # Without its operations, the graph is equal in circuits that differ only in noise.
-        tasks = graph._replace(
-            operation_tasks=graph.operation_tasks[:0],
-            operation_offsets=graph.operation_offsets[:0],
-        )
-        orders = call_cached(cache_directory, simulate_orders, tasks, self.routes, slot_counts)
-        if min(map(len, orders.values())) < pair_count:  # Only a user's timer can block it.
-            return policy.order
-        if not slot_counts.any() or np.array_equal(orders["time"], orders["layers"]):
-            return orders["time"]
-        policies = [policy._replace(order=orders[name]) for name in ("time", "layers")]
-        return min(policies, key=self.measure_total_wait).order
-
-    def _sample_without_prefetching(self, policy: Policy) -> tuple[TimingProblem, Array, int]:
+    def sample_without_prefetching(self, policy: Policy) -> tuple[TimingProblem, Array, int]:
         problem = self.build_problem(
             policy._replace(prefetch_timers=create_timers(len(policy.order)))
         )
         return problem, *sample_clocks(problem)
 
-    def _list_regeneration_times(self) -> Array:
+    def list_regeneration_times(self) -> Array:
         """Return by pair the mean picoseconds from one expiry to the next."""
         routes, cutoff = self.routes, int(min(self.hardware.link.cutoff * PICOSECONDS, 1 << 60))
         max_ages = list_max_ages(self.hardware, 1 / PICOSECONDS, cutoff)[routes.hop_classes]
@@ -137,40 +109,118 @@ class _PolicyBuilder:
         np.minimum.at(times, routes.hop_requests, max_ages)
         return np.asarray(times + routes.pair_times * PICOSECONDS)
 
-    def check_expiries(self, policy: Policy, user_timers: UserTimers) -> None:
-        problem, samples, tick = self._sample_without_prefetching(policy)
-        leads = timers.average_prefetch_leads(
-            problem.schedule, samples, tick, policy.prefetch_timers
+
+@dataclass(frozen=True)
+class _Trial:
+    """A policy, whose times are sampled when they are first needed."""
+
+    builder: _ProblemBuilder
+    policy: Policy
+
+    @cached_property
+    def means(self) -> timers.MeanTimes:
+        problem = self.builder.build_problem(self.policy)
+        return timers.average_clocks(problem.schedule, problem.routes, *sample_clocks(problem))
+
+    @cached_property
+    def total_wait(self) -> float:
+        return timers.compute_total_wait(self.builder.graph, self.means.task_starts)
+
+    @property
+    def duration(self) -> float:
+        return float(self.means.task_starts[-self.builder.hardware.qpu_count :].max())
+
+    def with_policy(self, **changes: Any) -> "_Trial":
+        return _Trial(self.builder, self.policy._replace(**changes))
+
+    def with_postponement(self, postponement: timers.Postponement, order: Array) -> "_Trial":
+        builder, policy = self.builder, self.policy._replace(order=order)
+        task_timers = timers.add_task_timers(
+            builder.graph, self.means, postponement, policy, builder.time_unit
         )
-        user_timers.check_expiries(leads, self._list_regeneration_times())
+        return self.with_policy(order=order, task_timers=task_timers)
 
-    def add_prefetching(self, policy: Policy) -> Policy:
-        if self.has_prefetch_timers or policy.prefetch_depth == 0 or len(policy.order) == 0:
-            return policy
-        problem, samples, tick = self._sample_without_prefetching(policy)
-        means = timers.average_clocks(problem.schedule, problem.routes, samples, tick)
-        chosen = timers.choose_prefetch_timers(means, self.time_unit)
-        leads = timers.average_prefetch_leads(problem.schedule, samples, tick, chosen)
-        is_wasteful = leads > _MAX_PLANNED_EXPIRY_COUNT * self._list_regeneration_times()
-        chosen[is_wasteful] = create_timers(1)
-        return policy._replace(prefetch_timers=chosen)
 
-    def postpone_fresh_tasks(self, policy: Policy, *, can_reorder: bool) -> Policy:
-        """Add the timers of the postponement after which the qubits wait least."""
-        graph, request_tasks = self.graph, self.graph.requests["task"]
-        means, pair_times = self.measure_times(policy), self.routes.pair_times * PICOSECONDS
-        candidates = []
-        for postponement in timers.list_postponements(graph, means, self.hardware.qpu_count):
-            order, delays = policy.order, postponement.delays[request_tasks]
-            if delays.any() and can_reorder:
-                starts = means.task_starts[request_tasks] - pair_times + delays
-                order = sort_requests(graph, self.routes, policy.slot_counts, starts)
-            task_timers = timers.choose_task_timers(
-                graph, means, postponement, order, self.time_unit
-            )
-            candidate = policy._replace(order=order, task_timers=task_timers)
-            candidates.append(self.add_prefetching(candidate) if delays.any() else candidate)
-        return min(candidates, key=self.measure_total_wait) if candidates[1:] else candidates[0]
+class _Choices(NamedTuple):
+    """The parts of a policy that the user has left open. Only without timers may the order move."""
+
+    has_open_order: bool
+    has_open_timers: bool
+    has_open_prefetch_timers: bool
+    can_reorder: bool
+
+
+def _select_least_wait(trials: list[_Trial]) -> _Trial:
+    return min(trials, key=lambda trial: trial.total_wait) if trials[1:] else trials[0]
+
+
+def _choose_order(trial: _Trial, order_graph: TaskGraph) -> _Trial:
+    """Take the order of an event simulation on `order_graph`, which has the user's timers."""
+    slot_counts = trial.policy.slot_counts
+    orders = simulate_orders(order_graph, trial.builder.routes, slot_counts)
+    if min(map(len, orders.values())) < len(trial.policy.order):  # A user's timer blocks it.
+        return trial
+    has_choice = slot_counts.any() and not np.array_equal(orders["time"], orders["layers"])
+    names = ("time", "layers") if has_choice else ("time",)
+    return _select_least_wait([trial.with_policy(order=orders[name]) for name in names])
+
+
+def _add_prefetching(trial: _Trial, choices: _Choices) -> _Trial:
+    if not choices.has_open_prefetch_timers:
+        return trial
+    builder = trial.builder
+    problem, samples, tick = builder.sample_without_prefetching(trial.policy)
+    means = timers.average_clocks(problem.schedule, problem.routes, samples, tick)
+    chosen = timers.choose_prefetch_timers(means, builder.time_unit)
+    leads = timers.average_prefetch_leads(problem.schedule, samples, tick, chosen)
+    is_wasteful = leads > _MAX_PLANNED_EXPIRY_COUNT * builder.list_regeneration_times()
+    chosen[is_wasteful] = create_timers(1)
+    return trial.with_policy(prefetch_timers=chosen)
+
+
+def _postpone_fresh_tasks(trial: _Trial, choices: _Choices) -> _Trial:
+    """Add the timers of the postponement after which the qubits wait least."""
+    builder, means, candidates = trial.builder, trial.means, []
+    graph, request_tasks = builder.graph, builder.graph.requests["task"]
+    for postponement in timers.list_postponements(graph, means, builder.hardware.qpu_count):
+        order, delays = trial.policy.order, postponement.delays[request_tasks]
+        if delays.any() and choices.can_reorder:
+            starts = means.task_starts[request_tasks] - builder.routes.pair_times * PICOSECONDS
+            order = sort_requests(graph, builder.routes, trial.policy.slot_counts, starts + delays)
+        candidate = trial.with_postponement(postponement, order)
+        candidates.append(_add_prefetching(candidate, choices) if delays.any() else candidate)
+    return _select_least_wait(candidates)
+
+
+def _postpone_ancillas(trial: _Trial) -> _Trial:
+    """Add timers for ancillas, if they gain enough for the longer wait of all other qubits."""
+    builder = trial.builder
+    postponement = timers.postpone_ancillas(builder.graph, trial.means, builder.hardware.qpu_count)
+    if not postponement.is_first.any():
+        return trial
+    candidates = trial, trial.with_postponement(postponement, trial.policy.order)
+    return min(candidates, key=lambda each: each.total_wait * each.duration * each.duration)
+
+
+def _complete_policy(
+    builder: _ProblemBuilder, policy: Policy, order_graph: TaskGraph, choices: _Choices
+) -> dict[str, Array]:
+    """Return the chosen fields of `policy`, whose own order is feasible."""
+    trial = _Trial(builder, policy)
+    if choices.has_open_order:
+        trial = _choose_order(trial, order_graph)
+    trial = _add_prefetching(trial, choices)
+    if choices.has_open_timers:
+        trial = _postpone_ancillas(_postpone_fresh_tasks(trial, choices))
+    names = ("order", "task_timers", "prefetch_timers")
+    return {name: getattr(trial.policy, name) for name in names}
+
+
+def _remove_operations(graph: TaskGraph) -> TaskGraph:
+    """The result is equal in circuits that differ only in noise."""
+    return graph._replace(
+        operation_tasks=graph.operation_tasks[:0], operation_offsets=graph.operation_offsets[:0]
+    )
 
 
 def schedule_circuit(
@@ -195,15 +245,8 @@ def schedule_circuit(
     operations = find_timer_operations(protocols, options)
     graph = find_tasks(protocols, hardware, preparation_limit, operations)
     user_timers = UserTimers.from_options(protocols, graph, routes, options)
-    builder = _PolicyBuilder(
-        protocols,
-        hardware,
-        routes,
-        graph,
-        _find_time_unit(graph, routes, hardware, user_timers.entries["delay"]),
-        user_timers.build_order_graph(user_timers.entries),
-        options.prefetch_timers is not None,
-    )
+    time_unit = _find_time_unit(graph, routes, hardware, user_timers.entries["delay"])
+    builder = _ProblemBuilder(hardware, routes, graph, time_unit)
     arguments, prefetch = (protocols, graph, routes, hardware), options.prefetch_depth != 0
     slot_counts = size_pools(*arguments, 0, prefetch=prefetch)
     if (borrow_depth := options.borrow_depth) is None:
@@ -222,11 +265,24 @@ def schedule_circuit(
         *user_timers.build_timers(),
     )
     if user_timers.entries["is_prefetch"].any():
-        builder.check_expiries(policy, user_timers)
-    if options.order == "ready":
-        policy = policy._replace(order=builder.choose_order(policy, cache_directory))
-    policy = builder.add_prefetching(policy)
-    if options.timers is None:
-        can_reorder = options.order == "ready" and len(user_timers.entries) == 0
-        policy = builder.postpone_fresh_tasks(policy, can_reorder=can_reorder)
-    return builder.build_problem(policy, should_group=True)
+        problem, samples, tick = builder.sample_without_prefetching(policy)
+        leads = timers.average_prefetch_leads(
+            problem.schedule, samples, tick, policy.prefetch_timers
+        )
+        user_timers.check_expiries(leads, builder.list_regeneration_times())
+    has_pairs = len(policy.order) > 0
+    choices = _Choices(
+        has_pairs and options.order == "ready",
+        options.timers is None,
+        has_pairs and policy.prefetch_depth > 0 and options.prefetch_timers is None,
+        options.order == "ready" and len(user_timers.entries) == 0,
+    )
+    fields: dict[str, Any] = call_cached(
+        cache_directory,
+        _complete_policy,
+        _ProblemBuilder(hardware.without_errors(), routes, _remove_operations(graph), time_unit),
+        policy,
+        _remove_operations(user_timers.build_order_graph(user_timers.entries)),
+        choices,
+    )
+    return builder.build_problem(policy._replace(**fields), should_group=True)

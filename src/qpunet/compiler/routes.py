@@ -7,7 +7,6 @@ import numpy as np
 from qpunet.arrays import Array
 from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.errors import RefusalError
 
 MIN_SUCCESS_PROBABILITY = 2e-8
@@ -57,11 +56,11 @@ class Routes(NamedTuple):
         return np.diff(self.offsets) - 1
 
 
-def order_routes(distributed: DistributedCircuit, pairs: Array, hardware: Hardware) -> Routes:
-    """Return the routes of the pairs with the indices `pairs`."""
-    lengths = np.diff(distributed.route_offsets)[pairs]
+def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) -> Routes:
+    """Return the routes of `pairs`, where pair p passes `qpus[offsets[p]:offsets[p + 1]]`."""
+    lengths = np.diff(offsets)[pairs]
     requests, positions = enumerate_members(lengths)
-    qpus = distributed.route_qpus[distributed.route_offsets[pairs][requests] + positions]
+    qpus = qpus[offsets[pairs][requests] + positions]
     hop_entries = np.flatnonzero(positions) - 1
     first, second = np.sort([qpus[hop_entries], qpus[hop_entries + 1]], axis=0)
     codes, hop_links = np.unique(first * hardware.qpu_count + second, return_inverse=True)

@@ -1,11 +1,10 @@
-"""Chooses the timers of a policy from sampled times: for prefetching, and for fresh qubits.
+"""Chooses the timers of a policy from sampled times: for prefetching, fresh qubits and ancillas.
 
 No decision may use a later draw, so nothing can be timed to end when a pair arrives. A timer
 instead goes back from the moment of need, along the requests that this moment waits for longest on
 average. It counts from the consumption of one of them.
 """
 
-import math
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +14,7 @@ from qpunet.compiler.routes import Routes
 from qpunet.compiler.schedule.clocks import Schedule, find_last_requests
 from qpunet.compiler.schedule.durations import PICOSECONDS
 from qpunet.compiler.schedule.fresh_tasks import find_fresh_tasks, find_unmeasured_tasks
-from qpunet.compiler.schedule.policy import NO_TIMER, SHOT_START, create_timers
+from qpunet.compiler.schedule.policy import NO_TIMER, SHOT_START, Policy, create_timers
 from qpunet.compiler.schedule.tasks import TaskGraph, get_dependency_rows
 from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
@@ -243,6 +242,19 @@ def list_postponements(graph: TaskGraph, means: MeanTimes, qpu_count: int) -> li
     return results
 
 
+def postpone_ancillas(graph: TaskGraph, means: MeanTimes, qpu_count: int) -> Postponement:
+    """Begin each state as late as no measurement and no request notices on average.
+
+    A timer costs time in every shot, so it must gain more than the time of the pair that it awaits.
+    """
+    tasks = graph.tasks
+    is_movable = ~(tasks["is_fixed"] | tasks["is_measurement"]) & (tasks["pair"] < 0)
+    is_first = is_movable & tasks["begins_state"]
+    delays, is_first, clocks = _compute_postponement(graph, means, is_movable, is_first, qpu_count)
+    is_first &= (clocks > 0) & (delays > means.clocks["pair_time"][clocks])
+    return Postponement(delays, is_first, clocks)
+
+
 @kernel
 def _fill_task_timers(
     graph: TaskGraph, means: MeanTimes, postponement: Postponement, ranks: Array, timers: Array
@@ -265,18 +277,21 @@ def _fill_task_timers(
             timers[task].pair, timers[task].delay = pair, delay
 
 
-def choose_task_timers(
-    graph: TaskGraph, means: MeanTimes, postponement: Postponement, order: Array, time_unit: int
+def add_task_timers(
+    graph: TaskGraph, means: MeanTimes, postponement: Postponement, policy: Policy, time_unit: int
 ) -> Array:
-    """Return the `task_timers` for `postponement` of a `Policy` with `order`."""
-    timers = create_timers(len(graph.tasks))
-    _fill_task_timers(graph, means, postponement, np.argsort(order), timers)
+    """Return the `task_timers` of `policy` with those for `postponement` added or replaced."""
+    timers = policy.task_timers.copy()
+    _fill_task_timers(graph, means, postponement, np.argsort(policy.order), timers)
     timers["delay"] -= timers["delay"] % time_unit
     return timers
 
 
-def compute_total_wait(graph: TaskGraph, means: MeanTimes) -> float:
-    """Return the mean picoseconds for which all qubits together hold states."""
-    rows, starts = graph.dependencies[graph.dependencies["has_state"]], means.task_starts
-    rows = rows[graph.tasks["pair"][rows["after"]] < 0]
-    return math.fsum(starts[rows["after"]] - starts[rows["before"]])
+@kernel
+def compute_total_wait(graph: TaskGraph, task_starts: Array) -> float:
+    """Return the picoseconds for which all qubits together hold states."""
+    total = 0.0
+    for row in graph.dependencies:
+        if row.has_state and graph.tasks[row.after].pair < 0:
+            total += task_starts[row.after] - task_starts[row.before]
+    return total
