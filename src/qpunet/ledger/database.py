@@ -242,12 +242,13 @@ class Database:
 
     def read_row(self, table_name: str, key: str) -> bytes | None:
         """Return one row of the checkpoint. No thread may be writing that row."""
-        with self._translate_errors():
-            if row := self._reader.execute(_SELECT_ROW, (table_name, key)).fetchone():
-                return self._verify_current_row(table_name, key, *row)
-            if self._checksums.get_checksum(table_name, key) is not None:
-                raise CorruptReplicaError(f"row {key!r} of {table_name} is missing")
+        if (checksum := self._checksums.get_checksum(table_name, key)) is None:
             return None
+        with self._translate_errors():
+            row = self._reader.execute(_SELECT_ROW, (table_name, key)).fetchone()
+            if row is None or row[0] != checksum:
+                raise CorruptReplicaError(f"row {key!r} of {table_name} is missing or old")
+            return _verify_row(table_name, key, *row)
 
     def read_rows(self, table_name: str) -> list[tuple[str, bytes]]:
         """Return one table of the checkpoint. No thread may be writing that table."""

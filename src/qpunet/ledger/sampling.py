@@ -22,6 +22,7 @@ from qpunet.ledger.model import (
     ConfigurationState,
     ConfigurationStatus,
 )
+from qpunet.ledger.plan_details import extract_details
 from qpunet.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
 from qpunet.ledger.statuses import (
     add_blob_references,
@@ -71,7 +72,7 @@ def end_sampling(
 ) -> None:
     """Store a configuration's final state, and release its held batches and its decoder blob."""
     status = drop_held_batches(state, require_status(state, key))
-    if status.state == "running" and (plan := state.get_plan(key)):
+    if status.state == "running" and (plan := state.get_stored_plan(key)):
         estimates.retain_decoder(state, key, plan.decoder_digest)
         add_blob_references(state, plan.decoder_digest, -1)
     if status.committed_shots:
@@ -85,8 +86,12 @@ def end_sampling(
 
 def commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
     """Apply `entry`."""
-    if (status := store_plan(state, entry)) is None:
+    plan, details = extract_details(entry.plan)
+    if (status := store_plan(state, replace(entry, plan=plan))) is None:
         return DUPLICATE
+    for digest, text in details.items():
+        if state.plan_details.get(row_key := f"{entry.key.sweep_id}/{digest}") is None:
+            state.plan_details[row_key] = text
     holders.register_holder(state, entry.plan.reuse_key, entry.key)
     for sums in reuse.iterate_next_batches(state, status, entry.plan.reuse_key):
         if _is_complete(state, status):
@@ -122,7 +127,7 @@ def discard_plan(
 ) -> Outcome:
     """Apply a `DiscardPlan`. By default, the state that clients see does not go backward."""
     status = require_status(state, key)
-    if (plan := state.get_plan(key)) is None:
+    if (plan := state.get_stored_plan(key)) is None:
         return DUPLICATE
     reuse.withdraw_plan(state, key, plan)
     if status.is_active and not status.committed_shots:

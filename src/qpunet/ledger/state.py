@@ -25,6 +25,7 @@ from qpunet.ledger.model import (
     User,
     hash_token,
 )
+from qpunet.ledger.plan_details import insert_details
 from qpunet.ledger.shared_values import insert_shared_values
 from qpunet.ledger.sweep_table import SweepTable
 from qpunet.ledger.tables import ResidentTable, RowCache, RowSource, Table
@@ -51,6 +52,7 @@ class LedgerState:
         estimate_groups: their keys, by `runs_key`.
         plan_sources, reuse_sources, prefix_totals, shared_*: see `qpunet.ledger.reuse`.
         held_results: by first index, the `later_batches` of a configuration with `max_errors`.
+        plan_details: by sweep ID, `/` and digest. See `qpunet.ledger.plan_details`.
         source: the rows of the last checkpoint.
         holder_pages: see `qpunet.ledger.holders`.
         entry_parts, open_entries: see `qpunet.ledger.entry_parts`.
@@ -81,6 +83,7 @@ class LedgerState:
         self.shared_values = Table("shared_values", str, source, cache, expansion=1)
         self.statuses = Table("statuses", ConfigurationStatus, source, cache, expansion=2)
         self.plans = Table("plans", Plan, source, cache, expansion=1)
+        self.plan_details = Table("plan_details", str, source, cache, expansion=1)
         self.totals = Table("totals", Totals, source, cache)
         self.digest_pages = DigestPageTable(source, cache)
         self.held_results = Table("held_results", BatchSums, source, cache)
@@ -179,12 +182,17 @@ class LedgerState:
 
     def get_plan(self, key: ConfigurationKey) -> Plan | None:
         """Return a configuration's plan, or None if none is committed."""
+        plan, prefix = self.get_stored_plan(key), f"{key.sweep_id}/"
+        return plan and insert_details(plan, lambda digest: self.plan_details[prefix + digest])
+
+    def get_stored_plan(self, key: ConfigurationKey) -> Plan | None:
+        """Like `get_plan`, but it may lack the large parts: see `qpunet.ledger.plan_details`."""
         return self.plans.get(format_row_key(key))
 
     def get_batch_format(self, key: ConfigurationKey) -> BatchFormat | None:
         """Return the part of `get_plan` that each commit needs. Plans outgrow their cache."""
         batch_format = self.batch_formats.get(key)
-        if batch_format is None and (plan := self.get_plan(key)):
+        if batch_format is None and (plan := self.get_stored_plan(key)):
             batch_format = BatchFormat(plan.program_digest, plan.qpu_count, plan.reuse_key)
             if key in self.active_statuses:
                 self.batch_formats[key] = batch_format

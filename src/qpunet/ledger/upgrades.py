@@ -51,7 +51,7 @@ def set_engine_version(state: LedgerState, entry: SetEngineVersion) -> Outcome:
 
 def supersede_plan(state: LedgerState, entry: SupersedePlan) -> Outcome:
     """Apply `entry`."""
-    status, plan = require_status(state, entry.key), state.get_plan(entry.key)
+    status, plan = require_status(state, entry.key), state.get_stored_plan(entry.key)
     if not (plan and state.get_phase(entry.key)) or status.discard_count != entry.discard_count:
         return DUPLICATE
     keys = [entry.key]
@@ -147,5 +147,5 @@ def _build_successor_spec(state: LedgerState, key: ConfigurationKey) -> Configur
 
 def has_other_engine(state: LedgerState, key: ConfigurationKey, version: int) -> bool:
     """Return whether `key` has ended with the plan of another engine than `version`."""
-    plan = None if key in state.active_statuses else state.get_plan(key)
+    plan = None if key in state.active_statuses else state.get_stored_plan(key)
     return plan is not None and plan.engine_version != version

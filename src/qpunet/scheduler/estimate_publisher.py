@@ -43,7 +43,7 @@ def _get_prediction(plan: Plan, spec: ConfigurationSpec) -> float | None:
 
 def build_publication(state: LedgerState, key: ConfigurationKey) -> PublishEstimate | None:
     """Return the entry that brings the estimate of `key` up to date, or None if it is."""
-    if state.get_phase(key) != "estimate" or (plan := state.get_plan(key)) is None:
+    if state.get_phase(key) != "estimate" or (plan := state.get_stored_plan(key)) is None:
         return None
     estimate = state.active_estimates[key]
     tally, precision = state.get_packed_totals(key).tally, estimate.precision

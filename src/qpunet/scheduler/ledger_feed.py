@@ -123,7 +123,7 @@ class LedgerFeed:
         return work
 
     def _set_plan(self, work: Work) -> None:
-        plan = self._state.get_plan(work.key)
+        plan = self._state.get_stored_plan(work.key)
         assert plan is not None
         seconds = predict_shot_seconds(plan)
         if work.phase == "sample":

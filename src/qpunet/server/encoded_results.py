@@ -48,11 +48,11 @@ def _encode_result(
     state: LedgerState, row: ConfigurationRow, totals: CommittedTotals, is_detailed: bool
 ) -> bytes:
     status = row.status
-    plan = state.get_plan(status.key) if status.batch_size else None
-    summary: Document = {
-        key: value if key in _COPIED_PLAN_KEYS else msgspec.json.decode(value)
-        for key, value in _SUMMARY_DECODER.decode(plan.summary_json if plan else "{}").items()
-    }
+    get_plan = state.get_plan if is_detailed else state.get_stored_plan
+    plan = get_plan(status.key) if status.batch_size else None
+    values = _SUMMARY_DECODER.decode(plan.summary_json if plan else "{}")
+    copied_values = {key: values.pop(key) for key in _COPIED_PLAN_KEYS if key in values}
+    summary: Document = msgspec.json.decode(msgspec.json.encode(values)) | copied_values
     result = build_configuration_result(
         status.key.configuration_index,
         msgspec.json.decode(state.get_spec(status.key).configuration_json),
@@ -119,7 +119,7 @@ class ResultCache:
                 started_at, state = time.thread_time(), self._host.state
                 with suppress(UnavailableError):
                     row = read_row(state, self._completed_keys.popleft())
-                    self.encode_result(row, read_totals(state, row.status), is_detailed=True)
+                    self.encode_result(row, read_totals(state, row.status), is_detailed=False)
                 await asyncio.sleep((time.thread_time() - started_at) / _PREFETCH_DUTY_CYCLE)
         finally:
             self._prefetch_task = None

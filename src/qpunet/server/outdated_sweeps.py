@@ -41,7 +41,7 @@ async def is_outdated(state: LedgerState, sweep: StoredSweep) -> bool:
         if spec.estimate_precision and estimate:
             is_finished &= estimate.state not in ACTIVE_STATES
         if is_optional_decoder(name := get_decoder_name(spec.configuration_json)):
-            plan = state.get_plan(key)
+            plan = state.get_stored_plan(key)
             may_be_missing = plan is None and status.state in ("refused", "failed")
             is_installation_dependent |= may_be_missing or name.startswith(PLUGIN_PREFIX)
             # A running plan is superseded once no machine has its version.

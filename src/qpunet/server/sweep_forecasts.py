@@ -89,7 +89,7 @@ class SweepForecast:
                 self._committed_at = now
             self._cpu_s += cpu_s - work.cpu_s
             self._predicted_s += (shot_count - work.shot_count) * work.predicted_shot_s
-        elif status.is_active and (plan := state.get_plan(key)):
+        elif status.is_active and (plan := state.get_stored_plan(key)):
             costs = msgspec.json.decode(plan.summary_json, type=_PlanCosts).cpu_s_per_shot
             work = _Work(_read_circuit_size(state, key), sum(filter(None, costs.values())))
             self._planned_shot_s += work.predicted_shot_s

@@ -317,7 +317,7 @@ async def request_estimates(
         is_needed = is_wide or (estimate is not None and not estimate.is_conditional)
         if can_estimate(found) and (found.is_active or is_needed):
             if has_other_engine(state, key, ENGINE_VERSION):
-                other_plan = state.get_plan(key)
+                other_plan = state.get_stored_plan(key)
             else:
                 indices.append(index)
                 parts[key.sweep_id, index // _ESTIMATES_PER_ENTRY].append(key.configuration_index)

@@ -203,18 +203,19 @@ class SweepViews:
         Otherwise only a running configuration's totals can change, so only they are read up front.
         """
         state, cache = self._host.state, self._results
-        running_totals = {
-            status.key: read_totals(state, status)
+        running_results = {
+            status.key: cache.get_result(status, is_detailed) or read_totals(state, status)
             for status, *_ in rows
             if status.state == "running"
         }
         results = []
         async for index, row in iterate_cooperatively(enumerate(rows)):
             status = row.status
-            if (encoded := cache.get_result(status, is_detailed)) is None:
+            encoded = running_results.pop(status.key, None) or cache.get_result(status, is_detailed)
+            if not isinstance(encoded, bytes):
                 if has_plan_changed(self._host.state, status):
                     return None
-                totals = running_totals.get(status.key) or read_totals(state, status)
+                totals = encoded or read_totals(state, status)
                 encoded = cache.encode_result(row, totals, is_detailed)
             explanation = msgspec.json.encode(explanations[index])
             results.append(msgspec.Raw(b",".join([memoryview(encoded)[:-1], explanation[1:]])))

@@ -24,6 +24,7 @@ class Plan(msgspec.Struct, frozen=True):
         reuse_key: equal for plans whose batches have equal results; None disables their reuse.
         timeline_digest: equal for plans whose batches can run together on one timeline.
         decoder_version: of an optional decoder's package. Only machines that have it run batches.
+        detail_digests: only in the ledger's rows. See `qpunet.ledger.plan_details`.
     """
 
     serialized_plan: bytes = msgspec.field(name="recipe")  # The key in stored ledgers.
@@ -38,3 +39,4 @@ class Plan(msgspec.Struct, frozen=True):
     reuse_key: str | None = None
     timeline_digest: str | None = None
     decoder_version: str | None = None
+    detail_digests: dict[str, str] = {}
