@@ -2,6 +2,7 @@
 
 import json
 import random
+from collections import Counter
 
 from msgspec.structs import replace
 
@@ -11,7 +12,14 @@ from qpunet.ledger.records import Record
 from qpunet.ledger.shared_values import extract_shared_values
 from qpunet.ledger.transitions import apply_record
 from qpunet.spec.batches import combine_digests
-from tests.support.ledger_entries import BATCH_SIZE, create_batch, create_sweep, get_digest, get_key
+from tests.support.ledger_entries import (
+    BATCH_SIZE,
+    create_batch,
+    create_plan,
+    create_sweep,
+    get_digest,
+    get_key,
+)
 from tests.support.ledger_state import ledger  # noqa: F401
 
 
@@ -73,3 +81,22 @@ def test_the_outcome_digest_of_many_batches_needs_only_the_last_pages(ledger, mo
             expected = combine_digests(digests[index] for index in sorted(digests))
             assert ledger.state.get_outcome_digest(key) == expected
             assert len(listed_pages) <= 3
+
+
+def test_plans_share_their_large_parts_within_a_sweep(ledger):  # noqa: F811
+    sweeps = [create_sweep(name, configuration_count=3) for name in ("first", "second")]
+    summaries, partition = {}, list(range(1000))
+    for sweep in sweeps:
+        ledger.apply(sweep)
+        for key in (get_key(sweep, index) for index in range(3)):
+            summaries[key] = {"partition": partition, "links": ['é"'], "tick_s": key[1]}
+            entry = create_plan(key, serialized_plan=bytes(range(256)))
+            plan = replace(entry.plan, summary_json=json.dumps(summaries[key]))
+            ledger.apply(replace(entry, plan=plan))
+    ledger.reload()
+    for key, summary in summaries.items():
+        plan = ledger.state.get_plan(key)
+        assert (json.loads(plan.summary_json), plan.serialized_plan) == (summary, bytes(range(256)))
+        assert json.loads(ledger.state.get_stored_plan(key).summary_json) == {"tick_s": key[1]}
+    row_keys = [row_key for row_key, _ in ledger.database.read_rows("plan_details")]
+    assert Counter(x.partition("/")[0] for x in row_keys) == {x.sweep_id: 3 for x in sweeps}

@@ -109,3 +109,19 @@ def test_held_shots_are_part_of_no_other_figure(ledger, batch_count, expected_sh
     progress = asyncio.run(sweep_views.build_progress(key.sweep_id))
     for part in (progress, *progress["configurations"]):
         assert (part["held_shots"], part["committed_shots"]) == (expected_shots, 100 * batch_count)
+
+
+def test_a_repeated_read_of_a_running_sweep_loads_no_totals(ledger, monkeypatch):
+    key, sweep_views = ledger.start_configuration(), views.SweepViews(ledger)
+    for index in range(2):
+        ledger.apply(create_batch(key, index, errors=7))
+        for call in ledger.subscribe.call_args_list:
+            call.args[0](ledger.state.changed_keys)
+        asyncio.run(sweep_views.build_results(key.sweep_id, False))
+        with monkeypatch.context() as patch:
+            patch.setattr(ledger.state, "get_packed_totals", None)
+            results = asyncio.run(sweep_views.build_results(key.sweep_id, False))
+            progress = asyncio.run(sweep_views.build_progress(key.sweep_id))
+        error_count = 7 * (index + 1)
+        assert msgspec.json.decode(results["configurations"][0])["values"][2] == error_count
+        assert progress["configurations"][0]["errors"] == error_count

@@ -1,15 +1,14 @@
 """The memory budget of all of an agent's caches."""
 
 from operator import itemgetter
-from typing import Generic, Literal, TypeVar
+from typing import Generic, Literal, TypeVar, get_args
 
 import cachetools
 
-CACHE_BYTES = 96 << 20
+CACHE_BYTES = 192 << 20
 
-_Partition = Literal["table_rows", "results", "progress_rows"]
-_FRACTIONS: dict[_Partition, float] = {"table_rows": 0.25, "results": 0.5, "progress_rows": 0.25}
-"""Fixed partitions, so that reading one large sweep's plans does not evict everybody's results."""
+_Partition = Literal["table_rows", "progress_rows", "results", "detailed_results"]
+"""Equal parts, so that reading one large sweep's plans does not evict everybody's results."""
 
 _ENTRY_OVERHEAD_BYTES = 1 << 10
 """Covers an entry's key, its slots in the dictionaries and the headers of a few objects."""
@@ -23,7 +22,7 @@ class BoundedCache(Generic[_Key, _Value]):
 
     def __init__(self, partition: _Partition) -> None:
         self._entries = cachetools.LRUCache[_Key, tuple[_Value, int]](
-            CACHE_BYTES * _FRACTIONS[partition], getsizeof=itemgetter(1)
+            CACHE_BYTES / len(get_args(_Partition)), getsizeof=itemgetter(1)
         )
 
     def get(self, key: _Key) -> _Value | None:

@@ -18,10 +18,13 @@ from qpunet.spec.aliases import Document
 from qpunet.spec.estimates import build_empty_estimate
 from qpunet.spec.results import CommittedTotals, build_configuration_result
 
-_PREFETCH_DUTY_CYCLE = 0.02
+_PREFETCH_DUTY_CYCLE = 0.03
 _MAX_PREFETCH_COUNT = 1000
 _COPIED_PLAN_KEYS = ("partition", "qubit_coordinates", "timeline", "alternatives")
 """The parts of a plan's summary that results include unchanged, and so need no decoding."""
+
+_Entries = BoundedCache[ConfigurationKey, tuple[int, bytes]]
+"""The revision of each result, and its compressed JSON."""
 
 _SUMMARY_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
 
@@ -73,21 +76,25 @@ class ResultCache:
     """Results without `reason`, which changes while a configuration is queued.
 
     A configuration that completes is encoded in the background, before its sweep's first read.
+    Its detailed result takes three times as long, so a busy host leaves that to the read.
     """
 
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
         self._state = host.state
-        self._entries = BoundedCache[tuple[ConfigurationKey, bool], tuple[int, bytes]]("results")
+        self._entries = {False: _Entries("results"), True: _Entries("detailed_results")}
+        """By `is_detailed`, like `_completed_keys`."""
         self._compressor = zstandard.ZstdCompressor(level=1)
         self._decompressor = zstandard.ZstdDecompressor()
-        self._completed_keys = deque[ConfigurationKey](maxlen=_MAX_PREFETCH_COUNT)
+        self._completed_keys = {
+            x: deque[ConfigurationKey](maxlen=_MAX_PREFETCH_COUNT) for x in self._entries
+        }
         self._prefetch_task: asyncio.Task[None] | None = None
         host.subscribe(self._handle_ledger_change)
 
     def get_result(self, status: ConfigurationStatus, is_detailed: bool) -> bytes | None:
         """Return the cached result of exactly `status`, or None."""
-        revision, compressed = self._entries.get((status.key, is_detailed)) or (None, b"")
+        revision, compressed = self._entries[is_detailed].get(status.key) or (None, b"")
         return self._decompressor.decompress(compressed) if revision == status.revision else None
 
     def encode_result(
@@ -98,28 +105,31 @@ class ResultCache:
         # `compress` returns its worst-case allocation unshrunk, which the copy releases.
         compressed = bytes(memoryview(self._compressor.compress(encoded)))
         entry = row.status.revision, compressed
-        self._entries.put((row.status.key, is_detailed), entry, len(compressed))
+        self._entries[is_detailed].put(row.status.key, entry, len(compressed))
         return encoded
 
     def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
         if self._state is not self._host.state:  # A revision may now stand for other counts.
             self._state = self._host.state
-            self._entries.clear()
-            self._completed_keys.clear()
+            for is_detailed, entries in self._entries.items():
+                entries.clear()
+                self._completed_keys[is_detailed].clear()
         for key in keys or ():
             status = None if self._state.get_phase(key) else self._state.get_status(key)
             if status and status.state == "completed":
-                self._completed_keys.append(key)
-        if self._completed_keys and self._prefetch_task is None:
+                for queue in self._completed_keys.values():
+                    queue.append(key)
+        if self._completed_keys[False] and self._prefetch_task is None:
             self._prefetch_task = asyncio.create_task(self._prefetch_results())
 
     async def _prefetch_results(self) -> None:
         try:
-            while self._completed_keys:
+            while any(self._completed_keys.values()):
+                is_detailed = not self._completed_keys[False]
                 started_at, state = time.thread_time(), self._host.state
                 with suppress(UnavailableError):
-                    row = read_row(state, self._completed_keys.popleft())
-                    self.encode_result(row, read_totals(state, row.status), is_detailed=False)
+                    row = read_row(state, self._completed_keys[is_detailed].popleft())
+                    self.encode_result(row, read_totals(state, row.status), is_detailed)
                 await asyncio.sleep((time.thread_time() - started_at) / _PREFETCH_DUTY_CYCLE)
         finally:
             self._prefetch_task = None

@@ -6,7 +6,7 @@ import msgspec
 
 from qpunet.ledger.caches import BoundedCache
 from qpunet.ledger.model import SKIPPED, ConfigurationKey, ConfigurationStatus, EstimateStatus
-from qpunet.ledger.state import LedgerState
+from qpunet.ledger.state import LedgerState, format_row_key
 from qpunet.replication.host import LedgerHost
 from qpunet.server.cooperation import iterate_cooperatively
 from qpunet.spec.aliases import Document
@@ -47,14 +47,14 @@ def has_plan_changed(state: LedgerState, status: ConfigurationStatus) -> bool:
 
 
 class SnapshotReader:
-    """Caches the rows of ended configurations, which the replica keeps only on disk."""
+    """Caches each row when it changes. A checkpoint later moves its totals to the disk."""
 
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
-        self._ended_rows = BoundedCache[ConfigurationKey, ConfigurationRow]("progress_rows")
+        self._rows = BoundedCache[ConfigurationKey, ConfigurationRow]("progress_rows")
         self._open_reads: dict[int, dict[ConfigurationKey, ConfigurationRow]] = {}
         """The rows that each running `read_rows` has collected, by the dictionary's `id`."""
-        host.subscribe(self._discard_rows)
+        host.subscribe(self._update_rows)
 
     async def read_rows(self, sweep_id: str) -> list[ConfigurationRow]:
         """Return the rows in index order. They are current until the caller's next `await`."""
@@ -70,17 +70,20 @@ class SnapshotReader:
         return [rows.get(key) or self._read_row(key) for key in keys]
 
     def _read_row(self, key: ConfigurationKey) -> ConfigurationRow:
-        if (row := self._ended_rows.get(key)) is None:
+        if (row := self._rows.get(key)) is None:
             row = read_row(self._host.state, key)
-            if not row.status.is_active:
-                self._ended_rows.put(key, row, len(msgspec.json.encode(row)))
+            if row.status.state != "queued":
+                self._rows.put(key, row, len(msgspec.json.encode(row)))
         return row
 
-    def _discard_rows(self, keys: set[ConfigurationKey] | None) -> None:
+    def _update_rows(self, keys: set[ConfigurationKey] | None) -> None:
         if keys is None:
-            self._ended_rows.clear()
+            self._rows.clear()
         for key in keys or ():
-            self._ended_rows.discard(key)
+            self._rows.discard(key)
         for rows in self._open_reads.values():
             for key in list(rows) if keys is None else rows.keys() & keys:
                 del rows[key]
+        for key in keys or ():
+            if format_row_key(key) in self._host.state.totals.changes:
+                self._read_row(key)
