@@ -29,6 +29,7 @@ from qpunet.deployment.hosts import create_local_hosts
 from qpunet.durable_files import copy_directory_durably
 from qpunet.ledger.entries import CancelSweep, CommitPlan, Entry
 from qpunet.ledger.model import ConfigurationKey
+from qpunet.ledger.plan_details import extract_details
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica
 from qpunet.ledger.state import format_row_key
@@ -162,8 +163,12 @@ async def fill_replica(replica: Replica, workload: Workload, finished_count: int
     for number in range(-(-finished_count // SWEEP_SIZE)):
         sweep = workload.create_sweep(f"finished {number}", SWEEP_SIZE)
         await commit([sweep, CancelSweep(sweep.sweep_id)])
+        plans = [workload.create_family_plan() for _ in range(SWEEP_SIZE // 10)]
         for key in (ConfigurationKey(sweep.sweep_id, index) for index in range(SWEEP_SIZE)):
-            state.plans[format_row_key(key)] = state.get_plan(template)
+            plan, details = extract_details(plans[key.configuration_index // 10])
+            state.plans[format_row_key(key)] = plan
+            for digest, text in details.items():
+                state.plan_details[f"{key.sweep_id}/{digest}"] = text
             state.totals[format_row_key(key)] = state.get_totals(template)
             state.digest_pages[format_row_key(key, 0)] = state.get_batch_digests(template)
         await replica.write_checkpoint(replica.head.position.index)

@@ -65,6 +65,9 @@ def copy_configuration(state: LedgerState, template: ConfigurationKey, sweep_id:
         committed_shots=SWEEP_SIZE * original.committed_shots,
         state_counts={"completed": SWEEP_SIZE},
     )
+    for digest in state.plans[format_row_key(template)].detail_digests.values():
+        text = state.plan_details[f"{template.sweep_id}/{digest}"]
+        state.plan_details[f"{sweep_id}/{digest}"] = text
     for key in (ConfigurationKey(sweep_id, index) for index in range(SWEEP_SIZE)):
         state.statuses[format_row_key(key)] = replace(state.get_status(template), key=key)
         state.digest_pages[format_row_key(key, 0)] = state.get_batch_digests(template)

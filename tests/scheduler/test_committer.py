@@ -5,7 +5,8 @@ import asyncio
 from msgspec.structs import replace
 
 from qpunet.ledger.entries import APPLIED
-from qpunet.scheduler.committer import Committer
+from qpunet.ledger.model import UnauditedResults
+from qpunet.scheduler.committer import Committer, merge_entries
 from qpunet.spec.batches import Tally
 from tests.support.ledger_cluster import run_async, wait_until
 from tests.support.ledger_entries import (
@@ -57,3 +58,17 @@ async def test_queued_batches_share_sums_unless_they_are_shared_or_committed(led
     task.cancel()
     [entry] = host.entries
     assert [x.sums.indices for x in entry.results] == [[0, 1, 3], [4], [5, 6], [2, 7], [8]]
+
+
+def test_joined_entries_keep_each_unaudited_batch_with_its_worker(ledger):
+    key = ledger.start_configuration()
+
+    def create_entry(index, worker_id):
+        unaudited = worker_id and UnauditedResults(worker_id, key, 0, {index: ("exact", "")})
+        return replace(create_batch(key, index), is_shared=False, unaudited=unaudited)
+
+    entry = create_entry(0, None)
+    for index, worker_id in enumerate(["first", None, "first"], 1):
+        entry = merge_entries(ledger.state, entry, create_entry(index, worker_id))
+    assert (entry.sums.indices, list(entry.unaudited.fingerprints)) == ([0, 1, 2, 3], [1, 3])
+    assert merge_entries(ledger.state, entry, create_entry(4, "second")) is None

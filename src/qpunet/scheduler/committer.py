@@ -40,7 +40,9 @@ _SHARED_BYTES_PER_S, _SHARED_BURST_S = 128 << 10, 60.0
 _MAX_ENTRY_BYTES, _MAX_ENTRY_COUNT = 192 << 10, 4
 """Of one `CommitResults`, and of those in flight. Applying a larger one would delay reads."""
 
-_MAX_SUMMED_BATCH_COUNT = 256
+_MAX_SUMMED_BATCH_COUNT = 64
+"""One lease repeats them if their worker is later excluded."""
+
 _RESULT_BYTES, _ITEM_BYTES = 800, 48
 """About the JSON of a result without lists, and that of each batch or outcome count."""
 
@@ -58,7 +60,9 @@ def estimate_result_bytes(entry: ResultEntry) -> int:
     if isinstance(entry, CommitEstimateRun):
         return _RESULT_BYTES
     totals = entry.sums.totals
-    item_count = totals.batch_count + len(totals.tally.outcome_counts)
+    item_count = totals.batch_count * (2 if entry.unaudited else 1) + len(
+        totals.tally.outcome_counts
+    )
     counter_bytes = len(totals.counters.data) * 4 // 3 if totals.counters else 0
     return _RESULT_BYTES + _ITEM_BYTES * item_count + counter_bytes
 
@@ -74,13 +78,19 @@ def merge_entries(state: LedgerState, entry: ResultEntry, later: ResultEntry) ->
     if (
         status is None
         or entry.is_shared
-        or replace(later, sums=sums) != entry
+        or replace(later, sums=sums, unaudited=entry.unaudited) != entry
         or len(sums.batches) + len(later.sums.batches) > _MAX_SUMMED_BATCH_COUNT
         or not can_share_sums(status, sums.batches[-1], later.sums.batches[0])
         or any(map(status.has_batch, (sums.batches[-1].batch_index, *later.sums.indices)))
     ):
         return None
-    return replace(entry, sums=sums.merge(later.sums))
+    unaudited = entry.unaudited or later.unaudited
+    if entry.unaudited and later.unaudited:
+        if entry.unaudited.worker_id != later.unaudited.worker_id:
+            return None
+        fingerprints = {**entry.unaudited.fingerprints, **later.unaudited.fingerprints}
+        unaudited = replace(entry.unaudited, fingerprints=fingerprints)
+    return replace(entry, sums=sums.merge(later.sums), unaudited=unaudited)
 
 
 class Committer:

@@ -14,7 +14,7 @@ from qpunet.leases.orders import Programs
 from qpunet.leases.reports import ExecutorInfo
 from qpunet.ledger.entries import SuspectWorker
 from qpunet.ledger.model import Position
-from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.ledger.state import LedgerState
 from qpunet.ledger.statuses import require_status
 from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
@@ -153,7 +153,9 @@ class Gateway:
         tracked = self._tracked[key]
         if tracked.programs is None or is_fresh:
             tracked.programs = build_programs(self.host.state, key)
-            tracked.list_lengths = list_expected_lengths(self.host.state.plans[format_row_key(key)])
+            plan = self.host.state.get_plan(key)
+            assert plan is not None
+            tracked.list_lengths = list_expected_lengths(plan)
             tracked.discard_count = require_status(self.host.state, key).discard_count
         return tracked.programs
 
