@@ -6,6 +6,7 @@ have the size of the reference configuration's, which is compiled once.
 
 import argparse
 import asyncio
+import functools
 import random
 import signal
 import sqlite3
@@ -27,12 +28,13 @@ from benchmarks.cluster.ledger_workload import SWEEP_SIZE, Workload, build_workl
 from benchmarks.cluster.simulated_executor import Costs, Simulation
 from qpunet.deployment.hosts import create_local_hosts
 from qpunet.durable_files import copy_directory_durably
-from qpunet.ledger.entries import CancelSweep, CommitPlan, Entry
+from qpunet.ledger.entries import CancelSweep, CommitBatches, CommitPlan, CommitResults, Entry
 from qpunet.ledger.model import ConfigurationKey
 from qpunet.ledger.plan_details import extract_details
 from qpunet.ledger.records import Record
 from qpunet.ledger.replica import DATABASE_NAME, Replica
 from qpunet.ledger.state import format_row_key
+from qpunet.spec.batch_sums import BatchSums
 from tests.support.ledger_cluster import LedgerCluster
 
 
@@ -86,6 +88,42 @@ async def measure_failover(
                 cluster.start(leader)
                 await cluster.wait_until_ready()
             print_latencies(f"commit after {number.name}", seconds)
+
+
+async def measure_throughput(
+    directory: Path, workload: Workload, options: argparse.Namespace
+) -> None:
+    """Commit whole families as fast as possible, through all hosts, without decoder models."""
+
+    async def commit_family(host_index: int, keys: list[ConfigurationKey]) -> None:
+        plan = replace(workload.create_family_plan(), decoder_digest=None)
+        await asyncio.gather(*(cluster.append(host_index, CommitPlan(key, plan)) for key in keys))
+        for sums in leases:
+            results = [CommitBatches(x, plan.program_digest, sums, is_shared=False) for x in keys]
+            await cluster.append(host_index, CommitResults([*results]))
+
+    batches = [workload.create_batch(ConfigurationKey("", 0), i).sums for i in range(64)]
+    size = options.lease_size
+    leases = [functools.reduce(BatchSums.merge, batches[i : i + size]) for i in range(0, 64, size)]
+    async with LedgerCluster(directory, options.hosts) as cluster:
+        leader = psutil.Process(cluster.processes[await cluster.find_leader()].pid)
+        started_at, cpu_seconds = time.perf_counter(), sum(leader.cpu_times()[:2])
+        for name in map(str, range(options.repeats)):
+            sweep = workload.create_sweep(name, SWEEP_SIZE, 64 * workload.plan.batch_size)
+            await cluster.append(0, sweep)
+            keys = [ConfigurationKey(sweep.sweep_id, index) for index in range(SWEEP_SIZE)]
+            await asyncio.gather(
+                *(commit_family(i % options.hosts, keys[i::30]) for i in range(30))
+            )
+        seconds, count = time.perf_counter() - started_at, options.repeats * SWEEP_SIZE
+        cpu_seconds = sum(leader.cpu_times()[:2]) - cpu_seconds
+        shot_count = sum((await cluster.read(0)).committed_shots.values())
+        assert shot_count == 64 * count * workload.plan.batch_size
+        print(
+            f"{count / seconds:.0f} plans and {64 * count / seconds:.0f} batches a second; the "
+            f"leader takes {1000 * cpu_seconds / count:.1f} ms a configuration, and holds "
+            f"{leader.memory_info().rss >> 20} MiB"
+        )
 
 
 class SimulatedCluster(LedgerCluster):
@@ -201,6 +239,7 @@ async def measure_restart(directory: Path, workload: Workload, options: argparse
 MEASUREMENTS = {
     "costs": measure_costs,
     "latency": measure_latency,
+    "throughput": measure_throughput,
     "failover": measure_failover,
     "leader": measure_leader,
     "restart": measure_restart,
