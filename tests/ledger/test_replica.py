@@ -266,10 +266,10 @@ def fail_verifications(monkeypatch, count):
     """Make the next `count` verifications fail, as SQLite does after a read error."""
     verify_contents, failures = database_module._verify_contents, iter(range(count))
 
-    def verify_unless_failing(connection):
+    def verify_unless_failing(*connections):
         if next(failures, None) is not None:
             raise sqlite3.DatabaseError("database disk image is malformed")
-        return verify_contents(connection)
+        return verify_contents(*connections)
 
     monkeypatch.setattr(database_module, "_verify_contents", verify_unless_failing)
 

@@ -3,6 +3,7 @@
 import os
 import sqlite3
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from itertools import chain, pairwise
 from pathlib import Path
@@ -135,19 +136,27 @@ def _read_metadata(connection: sqlite3.Connection) -> Metadata:
     return msgspec.json.decode(stored, type=Metadata)
 
 
-def _verify_contents(connection: sqlite3.Connection) -> RowChecksums:
-    """Check every page, row and record, because SQLite has no checksums of its own."""
+def _check_integrity(connection: sqlite3.Connection) -> None:
     (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
     if verdict != "ok":
         raise CorruptReplicaError(verdict)
-    metadata, checksums, row_checksum = _read_metadata(connection), RowChecksums(), 0
+
+
+def _verify_contents(
+    connection: sqlite3.Connection, second_connection: sqlite3.Connection
+) -> RowChecksums:
+    """Check every page, row and record, because SQLite has no checksums of its own."""
     # The order makes the scan use the index, some of whose faults the integrity check misses.
     statement = "SELECT table_name, key, checksum, value FROM rows ORDER BY table_name, key"
-    for row in connection.execute(statement):
-        _verify_row(*row)
-        checksums.set_checksum(*row[:3])
-        row_checksum ^= row[2] if row[0] != _METADATA_TABLE else 0
-    if row_checksum != metadata.row_checksum:
+    with ThreadPoolExecutor(1) as executor:
+        integrity_check = executor.submit(_check_integrity, second_connection)
+        try:
+            checksums = RowChecksums(connection.execute(statement))
+        finally:
+            integrity_check.result()
+    metadata = _read_metadata(connection)
+    metadata_checksum = checksums.get_checksum(_METADATA_TABLE, "")
+    if checksums.initial_checksum ^ (metadata_checksum or 0) != metadata.row_checksum:
         raise CorruptReplicaError("the rows do not match the checkpoint's checksum")
     records = (_decode_record(*row) for row in connection.execute(_SELECT_RECORDS, (0,)))
     for previous, record in pairwise(records):
@@ -178,7 +187,7 @@ class Database:
             self._reader = cleanup.enter_context(closing(_connect_database(path)))
             self._prepare_schema()
             self._inodes = _get_inodes(path)
-            self._checksums = _verify_contents(self._reader)
+            self._checksums = _verify_contents(self._reader, self._writer)
             self.metadata = _read_metadata(self._reader)
             cleanup.pop_all()
 
@@ -352,5 +361,8 @@ class Database:
             self._require_linked()  # A new connection would not see the open write-ahead log.
             with closing(_connect_database(self.path)) as connection:
                 connection.execute("VACUUM INTO ?", (str(target),))
-            with closing(_connect_database(target)) as connection:
-                _verify_contents(connection)
+            with (
+                closing(_connect_database(target)) as connection,
+                closing(_connect_database(target)) as second_connection,
+            ):
+                _verify_contents(connection, second_connection)

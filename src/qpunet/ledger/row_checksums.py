@@ -4,11 +4,19 @@ SQLite's indices have no checksums, so a damaged one hides a row or returns an o
 error. A lookup's result, even an absent row, is therefore compared with this copy.
 """
 
+from array import array
 from collections import Counter
+from collections.abc import Iterable
+from itertools import groupby, pairwise
+from operator import itemgetter
+from typing import Any
 
+import numpy as np
 import xxhash
 
-_BUCKET_COUNT = 4096
+from qpunet.ledger.errors import CorruptReplicaError
+
+_BUCKET_COUNT = 1 << 16
 _FIELD_BYTES = 8
 
 
@@ -26,11 +34,32 @@ class RowChecksums:
 
     Attributes:
         row_counts: by table name.
+        initial_checksum: the XOR of the checksums of the rows that it was created with.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, rows: Iterable[tuple[str, str, int, Any]]) -> None:
+        """Verify `rows`, each with its table's name, key, checksum and value.
+
+        A start waits for this loop over millions of rows, so it calls no Python function.
+        """
         self.row_counts: Counter[str] = Counter()
-        self._buckets = [b""] * _BUCKET_COUNT
+        items, hash_bytes = array("Q"), xxhash.xxh3_64_intdigest
+        for table_name, table_rows in groupby(rows, itemgetter(0)):
+            offset = len(items)
+            for _, key, checksum, value in table_rows:
+                key_hash = hash_bytes(f"{table_name}/{key}".encode())
+                if type(value) is not bytes or checksum != hash_bytes(value, key_hash) >> 1:
+                    raise CorruptReplicaError(
+                        f"row {key!r} of {table_name} does not match its checksum"
+                    )
+                items.extend((key_hash, checksum))
+            self.row_counts[table_name] += (len(items) - offset) // 2
+        pairs = np.frombuffer(items, np.uint64).reshape(-1, 2)
+        self.initial_checksum = int(np.bitwise_xor.reduce(pairs[:, 1]))
+        indices = (pairs[:, 0] % _BUCKET_COUNT).astype(np.uint16)
+        data = pairs[np.argsort(indices, kind="stable")].astype(">u8").tobytes()
+        offsets = np.cumsum(np.bincount(indices, minlength=_BUCKET_COUNT)) * 2 * _FIELD_BYTES
+        self._buckets = [data[start:stop] for start, stop in pairwise([0, *offsets.tolist()])]
         """Each is a sequence of a key's hash and its row's checksum."""
 
     def _locate_row(self, table_name: str, key: str) -> tuple[int, bytes]:

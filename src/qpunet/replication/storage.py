@@ -38,7 +38,7 @@ class StorageSettings:
 
     min_free_bytes: int = 256 << 20
     blob_retention_s: float = 30.0
-    log_retention_s: float = 120.0
+    log_retention_s: float = 900.0
 
 
 class DiskMonitor:
