@@ -64,6 +64,25 @@ need a tick of 10 us, and a pair can take 460 ms. That no longer fits 16 bits, s
 | Regions of 13 or 7 QPUs for the cache | 182, 177 |
 | Prefetching the registers of upcoming joins | no change |
 
+A second attempt started from a profile of the default plan, at 190 us. Serving requests is 45% of it and their draws 8%. Joins are 31%, mostly in loads from a register file of 700 KB.
+The request's loop has a chain of about 65 dependent cycles for 16 lanes, and runs at about 70. On the busy machine, alternating every 0.25 s, none of these changed the time by more than the noise of 5%:
+
+- Constant pool sizes, so that every loop unrolls, with the request in a function of its own, and in vectors of 16 or 32 lanes.
+- A tight loop for joins of three inputs. It also raised the candidates for waiting errors from 694 to 766.
+- Prefetching registers, and prefetching sites without keeping them in the second-level cache.
+
+So twice the time of release 0.4 is the measured limit of exact 32-bit times. Ten configurations share a timeline in the reference sweep, which makes it 27 to 29 us for each.
+
+The profile did find two faults away from the default values. Both fixes leave the bits equal. Microseconds a shot, best of five:
+
+| Case | Before | Masks of 64 lanes in two halves, which LLVM had moved lane by lane | Short vectors for every pool size |
+|---|---|---|---|
+| Distance 11, 2 communication qubits | 6.2 | 5.3 | 3.5 |
+| Distance 11, 8 communication qubits with prefetching | 8.5 | 7.6 | 5.1 |
+| Distance 11, one attempt at a time | 9.5 | 8.4 | 8.3 |
+| Distance 15 on a grid | 36.7 | 30.8 | 30.7 |
+| Distance 15, purified | 132 | 111 | 107 |
+
 Not built: requests that start on a grid of 100 us could keep their pools in 16 bits, for an estimated 125 us. Rounding every join to 100 us would lengthen a local round by 2%.
 Evaluating only the waits of candidate errors would make the shared part cheaper and each configuration's own part dearer.
 

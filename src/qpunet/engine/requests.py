@@ -15,7 +15,7 @@ from qpunet.engine.heralding import (
     to_ticks,
 )
 from qpunet.engine.link_totals import ATTEMPT_SUM, add_to_row, get_link_row
-from qpunet.engine.pools import get_max_time, record_claims, record_end, wait_for_own_slots
+from qpunet.engine.pools import Claims, get_max_time, record_claims, record_end, wait_for_own_slots
 from qpunet.engine.repeaters import Route, create_route
 from qpunet.engine.stored_pairs import START, PairScratch
 from qpunet.engine.streams import derive_key, fill_exponentials
@@ -104,8 +104,13 @@ def _draw_attempts(workspace: Workspace, hop: Row, index: int) -> Vector:
 
 
 @inline_kernel
+def _is_usual(claim: Row) -> bool:
+    return bool(claim.size == columns.USUAL_SIZE and claim.depth == columns.USUAL_DEPTH)
+
+
+@inline_kernel
 def _unroll_claim(claim: Row) -> _Claim:
-    sizes = columns.PLAIN_SIZE, columns.PLAIN_DEPTH
+    sizes = columns.USUAL_SIZE, columns.USUAL_DEPTH
     return _Claim(claim.hold_time, claim.address, *sizes, claim.rank, claim.borrow_rank)
 
 
@@ -125,17 +130,17 @@ def _store_direct_pair(
 
 
 @inline_kernel
-def serve_plain_request(
-    timeline: Timeline, workspace: Workspace, step: tuple[bool, Array], stream: tuple[Any, int]
+def _herald_plain_pair(
+    timeline: Timeline, workspace: Workspace, claims: Claims, index: int
 ) -> None:
-    """Like `serve_request`, for `step` = (whether it is early, claims).
+    """Work on `SHORT_LANES` at a time, whose values fit the processor's registers.
 
-    It works on `SHORT_LANES` at a time, whose values fit the processor's registers.
+    A request that prefetches leaves its start in the register `HERALD`, and records no claims.
     """
-    (is_early, rows), (_, index), registers = step, stream, workspace.registers
+    registers = workspace.registers
     request, times = timeline.requests[np.uint64(index)], workspace.pairs.times
     hop, notice = timeline.hops[np.uint64(request.hop_start)], timeline.parameters[0].notice
-    claims = (_unroll_claim(rows[0]), _unroll_claim(rows[1]))
+    is_early = request.trigger_address != READY
     draws = get_rows(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
     store(draws, 0, _draw_attempts(workspace, hop, index))
     for lane in range(0, LANE_COUNT, SHORT_LANES):
@@ -156,10 +161,24 @@ def serve_plain_request(
             store(lanes, HERALD, start)
         else:
             record_claims(lanes, claims, start, herald)
-    if is_early:
+
+
+@inline_kernel
+def serve_plain_request(
+    timeline: Timeline, workspace: Workspace, claims: Array, stream: tuple[Any, int]
+) -> None:
+    """Like `serve_request`, for a direct request that claims only communication qubits."""
+    registers, request = workspace.registers, timeline.requests[np.uint64(stream[1])]
+    if len(claims) == 2 and _is_usual(claims[0]) and _is_usual(claims[1]):
+        unrolled = (_unroll_claim(claims[0]), _unroll_claim(claims[1]))
+        _herald_plain_pair(timeline, workspace, unrolled, stream[1])
+    else:
+        _herald_plain_pair(timeline, workspace, claims, stream[1])
+    if request.trigger_address != READY:
         start, ready = load(registers, HERALD), load(registers, READY)
+        hop, times = timeline.hops[np.uint64(request.hop_start)], workspace.pairs.times
         times_now = (ready, load(times, HERALD))
-        herald = _store_direct_pair(workspace, get_rows(rows, 0, 0), hop, stream, times_now)
+        herald = _store_direct_pair(workspace, get_rows(claims, 0, 0), hop, stream, times_now)
         store(registers, request.herald_address, herald)
         record_claims(registers, claims, start, max(herald, ready))
 

@@ -131,9 +131,8 @@ def _run_steps(
                 if request_index & DRAW_BLOCK - 1 == 0:
                     prepare_draws(timeline, workspace, stream)
                 store(registers, columns.READY, time)
-                if step.kind <= columns.EARLY_PLAIN_REQUEST:
-                    is_early = step.kind == columns.EARLY_PLAIN_REQUEST
-                    serve_plain_request(timeline, workspace, (is_early, claims), stream)
+                if step.kind == columns.PLAIN_REQUEST:
+                    serve_plain_request(timeline, workspace, claims, stream)
                 else:
                     is_direct = step.kind == columns.DIRECT_REQUEST
                     serve_request(

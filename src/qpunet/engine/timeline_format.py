@@ -28,15 +28,13 @@ MAX_INT32_TICKS = 1 << 30
 READY, HERALD, FIRST_POOL_ADDRESS = range(0, 3 * LANE_COUNT, LANE_COUNT)
 """Scratch registers: when the current request's qubits are ready, and its pair is heralded."""
 
-BINARY_JOIN, JOIN, RELEASE, PLAIN_REQUEST, EARLY_PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = (
-    range(7)
-)
+BINARY_JOIN, JOIN, RELEASE, PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = range(6)
 """Kinds of steps. A binary join has two inputs, and measures both. A repeated request swaps
 or purifies. A release's first input is the start of a cat copy's or temporarily moved qubit's stay,
-and it takes the next `CLAIM` row as its pool. A plain request is a direct one whose loops are
-unrolled: it has only two claims of `PLAIN_SIZE` and `PLAIN_DEPTH`. Only an early one prefetches."""
-PLAIN_SIZE, PLAIN_DEPTH = 4, 2
-"""The default `comm_qubits` and `borrow_depth`."""
+and it takes the next `CLAIM` row as its pool. A plain request is a direct one that claims
+only communication qubits."""
+USUAL_SIZE, USUAL_DEPTH = 4, 2
+"""The default `comm_qubits` and `borrow_depth`, for which the kernel is specialized."""
 
 STEP = np.dtype([("kind", "i4"), ("address", "i4"), ("input_stop", "i4")])
 """Each `*_stop` ends a range that starts at the previous row's stop."""

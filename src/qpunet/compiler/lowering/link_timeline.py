@@ -19,13 +19,7 @@ from qpunet.compiler.waiting_sites import classify_decay
 from qpunet.engine import timeline_format as formats
 from qpunet.engine.fault_format import IDLE_SITE, PAIR_CLASS, SEGMENT, LinkFaults
 from qpunet.engine.link_statistics import Constants
-from qpunet.engine.timeline_format import (
-    LANE_COUNT,
-    MAX_INT32_TICKS,
-    PLAIN_DEPTH,
-    PLAIN_SIZE,
-    Timeline,
-)
+from qpunet.engine.timeline_format import LANE_COUNT, MAX_INT32_TICKS, Timeline
 from qpunet.errors import RefusalError
 from qpunet.kernels.jit import kernel
 from qpunet.spec.batches import INFIDELITY_SCALE
@@ -253,19 +247,18 @@ def _add_pair_errors(timeline: Timeline, faults: LinkFaults, problem: TimingProb
             parameters[name] = faults.decay_classes[PAIR_CLASS][name]
 
 
-def _classify_steps(problem: TimingProblem, requests: Array, claims: Array, owners: Array) -> Array:
-    """Return the kind of each step. `owners` has the request of each row of `claims`."""
+def _classify_steps(problem: TimingProblem, requests: Array) -> Array:
+    """Return the kind of each step."""
     clocks = problem.schedule.clocks[1:]
     kinds = np.where(
         np.diff(clocks["input_stop"], prepend=0) == 2, formats.BINARY_JOIN, formats.JOIN
     )
     kinds[clocks["released_pair"] >= 0] = formats.RELEASE
-    is_usual = (claims["size"] == PLAIN_SIZE) & (claims["depth"] == PLAIN_DEPTH)
-    is_plain = (np.bincount(owners, is_usual, len(requests)) == 2) & problem.routes.is_direct
-    is_plain &= (requests["claim_stops"] == 2).all(axis=1)
+    stops = requests["claim_stops"]
+    is_plain = (stops[:, formats.COMM_POOL] == stops[:, -1]) & problem.routes.is_direct
     kinds[clocks["pair"] >= 0] = np.select(
-        [is_plain & problem.is_prefetched, is_plain, problem.routes.is_direct],
-        [formats.EARLY_PLAIN_REQUEST, formats.PLAIN_REQUEST, formats.DIRECT_REQUEST],
+        [is_plain, problem.routes.is_direct],
+        [formats.PLAIN_REQUEST, formats.DIRECT_REQUEST],
         formats.REPEATED_REQUEST,
     )
     return kinds
@@ -325,7 +318,7 @@ def lower_timeline(
     requests["trigger_offset"][is_prefetched] = triggers["offset"]
 
     steps = np.zeros(len(clocks), formats.STEP)
-    steps["kind"] = _classify_steps(problem, requests, claims, owners)
+    steps["kind"] = _classify_steps(problem, requests)
     steps["address"] = zero_address + np.arange(1, len(steps) + 1) * LANE_COUNT
     steps["input_stop"] = clocks["input_stop"]
     register_file_size = zero_address + (len(schedule.clocks) + len(triggers)) * LANE_COUNT
