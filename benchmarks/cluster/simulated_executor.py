@@ -30,7 +30,7 @@ from qpunet.spec.plans import ConfigurationKey, Plan
 _TARGET_BATCH_COUNT = 4
 _RESULT_COUNT = 256
 _SEARCH_SCALING_EXPONENT = 0.6
-_CACHED_PROGRAM_COUNT, _RETENTION_S = 16, 30.0
+_CACHED_PROGRAM_COUNT, _RETENTION_S = 16, 600.0
 """Programs that are not open last for this long, and then as long as they are among the latest."""
 
 

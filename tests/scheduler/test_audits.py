@@ -7,7 +7,7 @@ from msgspec import UNSET
 
 from qpunet.ledger.entries import CancelSweep, RequestEstimates
 from qpunet.scheduler.estimate_publisher import build_publication
-from qpunet.scheduler.protocol import Fingerprint, SearchStarted
+from qpunet.scheduler.protocol import Fingerprint, PlanStarted
 from qpunet.scheduler.windows import MAX_WINDOW_SIZE
 from tests.support.audited_cluster import RATE, AuditedCluster
 from tests.support.ledger_entries import create_plan
@@ -182,7 +182,57 @@ def test_one_lease_audits_a_family(ledger):
     key = cluster.submit_sweep(shots=20_000, configuration_count=6)
     cluster.run_until_idle()
     assert cluster.list_counts(key) == [("completed", 20_000, 0)] * 6
-    assert max(len(lease.keys) for _, lease in cluster.audits) == 6
+    leases = [lease for _, lease in cluster.audits if lease.indices]
+    assert max(len(lease.keys) for lease in leases) >= 4  # Others show progress, or are sampled.
+    assert sum(len(lease.keys) * len(lease.indices) for lease in leases) < 6 * 200 / 30
+
+
+def test_one_worker_audits_a_configurations_plan_and_batches(ledger):
+    """Any other one would have to compile it. The new leader must choose the same."""
+    cluster = AuditedCluster(ledger, [f"w{index}" for index in range(20)])
+    cluster.submit_sweep(shots=100, configuration_count=100)
+    cluster.run_until_idle()
+    cluster.audits.clear()
+    key = cluster.submit_sweep(shots=100, configuration_count=100)
+    cluster.run_until_idle(stop=lambda: len(cluster.audits) > 100)
+    cluster.elect_leader()
+    cluster.run_until_idle()
+    assert cluster.list_counts(key) == [("completed", 100, 0)] * 100
+    assert len({(name, key) for name, lease in cluster.audits for key in lease.keys}) < 115
+
+
+def test_one_audit_on_a_host_verifies_workers_that_have_agreed_before(ledger):
+    names = [f"w{index}" for index in range(20)]
+    cluster = AuditedCluster(ledger, names, host_count=1)
+    key = cluster.submit_sweep(shots=100, configuration_count=100)
+    cluster.run_until_idle(names)
+    keys = [status.key for status in cluster.state.list_statuses(key.sweep_id)]
+    assert len(cluster.audits) >= 20 and not any(map(cluster.state.get_plan, keys))
+    cluster.finish_lease("host-0")
+    cluster.run_until_idle(names)
+    assert all(map(cluster.state.get_plan, keys))
+
+
+def test_workers_stay_verified_under_a_new_leader(ledger):
+    cluster = AuditedCluster(ledger, "abcd")
+    key = cluster.submit_sweep(shots=100, configuration_count=100)
+    cluster.run_until_idle(stop=lambda: len(cluster.audits) > 60)
+    cluster.elect_leader()
+    cluster.run_until_idle("abcd")
+    waiting_count = sum(len(cluster.list_leases(host)) for host in cluster.hosts)
+    assert cluster.list_counts(key).count(("completed", 100, 0)) == 100 - waiting_count >= 98
+
+
+def test_a_slow_sweep_commits_long_before_its_window_is_full(ledger):
+    cluster = AuditedCluster(ledger, ["a"])
+    key, shot_counts = commit_plan(cluster, shots=10**6), []
+    for _ in range(20):
+        cluster.now += 2
+        cluster.finish_lease("a")
+        cluster.run_until_idle(cluster.hosts)
+        assert cluster.scheduler.get_status(cluster.now).held_shots.get(key, 0) < 100 * 32
+        shot_counts.append(cluster.get_counts(key)[1])
+    assert len(set(shot_counts)) >= 5
 
 
 def test_one_users_long_audits_keep_no_other_user_waiting(ledger):
@@ -224,7 +274,7 @@ def test_a_search_is_repeated_at_once_and_shared_only_if_both_agree(ledger, is_e
     cluster.submit_sweep(shots=100, configuration_count=4)
     planner, auditor = sorted("ab", key=lambda name: not cluster.list_leases(name))
     [lease] = cluster.list_leases(planner)
-    cluster._send(cluster.machines[planner], SearchStarted(lease.lease_id))
+    cluster._send(cluster.machines[planner], PlanStarted(lease.lease_id))
     cluster.schedule()
     assert [x.is_audit for x in cluster.list_leases(auditor)] == [True]
     cluster.report_search(planner, b"result")
@@ -383,8 +433,8 @@ def test_an_exclusion_makes_hosts_audit_the_verified_workers_again(ledger):
     cluster.run_until_idle(stop=lambda: set("abc") <= set(cluster.list_auditors()))
     cluster.machines["c"].fault = 1
     cluster.run_until_idle(stop=lambda: cluster.exclusions)
-    auditors = cluster.scheduler.audits.auditors
-    verified_ids = [x for x in "ab" if x in auditors._verified["sample", None]]
+    trust = cluster.scheduler.audits.trust
+    verified_ids = [x for x in "ab" if trust.is_verified(x, ("sample", None))]
     assert list(cluster.exclusions) == ["c"] and len(verified_ids) < 2
 
 

@@ -34,6 +34,7 @@ from qpunet.scheduler.protocol import (
     SessionClosed,
     SessionOpened,
     ShotCost,
+    Verified,
 )
 from qpunet.scheduler.repetitions import Repetitions
 from qpunet.scheduler.scheduler import Scheduler
@@ -61,6 +62,7 @@ class Machine:
     audits_all: bool = False
     leases: list = field(default_factory=list)
     prepared: dict = field(default_factory=dict)
+    capabilities: set = field(default_factory=set)
     fault: int = 0
     is_affected: object = lambda index: True
     plan: Fingerprint = Fingerprint("plan", "prediction")  # noqa: RUF009
@@ -250,6 +252,7 @@ class AuditedCluster:
         name, is_worker = machine.name, machine.is_worker
         info = ExecutorInfo(name, name, 1, 1, 1 << 30, machine.decoders, is_computing=is_worker)
         events = *machine.prepared.values(), Availability(True, True), *machine.leases
+        events = Verified(frozenset(machine.capabilities)), *events
         self._send(machine, SessionOpened(info, is_worker), *events)
         for lease in machine.leases:
             if lease not in self.list_leases(name):
@@ -316,6 +319,11 @@ class AuditedCluster:
         for session_id, lease_id in grant.revocations:
             if machine := sessions.get(session_id):
                 machine.leases[:] = [x for x in machine.leases if x.lease_id != lease_id]
+        for machine in sessions.values() if grant.withdraws_trust else ():
+            machine.capabilities.clear()
+        for session_id, capability in grant.verifications:
+            if machine := sessions.get(session_id):
+                machine.capabilities.add(capability)
         for worker_id in grant.suspect_ids:
             self.ledger.apply(SuspectWorker(worker_id))
         releases = {release.hold_id: release for release in grant.releases}

@@ -1,17 +1,27 @@
 """Chooses the machine that repeats a window's results."""
 
 import math
-from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
-from itertools import islice
+from itertools import chain, islice
+
+import xxhash
+from sortedcontainers import SortedSet
 
 from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
+from qpunet.scheduler.trust import Trust
 from qpunet.scheduler.windows import Window
 from qpunet.scheduler.work import Work
 
-_SAMPLE_SIZE, _VERIFIED_SAMPLE_SIZE = 4, 16
+_NEIGHBOR_COUNT, _MAX_RING_DISTANCE = 8, 64
+_HOLDER_COUNT = 4
+_MAX_SIZE_RATIO = 4
+"""A worker prefers auditors with at least its own cores divided by this."""
+
+_PREFERENCE_TIMEOUT_S = 15.0
+"""How long a window waits for its preferred worker. Any other would have to compile."""
+
 _SLOTS_PER_AUDIT = 4
-"""A full machine still takes one audit for this many compile slots, since results wait for it."""
+"""A full host still takes one audit for this many compile slots, since results wait for it."""
 
 _MAX_EXTRA_AUDIT_COUNT = 8
 """For users without a running audit on the machine, and for short audits beside long ones."""
@@ -58,45 +68,52 @@ def can_audit(executor: Executor, work: Work, now: float) -> bool:
     )
 
 
-def _has_capacity(machine: Machine, work: Work) -> bool:
+def _has_capacity(machine: Machine, work: Work, allows_extra: bool) -> bool:
     leases = [
         lease
         for lease in machine.list_leases()
         if lease.assignment.is_audit and lease.running_count and not lease.has_timed_out
     ]
-    slot_count = sum(executor.info.compile_slot_count for executor in machine.executors)
-    max_count = slot_count / _SLOTS_PER_AUDIT if machine.is_full else slot_count
+    max_count: float = sum(executor.info.compile_slot_count for executor in machine.executors)
+    if machine.is_full and not machine.is_worker:
+        max_count /= _SLOTS_PER_AUDIT
     own_leases = (lease for lease in leases if lease.sweep.user is work.sweep.user)
-    if all(lease.is_long and not work.is_long for lease in own_leases):
+    if allows_extra and all(lease.is_long and not work.is_long for lease in own_leases):
         max_count += _MAX_EXTRA_AUDIT_COUNT
     return len(leases) < max_count
 
 
-class Auditors:
-    """A worker is *verified* for a `Window.capability` once a host or a verified worker has agreed.
+def _is_first_sample(window: Window) -> bool:
+    """Return whether `window` has batches or runs of a new sweep, of which no host had any."""
+    audits = window.work.sweep.audits
+    return not (
+        window.plan_lease or audits.is_resumed or window.capability in audits.host_capabilities
+    )
 
-    Of a worker and its auditor one must be a host or verified, since others may share a fault.
+
+def _get_ring_item(worker_id: str) -> tuple[int, str]:
+    return xxhash.xxh3_64_intdigest(worker_id.encode()), worker_id
+
+
+class Auditors:
+    """Workers form a ring, in the order of their IDs' hashes, and audit their near predecessors.
+
+    Within a sweep, a worker's plans and batches thus all go to one auditor, which compiles each
+    configuration once. The load is even, and a new leader makes the same choice.
 
     Attributes:
         exclusions: by worker ID, why that worker may not compute any more.
     """
 
-    def __init__(self, machines: MachineTable) -> None:
+    def __init__(self, machines: MachineTable, trust: Trust) -> None:
         self.exclusions: dict[str, str] = {}
         self._machines = machines
-        self._verified = defaultdict[tuple[str, str | None], OrderedDict[str, None]](OrderedDict)
+        self._trust = trust
+        self._ring: SortedSet[tuple[int, str]] = SortedSet()
 
-    def is_verified(self, worker_id: str, window: Window) -> bool:
-        """Return whether the worker is verified for results like those of `window`."""
-        return worker_id in self._verified[window.capability]
-
-    def verify_workers(self, worker_ids: Iterable[str], window: Window) -> None:
-        """Record that a host or a verified worker has agreed with `worker_ids` on `window`."""
-        self._verified[window.capability].update(dict.fromkeys(worker_ids))
-
-    def withdraw_verifications(self) -> None:
-        """Start every chain of trust at a host again, because a worker was wrong."""
-        self._verified.clear()
+    def add_worker(self, worker_id: str) -> None:
+        """Let a worker audit its predecessors, for as long as it is connected."""
+        self._ring.add(_get_ring_item(worker_id))
 
     def record_timeout(self, lease: ActiveLease, now: float) -> None:
         """Keep a sweep's audits off a blocked auditor. It may be only slow, so it gets more time.
@@ -106,42 +123,59 @@ class Auditors:
         lease.has_timed_out = True
         deadline = lease.started_at + _BLOCKED_FACTOR * (now - lease.started_at)
         auditor = lease.executor.identity, lease.works[0].traits.decoder
-        lease.sweep.blocked_auditors.setdefault(auditor, deadline)
+        lease.sweep.audits.blocked_auditors.setdefault(auditor, deadline)
 
     def choose_auditor(
         self, window: Window, candidates: list[Executor], now: float
     ) -> Executor | None:
         """Return the first of `candidates` that has room for the audit now."""
         work = window.work
+        needs_host = bool(window.votes) or _is_first_sample(window)
+        needs_host = needs_host or not any(x.machine.is_worker for x in candidates)
         for executor in candidates:
-            if can_audit(executor, work, now) and _has_capacity(executor.machine, work):
-                if not executor.machine.is_worker:
+            machine = executor.machine
+            allows_extra = machine.is_worker or needs_host
+            if can_audit(executor, work, now) and _has_capacity(machine, work, allows_extra):
+                if not machine.is_worker:
                     executor.next_audit_time = now + _HOST_AUDIT_INTERVAL_S
-                    work.sweep.host_capabilities.add(window.capability)
+                    work.sweep.audits.host_capabilities.add(window.capability)
                 return executor
         return None
 
-    def list_candidates(self, window: Window, now: float) -> list[Executor] | None:
-        """Return the most independent kind of auditor, or None if no connected machine can audit.
+    def list_hosts(self, window: Window, now: float) -> list[Executor]:
+        """Return the hosts that can give `window` a further vote, now or later."""
+        table = self._machines
+        return self._filter_usable(window, (*table.hosts, *table.standby_hosts), now)
 
-        The order is: trusted workers of another hostname and computing hosts, other hosts,
-        unverified workers of another hostname, workers of the same one, and the worker itself.
-        A host decides a disagreement. If it has room, it also takes a sweep's first batch or run.
+    def list_candidates(self, window: Window, now: float) -> list[Executor] | None:
+        """Return the auditors in the order of preference, or None if no connected one can audit.
+
+        A host decides a disagreement. If it has room, it also takes a sweep's first batch or run,
+        and whatever no verified worker is near. Otherwise workers of another hostname come first.
         """
-        table, work = self._machines, window.work
-        hosts = self._filter_usable(window, (*table.hosts, *table.standby_hosts), now)
-        if hosts and window.votes:
+        hosts, capability = self.list_hosts(window, now), window.capability
+        if hosts and window.votes and not window.is_unanimous:
             return hosts
-        workers = self._filter_usable(window, self._sample_workers(window), now)
-        separate = [x for x in workers if not is_same_machine(x.identity, window.worker_id)]
-        is_verified = self.is_verified(window.worker_id, window)
-        if trusted := [x for x in separate if is_verified or self.is_verified(x.identity, window)]:
-            is_first = not (window.plan_lease or window.capability in work.sweep.host_capabilities)
-            due_hosts = [x for x in hosts if is_first or now >= x.next_audit_time]
-            return due_hosts + trusted + [x for x in hosts if x.accepts_runs]
-        if hosts or separate:
-            return [x for x in hosts if x.accepts_runs] or hosts or separate
-        return self._list_last_candidates(window, now)
+        workers = self._list_near_workers(window, now)
+        is_verified = self._trust.is_verified(window.worker_id, capability)
+        trusted = [
+            x for x in workers if is_verified or self._trust.is_verified(x.identity, capability)
+        ]
+        computing_hosts = [x for x in hosts if x.accepts_runs]
+        if not trusted:
+            first_hosts = computing_hosts or hosts
+            if hosts and (window.votes or window.host is None):
+                return first_hosts
+        elif window.votes or window.host is None:
+            return trusted + computing_hosts
+        else:
+            is_first = _is_first_sample(window)
+            first_hosts = [x for x in hosts if is_first or now >= x.next_audit_time]
+        if window.is_urgent:
+            workers = trusted + workers
+        elif now < window.started_at + _PREFERENCE_TIMEOUT_S:
+            del workers[1:]
+        return first_hosts + workers + computing_hosts or self._list_last_candidates(window, now)
 
     def _list_last_candidates(self, window: Window, now: float) -> list[Executor] | None:
         """This visits every machine, since a sample may miss the only independent one."""
@@ -150,7 +184,7 @@ class Auditors:
         separate = [x for x in workers if not is_same_machine(x.identity, window.worker_id)]
         if separate or window.host is None:  # A suspect worker's own machine clears nothing.
             return separate or None
-        blocked = work.sweep.blocked_auditors
+        blocked = work.sweep.audits.blocked_auditors
         deadlines = [blocked[x] for x in blocked if x[1] == work.traits.decoder]
         machines = *table.hosts, *table.standby_hosts, *table.by_worker_id.values()
         unreliable = self._filter_usable(window, machines, now, allows_unreliable=True)
@@ -178,7 +212,10 @@ class Auditors:
             used_ids.add(window.worker_id)
 
         def is_reliable(executor: Executor) -> bool:
-            is_blocked = (executor.identity, work.traits.decoder) in work.sweep.blocked_auditors
+            is_blocked = (
+                executor.identity,
+                work.traits.decoder,
+            ) in work.sweep.audits.blocked_auditors
             is_failing = restriction and restriction.has_lasting_failures(executor.machine, now)
             is_ready = executor.accepts_runs or not executor.machine.is_worker
             return is_ready and not (is_blocked or is_failing)
@@ -192,16 +229,32 @@ class Auditors:
             and can_audit(executor, work, math.inf)
             and (allows_unreliable or is_reliable(executor))
         ]
-        return sorted(executors, key=lambda x: (work not in x.prepared, x.machine.load))
+        return sorted(
+            executors,
+            key=lambda x: (work not in x.prepared, not x.machine.is_worker and x.machine.load),
+        )
 
-    def _sample_workers(self, window: Window) -> list[Machine]:
-        table, verified_ids = self._machines, self._verified[window.capability]
-        machines = [*islice(window.work.machines, _SAMPLE_SIZE)]
-        machines += table.sample_machines(_SAMPLE_SIZE)
-        for worker_id in list(islice(verified_ids, _VERIFIED_SAMPLE_SIZE)):
-            if machine := table.by_worker_id.get(worker_id):
-                machines.append(machine)
-                verified_ids.move_to_end(worker_id)
-            else:
-                del verified_ids[worker_id]
-        return [machine for machine in machines if machine.is_worker]
+    def _list_near_workers(self, window: Window, now: float) -> list[Executor]:
+        """Return workers of other hostnames: holders of the programs, then ring neighbors."""
+        by_id, item = self._machines.by_worker_id, _get_ring_item(window.worker_id)
+        ring = chain(self._ring.irange(item), self._ring.irange(None, item, (True, False)))
+        neighbors = list[Machine]()
+        for item in list(islice(ring, _MAX_RING_DISTANCE)):
+            if (machine := by_id.get(item[1])) is None:
+                self._ring.remove(item)
+            elif not is_same_machine(item[1], window.worker_id):
+                neighbors.append(machine)
+                if len(neighbors) == _NEIGHBOR_COUNT:
+                    break
+        offset = xxhash.xxh3_64_intdigest(window.work.key.sweep_id.encode()) % (len(neighbors) or 1)
+        neighbors = neighbors[offset:] + neighbors[:offset]
+        if own_machine := by_id.get(window.worker_id):
+            neighbors.sort(key=lambda x: _MAX_SIZE_RATIO * x.core_count < own_machine.core_count)
+        holders = [
+            machine
+            for machine in islice(window.work.machines, _HOLDER_COUNT)
+            if machine.worker_id
+            and not is_same_machine(machine.worker_id, window.worker_id)
+            and not window.plan_lease
+        ]
+        return self._filter_usable(window, dict.fromkeys(holders + neighbors), now)

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import islice
 
 import xxhash
@@ -14,13 +14,24 @@ from qpunet.scheduler.failures import Restriction
 from qpunet.scheduler.fingerprints import REFUSAL
 from qpunet.scheduler.grants import Granter
 from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
-from qpunet.scheduler.protocol import AuditFinished, Fingerprint, HoldId, Release, ResultsHeld
+from qpunet.scheduler.protocol import (
+    AuditFinished,
+    Capability,
+    Fingerprint,
+    HoldId,
+    Release,
+    ResultsHeld,
+)
+from qpunet.scheduler.trust import Trust
 from qpunet.scheduler.windows import Vote, Window, WindowTable
 from qpunet.scheduler.work import Work
 from qpunet.spec.plans import ConfigurationKey
 
-_MAX_OFFER_COUNT = 32
+_MAX_OFFER_COUNT = 128
 """Bounds the time of one round of offers."""
+
+_REVIEW_COUNT, _REVIEW_INTERVAL_S = 32, 0.05
+"""This many unchanged windows are visited in turn at this interval, for timeouts and retries."""
 
 _MAX_MEMBER_COUNT = 16
 _MAX_VOTE_COUNT = 3
@@ -64,7 +75,8 @@ def _describe_results(window: Window) -> str:
 class AuditTable:
     """A result is confirmed once two agree on it, of whom one is a host if any host has voted.
 
-    Two workers of one machine may share a fault, so they outvote no other machine.
+    Two workers of one machine may share a fault, so they outvote no other machine. While a host
+    can audit, one of the two must be a host or verified.
     """
 
     def __init__(
@@ -75,11 +87,28 @@ class AuditTable:
         reject_result: RejectResult,
     ) -> None:
         self.windows = windows
-        self.auditors = Auditors(machines)
+        self.trust = Trust()
+        self.auditors = Auditors(machines, self.trust)
         self._machines = machines
         self._granter = granter
         self._reject_result = reject_result
         self._wait_reasons: dict[Window, str] = {}
+        self._waiting: dict[Executor, dict[Window, None]] = {}
+        """The windows that wait for the end of an audit on each executor."""
+        self._next_review_time = -math.inf
+        self._now = 0.0
+
+    def add_executor(self, executor: Executor) -> None:
+        """Record a new session."""
+        if reason := self.auditors.exclusions.get(executor.identity):
+            self._granter.grants[executor.host].exclusions[executor.identity] = reason
+        elif executor.machine.is_worker:
+            self.auditors.add_worker(executor.identity)
+
+    def restore_trust(self, worker_id: str, capabilities: Iterable[Capability]) -> None:
+        """Adopt a former leader's verifications, unless a worker has been wrong since."""
+        for capability in () if self.trust.was_withdrawn else capabilities:
+            self._verify_workers({worker_id}, capability)
 
     def describe_waits(self) -> dict[ConfigurationKey, str]:
         """Return the reason of each work with an audit that no connected machine can run."""
@@ -132,15 +161,24 @@ class AuditTable:
                 self._discard_window(window)
             else:
                 del window.audit_leases[lease]
+                self.windows.changed[window] = None
         lease.windows.clear()
+        if lease.assignment.is_audit:
+            self._wake_windows(lease.executor)
 
     def lease_audits(self, now: float) -> None:
-        """Lease the audits of the next closed windows in turn."""
+        """Lease the audits of the changed windows, and of a few others in turn."""
+        self._now = now
         self.windows.close_due_windows(now)
-        closed = self.windows.closed
-        for window in list(islice(closed, _MAX_OFFER_COUNT)):
-            if window in closed:
+        closed, changed = self.windows.closed, self.windows.changed
+        if now >= self._next_review_time or len(closed) <= _REVIEW_COUNT:
+            self._next_review_time = now + _REVIEW_INTERVAL_S
+            for window in list(islice(closed, _REVIEW_COUNT)):
                 closed.move_to_end(window)
+                changed[window] = None
+        for _ in range(_MAX_OFFER_COUNT):
+            if changed:
+                del changed[window := next(iter(changed))]
                 self._lease_audit(window, now)
 
     def confirm_search(self, lease: ActiveLease, content: bytes) -> bool:
@@ -176,6 +214,8 @@ class AuditTable:
             if not lease.has_timed_out and has_timed_out(lease, window, now):
                 self.auditors.record_timeout(lease, now)
         self._wait_reasons.pop(window, None)
+        if window.is_unanimous and (self._count_votes(window) or self._has_anchor_audit(window)):
+            return
         if any(not lease.has_timed_out for lease in window.audit_leases):
             return
         if window.votes and not window.fingerprints:  # The worker is still planning.
@@ -188,21 +228,42 @@ class AuditTable:
         elif candidates is None and not window.audit_leases:
             self._settle_without_auditor(window)
         elif not candidates:
-            is_blocked = bool(window.work.sweep.blocked_auditors)
+            is_blocked = bool(window.work.sweep.audits.blocked_auditors)
             self._wait_reasons[window] = _BLOCKED_REASON if is_blocked else _WAIT_REASON
         elif executor := self.auditors.choose_auditor(window, candidates, now):
-            self._add_lease(executor, window, now)
+            # A host that only checks on the workers needs no whole family for that.
+            can_share = executor.machine.is_worker or not any(
+                x.machine.is_worker for x in candidates
+            )
+            self._add_lease(executor, window, can_share, now)
         elif (restriction := window.work.audit_restriction) and restriction.is_retrying:
             self._wait_reasons[window] = f"retrying an audit after failures: {restriction.reason}"
+        else:
+            executor = next((x for x in candidates if x.machine.is_worker), candidates[0])
+            if any(lease.assignment.is_audit for lease in executor.leases.values()):
+                self._waiting.setdefault(executor, {})[window] = None
 
-    def _add_lease(self, executor: Executor, lead: Window, now: float) -> None:
+    def _has_anchor_audit(self, window: Window) -> bool:
+        """Return whether a running audit will verify the worker, and thereby decide `window`."""
+        return any(
+            other.capability == window.capability
+            and other.votes
+            and any(not lease.has_timed_out for lease in other.audit_leases)
+            for other in self.windows.closed_by_worker[window.worker_id]
+        )
+
+    def _wake_windows(self, executor: Executor) -> None:
+        for window in islice(self._waiting.pop(executor, ()), _REVIEW_COUNT):
+            if window in self.windows.closed:
+                self.windows.changed[window] = None
+
+    def _add_lease(self, executor: Executor, lead: Window, can_share: bool, now: float) -> None:
         """One lease serves the worker's windows that need the same batches of one timeline."""
         windows, work = {lead.work.key: lead}, lead.work
         if lead.plan_lease:
-            audited = lead.plan_lease.assignment
-            task, is_urgent = Task("plan", (work,), (), True, audited), audited.is_urgent
+            task = Task("plan", (work,), (), True, lead.plan_lease.assignment)
         else:
-            can_share = work.timeline and not lead.votes
+            can_share = can_share and bool(work.timeline) and not lead.votes
             for window in self.windows.closed_by_worker[lead.worker_id] if can_share else ():
                 other, index = window.work, lead.rounds[0][0]
                 if (
@@ -217,8 +278,8 @@ class AuditTable:
                 ):
                     windows.setdefault(other.key, window)
             works = tuple(window.work for window in windows.values())
-            task, is_urgent = Task("run", works, lead.rounds[0], True), False
-        lease = self._granter.add_lease(executor, task, is_urgent)
+            task = Task("run", works, lead.rounds[0], True)
+        lease = self._granter.add_lease(executor, task, lead.is_urgent)
         lease.windows = windows
         for window in windows.values():
             window.audit_leases[lease] = None
@@ -228,8 +289,8 @@ class AuditTable:
     ) -> None:
         executor, work = lease.executor, window.work
         del lease.windows[work.key], window.audit_leases[lease]
-        window.deadline = math.inf
-        work.sweep.blocked_auditors.pop((executor.identity, work.traits.decoder), None)
+        window.deadline, self.windows.changed[window] = math.inf, None
+        work.sweep.audits.blocked_auditors.pop((executor.identity, work.traits.decoder), None)
         if work.audit_restriction:
             work.audit_restriction.record_success(executor.machine)
         if executor.identity not in self.auditors.exclusions:
@@ -237,8 +298,11 @@ class AuditTable:
             if window.fingerprints:
                 self._count_votes(window)
 
-    def _count_votes(self, window: Window) -> None:
-        """A worker that has audited itself has two votes, its claim and its repetition."""
+    def _count_votes(self, window: Window) -> bool:
+        """Return whether that ends the round.
+
+        A worker that has audited itself has two votes, its claim and its repetition.
+        """
         claim, votes = window.get_claim(), window.votes
         voter_ids = defaultdict[tuple[Fingerprint, ...], list[str]](list)
         voter_ids[claim].append(window.worker_id)
@@ -251,24 +315,42 @@ class AuditTable:
             if len(agreeing_ids) > 1 and (
                 host_results or is_local or _spans_machines(agreeing_ids)
             ):
+                is_trusted = bool(host_results) or any(
+                    self.trust.is_verified(x, window.capability) for x in agreeing_ids
+                )
+                if not (is_trusted or is_local) and self._awaits_host(window):
+                    if window.is_unanimous:
+                        self.trust.record_agreement(agreeing_ids, window.capability)
+                    return False
                 window.is_self_audited |= is_local
-                self._apply_decision(window, result, voter_ids)
-                return
-        if _count_independent_votes(window) >= _MAX_VOTE_COUNT or window.worker_id in votes:
+                self._apply_decision(window, result, voter_ids, is_trusted)
+                return True
+        has_failed = (
+            _count_independent_votes(window) >= _MAX_VOTE_COUNT or window.worker_id in votes
+        )
+        # If only predictions differ, the host's result is best.
+        if has_failed or _list_exact_digests(claim) in map(_list_exact_digests, host_results):
             self._reject_window(window)
-        elif _list_exact_digests(claim) in map(_list_exact_digests, host_results):
-            self._reject_window(window)  # Only predictions differ, so the host's result is best.
+            return True
+        return False
+
+    def _awaits_host(self, window: Window) -> bool:
+        """Workers that no host has verified may share a fault, so they decide only without one."""
+        return bool(self.auditors.list_hosts(window, self._now)) or any(
+            not (lease.executor.machine.is_worker or lease.has_timed_out)
+            for lease in window.audit_leases
+        )
 
     def _apply_decision(
         self,
         window: Window,
         confirmed: tuple[Fingerprint, ...],
         voter_ids: dict[tuple[Fingerprint, ...], list[str]],
+        is_trusted: bool,
     ) -> None:
         host_ids = {voter_id for voter_id, vote in window.votes.items() if vote.is_from_host}
         agreeing_ids = voter_ids[confirmed]
         reason = f"{' and '.join(agreeing_ids)} agree against its {_describe_results(window)}"
-        is_trusted = host_ids or any(self.auditors.is_verified(x, window) for x in agreeing_ids)
         wrong_ids = {
             voter_id
             for result in voter_ids.keys() - {(REFUSAL,)}
@@ -284,9 +366,23 @@ class AuditTable:
         for worker_id in sorted(wrong_ids - host_ids - self.auditors.exclusions.keys()):
             self._exclude_worker(worker_id, reason)
         if is_trusted and not window.is_self_audited:
-            self.auditors.verify_workers(
-                set(agreeing_ids) - host_ids - self.auditors.exclusions.keys(), window
-            )
+            self._verify_workers(set(agreeing_ids) - host_ids, window.capability)
+
+    def _verify_workers(self, worker_ids: set[str], capability: Capability) -> None:
+        """Their hosts remember that for the next leader."""
+        worker_ids = {x for x in worker_ids if x not in self.auditors.exclusions}
+        for worker_id in self.trust.verify_workers(worker_ids, capability):
+            self.windows.changed |= self.windows.closed_by_worker.get(worker_id, {})
+            if machine := self._machines.by_worker_id.get(worker_id):
+                executor = machine.executors[0]
+                verification = executor.session_id, capability
+                self._granter.grants[executor.host].verifications.append(verification)
+
+    def _withdraw_trust(self) -> None:
+        self.trust.withdraw()
+        for host in self._machines.sessions:
+            grant = self._granter.grants[host]
+            grant.withdraws_trust, grant.verifications = True, []
 
     def _settle_without_auditor(self, window: Window) -> None:
         """Only a disagreement between connected workers is worth waiting for another machine."""
@@ -312,7 +408,10 @@ class AuditTable:
         indices, window.votes = window.rounds.pop(0), {}
         if not window.is_self_audited:
             window.audited_indices += indices
-        if not window.rounds:
+        if window.rounds:
+            self.windows.changed[window] = None
+        else:
+            window.work.sweep.audits.has_release |= not window.plan_lease
             self._remove_window(window)
             for event in window.holds:
                 audited = tuple(i for i in window.audited_indices if i in event.fingerprints)
@@ -345,7 +444,7 @@ class AuditTable:
         )
         self._discard_window(window)
         if is_contradicted:
-            self.auditors.withdraw_verifications()
+            self._withdraw_trust()
             self.windows.audit_all_results(window.worker_id, work.traits.decoder)
             if not work.traits.decoder:  # That may be random, or faulty on every worker.
                 self._suspect_worker(window.worker_id)
@@ -355,7 +454,7 @@ class AuditTable:
 
     def _exclude_worker(self, worker_id: str, reason: str) -> None:
         self.auditors.exclusions[worker_id] = reason
-        self.auditors.withdraw_verifications()
+        self._withdraw_trust()
         for window in self.windows.list_windows():
             if window.worker_id == worker_id and window.host:
                 self._discard_window(window)
@@ -387,3 +486,4 @@ class AuditTable:
             del lease.windows[window.work.key]
             if not lease.windows:
                 self._granter.revoke_lease(lease)
+                self._wake_windows(lease.executor)

@@ -217,6 +217,11 @@ class Gateway:
             self.held_results.discard_hold(hold_id)
         for release in grant.releases:
             self.held_results.release_hold(release)
+        for session in self._sessions.values() if grant.withdraws_trust else ():
+            session.capabilities.clear()
+        for session_id, capability in grant.verifications:
+            if session := self._sessions.get(session_id):
+                session.capabilities.add(capability)
         for worker_id in grant.suspect_ids:
             self.tasks.start(self.committer.append_entry(SuspectWorker(worker_id)))
         for worker_id, reason in grant.exclusions.items():

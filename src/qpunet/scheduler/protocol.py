@@ -36,6 +36,10 @@ HoldId = tuple[int, ConfigurationKey]
 """The ID of a worker's lease, and the member whose results its host holds."""
 
 
+Capability = tuple[str, str | None]
+"""What a worker shows by passing an audit: `plan` or a phase, and any optional decoder."""
+
+
 class Fingerprint(NamedTuple):
     """What an audit compares.
 
@@ -121,10 +125,16 @@ class LeaseUsage(_Event, frozen=True):
     decoded_shots: tuple[tuple[ConfigurationKey, int], ...] = ()
 
 
-class SearchStarted(_Event, frozen=True):
-    """A worker's plan lease begins with a search, which an audit can repeat at the same time."""
+class PlanStarted(_Event, frozen=True):
+    """A worker has begun a plan lease, which an audit can repeat at the same time."""
 
     lease_id: int
+
+
+class Verified(_Event, frozen=True):
+    """A former leader has verified the session's worker for `capabilities`."""
+
+    capabilities: frozenset[Capability]
 
 
 class AuditFinished(_Event, frozen=True):
@@ -186,7 +196,7 @@ class Release(NamedTuple):
     audited_indices: tuple[int, ...] = ()
 
 
-LeaseEvent = LeaseUsage | MemberFailed | SearchStarted | SearchFinished | AuditFinished | LeaseEnded
+LeaseEvent = LeaseUsage | MemberFailed | PlanStarted | SearchFinished | AuditFinished | LeaseEnded
 Event = (
     SessionOpened
     | SessionClosed
@@ -194,6 +204,7 @@ Event = (
     | Prepared
     | Released
     | Assignment
+    | Verified
     | LeaseEvent
     | ResultsHeld
     | HoldEnded
@@ -228,6 +239,8 @@ class Grant(msgspec.Struct, array_like=True):
         exclusions: by worker ID, why that worker may not compute any more.
         suspect_ids: the workers for a `SuspectWorker`. Every host appends it, so that it outlives
             this leader.
+        withdraws_trust: every earlier item of `verifications` is void.
+        verifications: the IDs of sessions, each with what its worker is now verified for.
     """
 
     assignments: list[tuple[int, Assignment]] = []
@@ -238,6 +251,8 @@ class Grant(msgspec.Struct, array_like=True):
     discards: list[HoldId] = []
     exclusions: dict[str, str] = {}
     suspect_ids: list[str] = []
+    withdraws_trust: bool = False
+    verifications: list[tuple[int, Capability]] = []
 
 
 UPDATE = Method("update_sessions", HostUpdate, Grant, relay_interval_s=0.075)

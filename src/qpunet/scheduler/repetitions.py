@@ -69,6 +69,7 @@ class Repetitions:
         ):
             return None
         sweep, traits = SweepQueue(key.sweep_id, self._user, 0), derive_traits(self._state, key)
+        sweep.audits.is_resumed = True
         work = Work(key, sweep, Family(sweep), status.requested_shots, results.phase, traits)
         work.batch_size = SHOTS_PER_RUN if results.runs_key else plan.batch_size
         work.batch_seconds = predict_shot_seconds(plan) * work.batch_size

@@ -23,9 +23,10 @@ from qpunet.scheduler.protocol import (
     HoldEnded,
     LeaseEvent,
     LeaseUsage,
+    PlanStarted,
     ResultsHeld,
-    SearchStarted,
     SessionOpened,
+    Verified,
 )
 from qpunet.scheduler.searches import SearchTable
 from qpunet.scheduler.status import SchedulerStatus
@@ -170,8 +171,7 @@ class Scheduler:
             executor = self._machines.add_executor(host, session_id, event)
             self._sessions[host][session_id] = executor
             self._lifetime.record_arrival(executor.machine, now)
-            if reason := self.audits.auditors.exclusions.get(executor.identity):
-                self.grants[host].exclusions[executor.identity] = reason
+            self.audits.add_executor(executor)
         else:
             self._handle_session_event(self._sessions[host], session_id, event, now)
 
@@ -195,6 +195,8 @@ class Scheduler:
             executor.accepts_runs = event.accepts_runs and executor.info.is_computing
             executor.accepts_compilations = event.accepts_compilations and executor.accepts_runs
             machine.update_capacity()
+        elif isinstance(event, Verified):
+            self.audits.restore_trust(executor.identity, event.capabilities)
         elif isinstance(event, Assignment):
             self._adopt_lease(executor, event, now)
         else:
@@ -322,7 +324,7 @@ class Scheduler:
                 self._repeat_lease(lease, now)
             if lease.running_count and has_stalled(lease, now):
                 self._release_stalled_programs(lease.executor.machine, now)
-        elif isinstance(event, SearchStarted):
+        elif isinstance(event, PlanStarted):
             if not (lease.works[0].has_ended or lease.works[0].batch_size):
                 self.audits.windows.open_plan_window(lease, now)
         elif isinstance(event, SearchFinished):

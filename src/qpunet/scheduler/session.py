@@ -11,7 +11,7 @@ from qpunet.errors import UnavailableError
 from qpunet.leases.channel import REPORT_INTERVAL_S
 from qpunet.leases.orders import Order, ReleasePrograms
 from qpunet.leases.reports import Availability, ExecutorInfo, Prepared, Released, Report
-from qpunet.scheduler.protocol import Assignment, Event, SessionOpened
+from qpunet.scheduler.protocol import Assignment, Capability, Event, SessionOpened, Verified
 from qpunet.scheduler.session_lease import SessionLease
 from qpunet.spec.plans import ConfigurationKey, Phase
 
@@ -29,6 +29,7 @@ class Session:
         leases: those that run, or whose results await their commits.
         worker_id: None for the host's own executor.
         audits_all: its worker file asks for an audit of every result.
+        capabilities: those for which leaders have verified its worker.
         reported_at: the monotonic time of the last `send_reports`.
     """
 
@@ -45,6 +46,7 @@ class Session:
         self.is_worker = is_worker
         self.worker_id = info.machine if is_worker else None
         self.audits_all = audits_all
+        self.capabilities: set[Capability] = set()
         self.is_closed = False
         self.leases: dict[int, SessionLease] = {}
         self.reported_at = self._refreshed_at = time.monotonic()
@@ -133,6 +135,8 @@ class Session:
     def queue_state(self) -> None:
         """Describe this session to a leader that knows nothing of it."""
         self.queue_event(SessionOpened(self.info, self.is_worker))
+        if self.capabilities:
+            self.queue_event(Verified(frozenset(self.capabilities)))
         for prepared in self._prepared.values():
             self.queue_event(prepared)
         self.queue_availability()

@@ -45,9 +45,9 @@ from qpunet.scheduler.protocol import (
     AuditFinished,
     Fingerprint,
     LeaseUsage,
+    PlanStarted,
     Release,
     ResultsHeld,
-    SearchStarted,
     ShotCost,
 )
 from qpunet.scheduler.result_checks import (
@@ -283,10 +283,8 @@ class SessionLease:
             self._load_plan_source(assignment.plan_source)
         member = self._members[key] = _Member(build_source(state, key))
         search_result = self._gateway.search_results.get(assignment.search_key or "")
-        if self.session.is_worker and not (
-            search_result or self._plan_source or assignment.is_audit
-        ):
-            self.session.queue_event(SearchStarted(assignment.lease_id))
+        if self.session.is_worker and not assignment.is_audit:
+            self.session.queue_event(PlanStarted(assignment.lease_id))
         self._send_order(
             PlanLease(
                 assignment.lease_id,

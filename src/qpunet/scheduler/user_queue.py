@@ -14,6 +14,7 @@ from operator import attrgetter
 from sortedcontainers import SortedKeyList
 
 from qpunet.scheduler.fair_share import FairShare
+from qpunet.scheduler.sweep_audits import SweepAudits
 from qpunet.scheduler.work import Family, Work
 
 MAX_PRIORITY_SWEEPS = 8
@@ -37,9 +38,6 @@ class SweepQueue:
 
     Attributes:
         sequence_number: higher for a later request.
-        blocked_auditors: by `Executor.identity` and optional decoder, whose audit has timed out.
-            Until the time given, no worker's own machine audits in its place.
-        host_capabilities: each `Window.capability` of which a host has had an audit.
         waiting: the families without a machine, in the order of their turns. One that waits for
             another's search is absent until that ends.
         active: the families with a machine.
@@ -55,8 +53,7 @@ class SweepQueue:
     sweep_id: str
     user: UserQueue
     sequence_number: int
-    blocked_auditors: dict[tuple[str, str | None], float] = field(default_factory=dict)
-    host_capabilities: set[tuple[str, str | None]] = field(default_factory=set)
+    audits: SweepAudits = field(default_factory=SweepAudits)
     waiting: OrderedDict[Family, None] = field(default_factory=OrderedDict)
     active: dict[Family, None] = field(default_factory=dict)
     work_count: int = 0

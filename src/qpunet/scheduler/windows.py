@@ -6,28 +6,31 @@ import math
 import random
 from collections import OrderedDict
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import NamedTuple
 
 from qpunet.scheduler.machines import ActiveLease, MachineTable
-from qpunet.scheduler.protocol import PLAN_INDEX, Fingerprint, HoldId, ResultsHeld
+from qpunet.scheduler.protocol import PLAN_INDEX, Capability, Fingerprint, HoldId, ResultsHeld
+from qpunet.scheduler.user_queue import SweepQueue
 from qpunet.scheduler.work import Work, add_count
 from qpunet.scheduler.work_queue import WorkQueue
 from qpunet.spec.plans import ConfigurationKey
 
 MAX_WINDOW_SIZE = 64
-_WINDOW_GROWTH_FACTOR = 8
-"""A worker's first window of a configuration has one batch, for an early first result."""
+_MAX_OPEN_S = 300.0
+_PROGRESS_INTERVAL_S, _MIN_PROGRESS_SIZE = 4.0, 8
+"""After this long without any, a sweep closes its oldest window of this size, to show progress.
 
-_MAX_OPEN_S = 60.0
-_MAX_UNUSED_S = 5.0
-"""A window closes once its worker has run no batch of its configuration for this long."""
+Before its first result, any size will do.
+"""
 
-_SCAN_INTERVAL_S = 0.5
+_SCAN_INTERVAL_S, _SCAN_SIZE = 0.25, 512
 
 
 def sample_indices(seed: int, indices: list[int]) -> list[int]:
-    """Return those of a window's earlier `indices` that its audit repeats."""
-    return [random.Random(f"{seed} {indices}").choice(indices)]
+    """Return one of a window's earlier `indices` at random, or for a small window often none."""
+    generator = random.Random(f"{seed} {indices}")
+    return [generator.choice(indices)] * (generator.randrange(MAX_WINDOW_SIZE // 2) < len(indices))
 
 
 class Vote(NamedTuple):
@@ -44,11 +47,14 @@ class Window:
     Without a `host`, they are committed results of a suspect worker.
 
     Attributes:
+        started_at: when it opened, or once it is closed, when that happened.
+        is_urgent: its sweep awaits a first result.
         fingerprints: by index. A plan's may still be missing.
         worker_seconds: the longest elapsed time of one of its leases, times the worker's cores.
         rounds: once it is closed, the indices that remain to be audited. One lease runs one item.
         votes: the auditors' results for the first of `rounds`, by `Executor.identity`.
         audit_leases: the running leases for the first of `rounds`.
+        is_sampled: one of `rounds` is chosen at random.
         is_self_audited: a process of the worker's own machine has confirmed a round.
         audited_indices: those that another machine has confirmed.
         search_digests: by `Executor.identity`, of the searches for a plan.
@@ -59,15 +65,16 @@ class Window:
     host: str | None
     worker_id: str
     work: Work
-    opened_at: float
-    used_at: float
+    started_at: float
     plan_lease: ActiveLease | None = None
+    is_urgent: bool = False
     holds: list[ResultsHeld] = field(default_factory=list)
     fingerprints: dict[int, Fingerprint] = field(default_factory=dict)
     worker_seconds: float = 0.0
     rounds: list[tuple[int, ...]] = field(default_factory=list)
     votes: dict[str, Vote] = field(default_factory=dict)
     audit_leases: dict[ActiveLease, None] = field(default_factory=dict)
+    is_sampled: bool = False
     is_self_audited: bool = False
     audited_indices: tuple[int, ...] = ()
     search_digests: dict[str, str] = field(default_factory=dict)
@@ -75,9 +82,14 @@ class Window:
     wrong_indices: tuple[int, ...] | None = None
 
     @property
-    def capability(self) -> tuple[str, str | None]:
-        """What a worker shows by passing this audit: the kind of work and any optional decoder."""
+    def capability(self) -> Capability:
         return "plan" if self.plan_lease else self.work.phase, self.work.traits.decoder
+
+    @property
+    def is_unanimous(self) -> bool:
+        """Whether there are votes, and all are for the worker's own results."""
+        results = {vote.fingerprints for vote in self.votes.values()}
+        return bool(results and self.fingerprints) and results == {self.get_claim()}
 
     def get_claim(self) -> tuple[Fingerprint, ...]:
         """Return the worker's own results for the first of `rounds`."""
@@ -100,19 +112,22 @@ class WindowTable:
     Attributes:
         closed: the windows whose audits are due.
         closed_by_worker: the same, by worker ID.
+        changed: those of them that may need another lease or a decision now.
         held_shots: by configuration, in windows.
     """
 
     def __init__(self, queue: WorkQueue, machines: MachineTable, seed: int) -> None:
         self.closed: OrderedDict[Window, None] = OrderedDict()
         self.closed_by_worker: dict[str, dict[Window, None]] = {}
+        self.changed: dict[Window, None] = {}
         self.held_shots: dict[ConfigurationKey, int] = {}
         self._queue = queue
         self._machines = machines
         self._seed = seed
         self._holds: dict[HoldId, _Hold] = {}
-        self._open: dict[tuple[str | None, str, Work], Window] = {}
-        self._changed: dict[Window, None] = {}
+        self._open: OrderedDict[tuple[str | None, str, Work], Window] = OrderedDict()
+        self._open_sweeps: dict[SweepQueue, None] = {}
+        self._changed_works: dict[Work, None] = {}
         self._next_scan_time = -math.inf
         self._suspects: set[tuple[str, str | None]] = set()
         """The ID of each worker that an audit has contradicted, with that optional decoder."""
@@ -121,7 +136,9 @@ class WindowTable:
         """Return the window of a worker's plan lease, whose audit is due at once."""
         work, executor = lease.works[0], lease.executor
         if (window := lease.windows.get(work.key)) is None:
-            window = Window(executor.host, executor.identity, work, now, now, lease)
+            window = Window(
+                executor.host, executor.identity, work, now, lease, lease.assignment.is_urgent
+            )
             lease.windows[work.key], work.windows[window] = window, None
             self._queue_window(window, [(PLAN_INDEX,)])
         return window
@@ -130,7 +147,7 @@ class WindowTable:
         self, worker_id: str, work: Work, fingerprints: dict[int, Fingerprint], now: float
     ) -> Window:
         """Return a window of committed results, all of which one lease repeats."""
-        window = Window(None, worker_id, work, now, now, fingerprints=fingerprints)
+        window = Window(None, worker_id, work, now, fingerprints=fingerprints)
         window.worker_seconds = work.batch_seconds * len(fingerprints)
         work.windows[window] = None
         self._queue_window(window, [tuple(sorted(fingerprints))])
@@ -143,15 +160,16 @@ class WindowTable:
             window_key = host, event.worker_id, work
             window = self._open.get(window_key)
             if window and len(window.fingerprints) + len(event.fingerprints) > MAX_WINDOW_SIZE:
-                self._close_window(window)
+                self._close_window(window, now)
             if window and window.fingerprints.keys() & event.fingerprints.keys():
-                self._close_window(window)  # One audit cannot stand for two results of an index.
+                self._close_window(window, now)  # One audit cannot cover two results of an index.
             if (window := self._open.get(window_key)) is None:
-                window = self._open[window_key] = Window(host, event.worker_id, work, now, now)
-                work.windows[window] = None
+                window = self._open[window_key] = Window(host, event.worker_id, work, now)
+                work.windows[window] = work.sweep.audits.open_windows[window] = None
+                self._open_sweeps[work.sweep] = None
             window.holds.append(event)
             window.fingerprints |= event.fingerprints
-            window.used_at, self._changed[window] = now, None
+            self._changed_works[work] = None
             self._count_shots(work, event, 1)
         self._holds[event.hold_id] = _Hold(host, event, work, window)
         work.claim_batches(tuple(event.fingerprints))
@@ -159,13 +177,25 @@ class WindowTable:
         return window
 
     def close_due_windows(self, now: float) -> None:
-        """Move the windows that are full, old or unused to `closed`."""
-        windows, self._changed = list(self._changed), {}
+        """Close the windows that are full, old or complete, and those that show progress."""
+        works, self._changed_works = self._changed_works, {}
+        windows = [window for work in works for window in work.windows]
+        sweeps = dict.fromkeys(work.sweep for work in works if not work.sweep.audits.has_result)
         if now >= self._next_scan_time:
-            windows, self._next_scan_time = list(self._open.values()), now + _SCAN_INTERVAL_S
+            sweeps, self._next_scan_time = dict(self._open_sweeps), now + _SCAN_INTERVAL_S
+            for window_key in list(islice(self._open, _SCAN_SIZE)):
+                self._open.move_to_end(window_key)
+                windows.append(self._open[window_key])
         for window in windows:
-            if self._is_due(window, now):
-                self._close_window(window)
+            if window not in self.closed and self._is_due(window, now):
+                self._close_window(window, now)
+        for audits in (sweep.audits for sweep in sweeps):
+            if now >= audits.closed_at + _PROGRESS_INTERVAL_S:
+                min_size = _MIN_PROGRESS_SIZE if audits.has_result else 1
+                for window in audits.open_windows:
+                    if len(window.fingerprints) >= min_size:
+                        self._close_window(window, now)
+                        break
 
     def audit_all_results(self, worker_id: str, decoder: str | None) -> None:
         """Stop sampling the worker's results: those with the optional `decoder`, or all of them."""
@@ -183,14 +213,14 @@ class WindowTable:
         """Forget a decided window. Its batches stay withheld until `remove_hold`."""
         work = window.work
         del work.windows[window]
-        self._changed.pop(window, None)
+        self.changed.pop(window, None)
         if window in self.closed:
             del self.closed[window]
             del self.closed_by_worker[window.worker_id][window]
             if not self.closed_by_worker[window.worker_id]:
                 del self.closed_by_worker[window.worker_id]
         else:
-            del self._open[window.host, window.worker_id, work]
+            self._remove_open_window(window)
         if window.plan_lease:
             window.plan_lease.windows.clear()
             return
@@ -230,33 +260,37 @@ class WindowTable:
 
     def _is_due(self, window: Window, now: float) -> bool:
         work, machine = window.work, self._machines.by_worker_id.get(window.worker_id)
-        is_full = len(window.fingerprints) >= work.window_sizes.get(window.worker_id, 1)
-        if is_full or machine is None or now > window.opened_at + _MAX_OPEN_S:
+        is_full = len(window.fingerprints) >= MAX_WINDOW_SIZE
+        if is_full or machine is None or now > window.started_at + _MAX_OPEN_S:
             return True
-        leases = machine.list_leases()
-        if any(x.is_claiming and x.running_count and work in x.works for x in leases):
-            window.used_at = now
-            return False
-        return work.find_pending_batch() is None or now > window.used_at + _MAX_UNUSED_S
+        return work.find_pending_batch() is None and not any(
+            x.is_claiming and x.running_count and work in x.works for x in machine.list_leases()
+        )
 
-    def _close_window(self, window: Window) -> None:
-        work, worker_id = window.work, window.worker_id
-        if self._open.get((window.host, worker_id, work)) is window:
-            del self._open[window.host, worker_id, work]
-            self._changed.pop(window, None)
-            size = _WINDOW_GROWTH_FACTOR * work.window_sizes.get(worker_id, 1)
-            work.window_sizes[worker_id] = min(size, MAX_WINDOW_SIZE)
+    def _remove_open_window(self, window: Window) -> None:
+        sweep = window.work.sweep
+        del self._open[window.host, window.worker_id, window.work]
+        del sweep.audits.open_windows[window]
+        if not sweep.audits.open_windows:
+            del self._open_sweeps[sweep]
+
+    def _close_window(self, window: Window, now: float) -> None:
+        if window not in self.closed:
+            self._remove_open_window(window)
+            audits = window.work.sweep.audits
+            window.started_at = audits.closed_at = now
+            window.is_urgent = not audits.has_result
             self._queue_window(window, self._choose_rounds(window))
 
     def _queue_window(self, window: Window, rounds: list[tuple[int, ...]]) -> None:
-        window.rounds, self.closed[window] = rounds, None
+        window.rounds, self.closed[window], self.changed[window] = rounds, None, None
         self.closed_by_worker.setdefault(window.worker_id, {})[window] = None
 
     def _choose_rounds(self, window: Window) -> list[tuple[int, ...]]:
         """The latest batch shows any fault that lasts, and a random one samples the others.
 
         A short last batch may have too few shots to show a fault, so it stands only for itself.
-        Equal windows get equal indices, so that one lease can audit a family.
+        The random one looks for a fault of the machine, so one for a whole family is enough.
         """
         work, holds = window.work, sorted(window.holds, key=lambda event: event.reported_at)
         indices = (index for event in holds for index in event.fingerprints)
@@ -265,7 +299,10 @@ class WindowTable:
         is_suspect = any(
             (window.worker_id, x) in self._suspects for x in (None, work.traits.decoder)
         )
-        if len(full) > 2 and not (is_suspect or any(event.audits_all for event in holds)):
-            full = [*sample_indices(self._seed, sorted(full[:-1])), full[-1]]
+        if len(full) > 1 and not (is_suspect or any(event.audits_all for event in holds)):
+            earlier, full = sorted(full[:-1]), full[-1:]
+            if not any(x.is_sampled for x in self.closed_by_worker.get(window.worker_id, ())):
+                full += sample_indices(self._seed, earlier)
+                window.is_sampled = len(full) > 1
             full += [index for event in window.holds for index in event.conflicting_indices]
         return [tuple(sorted(indices)) for indices in (set(full) - short, short) if indices]

@@ -95,7 +95,7 @@ class Work:
         restriction: the machines that cannot run it, or None if all can.
         audit_restriction: the same for its audits.
         windows: those of its held results.
-        held_counts, window_sizes: by worker ID, the held batches and the size of the next window.
+        held_counts: by worker ID, the held batches.
     """
 
     key: ConfigurationKey
@@ -120,7 +120,6 @@ class Work:
     audit_restriction: Restriction | None = None
     windows: dict[Window, None] = field(default_factory=dict)
     held_counts: dict[str, int] = field(default_factory=dict)
-    window_sizes: dict[str, int] = field(default_factory=dict)
     group: ReuseGroup = field(init=False)
     _prefix_length: int = 0
     _later_batches: frozenset[int] = frozenset()

@@ -39,6 +39,7 @@ class WorkQueue:
             self._shares.add_member(self.users[user_name])
         user = self.users[user_name]
         self.sweeps[sweep_id] = sweep = SweepQueue(sweep_id, user, sequence_number)
+        sweep.audits.is_resumed = not has_priority
         user.add_sweep(sweep, has_priority)
 
     def add_work(

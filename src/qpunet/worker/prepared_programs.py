@@ -18,8 +18,8 @@ from qpunet.worker.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
 MAX_PREPARED_COUNT = 128
 """Bounds an executor's descriptors and disk space, however many configurations are running."""
 
-_RETENTION_S = 30.0
-"""The longest time for which a new plan's directory stays open while the plan commits."""
+_RETENTION_S = 600.0
+"""The longest time for which a new plan's directory stays open for its first batch or audit."""
 
 
 @dataclass(frozen=True)
@@ -100,6 +100,9 @@ class PreparedPrograms:
         """Release what exceeds `MAX_PREPARED_COUNT` or the retention, except for `leased_keys`."""
         now = time.monotonic()
         expired_keys = [key for key, (deadline, _) in self._retained.items() if deadline < now]
-        for key in list(self.entries)[:-MAX_PREPARED_COUNT] + expired_keys:
+        excess_keys = [
+            x for keys in (self.entries, self._retained) for x in list(keys)[:-MAX_PREPARED_COUNT]
+        ]
+        for key in excess_keys + expired_keys:
             if key not in leased_keys:
                 self.release(key)
