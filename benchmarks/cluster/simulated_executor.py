@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from benchmarks.cluster.simulated_cores import KINDS, Account, SimulatedCores
 from qpunet.leases import orders, reports
 from qpunet.leases.channel import REPORT_INTERVAL_S, LeaseChannel
-from qpunet.network.compression import compress_blob, compute_digest
+from qpunet.network.compression import compute_digest
 from qpunet.spec.batches import BatchResult, QpuRecord, Tally
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import ConfigurationKey, Plan
@@ -61,29 +61,24 @@ class Simulation(msgspec.Struct, dict=True):
 
     def __post_init__(self) -> None:
         self._results = [perturb_result(self.result, seed) for seed in range(_RESULT_COUNT)]
-        model = self.model[: len(self.model) // 4 * 4]  # Further bytes are not transposed.
-        self._model_hash, self._model_file = hashlib.sha256(model), compress_blob(model)
 
     def describe_executor(self, name: str) -> reports.ExecutorInfo:
         return reports.ExecutorInfo(name, name, self.core_count, self.core_count, 16 << 30)
 
-    def create_plan(self, configuration_json: str) -> tuple[Plan, bytes]:
-        """Return a plan and its model's file. The fidelities of one basis share a timeline."""
+    def create_plan(self, configuration_json: str) -> Plan:
+        """Return a plan. The fidelities of one basis share a timeline."""
         digest = compute_digest(configuration_json.encode())
         settings = msgspec.json.decode(configuration_json)
         settings["link"]["fidelity"] = settings["label"] = settings["series"] = None
-        suffix, model_hash = bytes.fromhex(digest[:6]), self._model_hash.copy()
-        model_hash.update(suffix)
-        plan = replace(
+        return replace(
             self.plan,
             serialized_plan=self.plan.serialized_plan + zstandard.compress(digest.encode()),
             summary_json=f'{self.plan.summary_json[:-1]},"variant":"{digest}"}}',
             program_digest=digest[:32],
             stream_key=int(digest[:15], 16),
-            decoder_digest=model_hash.hexdigest(),
+            decoder_digest=digest[::-1],
             timeline_digest=compute_digest(msgspec.json.encode(settings))[:32],
         )
-        return plan, self._model_file + zstandard.compress(suffix)
 
     def get_shot_seconds(self, member_count: int) -> tuple[float, float]:
         """Return the CPU time of one member's shot on link nodes, and on the other nodes."""
@@ -258,18 +253,14 @@ class SimulatedExecutor:
                 self._search_results[name] = random.Random(name).randbytes(20_000)
             self._queue_report(reports.SearchFinished(lease.lease_id, self._search_results[name]))
         await self._cores.compute(account, costs.plan)
-        plan, model_file = self._simulation.create_plan(source.configuration_json)
+        plan = self._simulation.create_plan(source.configuration_json)
         self._cache_times[source.key] = time.monotonic()
-        if not lease.is_audit:
-            await self._channel.store_file(lease.lease_id, plan.decoder_digest, model_file)
         self._queue_report(reports.PlanFound(lease.lease_id, plan))
 
     async def _prepare_programs(self, programs: orders.Programs, account: Account) -> None:
         key = programs.source.key
         if key not in self._prepared and self._cache_times.pop(key, None) is None:
             await self._channel.fetch_file(programs.serialized_plan_digest)
-            if programs.has_decoder_file:
-                await self._channel.fetch_file(programs.plan.decoder_digest)
             await self._cores.compute(account, self._simulation.costs.rebuild)
         self._prepared[key] = reports.Prepared(key, "sample", _TARGET_BATCH_COUNT)
         self._queue_report(self._prepared[key])

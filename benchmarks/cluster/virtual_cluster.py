@@ -64,6 +64,9 @@ class VirtualHost:
     def register(self, method, handler):
         self._handlers[method.name] = handler
 
+    def list_silent_hosts(self):
+        return []
+
     def get_status(self):
         return SimpleNamespace(has_space=True)
 
@@ -91,9 +94,6 @@ class VirtualHost:
         for subscriber in self._subscribers:
             subscriber(keys)
         return outcome
-
-    async def put_compressed_blob(self, digest, content):
-        pass
 
     async def get_blob(self, digest, is_compressed):
         return compress_blob(b"")

@@ -1,5 +1,6 @@
 """Real workers of a cluster whose hosts do no computing."""
 
+import asyncio
 import shutil
 import signal
 
@@ -8,6 +9,8 @@ import pytest
 from playwright.sync_api import expect
 
 from qpunet.deployment.launcher import ClusterSize
+from qpunet.worker.connection import HostConnector
+from qpunet.worker.worker_file import read_worker_file
 from tests.support.browser import open_page
 from tests.support.cluster import (
     ENDLESS_SHOTS,
@@ -22,6 +25,15 @@ from tests.support.commands import run_qpunet
 from tests.support.workers import RunningWorker
 
 pytestmark = pytest.mark.xdist_group("workers")
+
+NO_SESSION_TIMEOUT = """
+import sys
+
+if "worker" in sys.orig_argv:
+    from qpunet.worker import connection
+
+    connection.SESSION_TIMEOUT_S = None
+"""
 
 FAULTY_DECODER = """
 import sys
@@ -156,16 +168,23 @@ def test_an_idle_worker_exits(client, worker_file):
     assert client.get_progress(sweep_id)["state"] == "completed"
 
 
+def test_no_host_confirms_the_failure_of_one_that_answers(worker_file):
+    """A host that is too busy to answer one probe may be confirmed, so the check is repeated."""
+    connector = HostConnector(read_worker_file(worker_file))
+    wait_until(lambda: not any(asyncio.run(connector._confirm_failure(x)) for x in ["host-0"] * 4))
+
+
 def test_a_worker_survives_the_loss_of_its_host_and_of_the_cluster(tmp_path):
     with RunningCluster(tmp_path / "cluster", ClusterSize(hosts=3, cores=0)) as cluster:
         client = cluster.client
         client.create_worker_file(tmp_path / "worker.toml")
         sweep_id = client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=1 << 16))
-        with RunningWorker(tmp_path / "worker.toml") as worker:
+        with RunningWorker(tmp_path / "worker.toml", site_module=NO_SESSION_TIMEOUT) as worker:
             host_name = worker.wait_until_connected(client)["host"]
             [agent] = cluster.list_processes(role="agent", host=host_name)
             agent.suspend()
             assert worker.wait_until_connected(client)["host"] != host_name
+            assert "no other host gets an answer" in worker.read_log()
             wait_for_new_shots(cluster, sweep_id)
             cluster.stop()
             cluster.start()

@@ -16,7 +16,7 @@ import msgspec
 from msgspec.structs import replace
 
 from qpunet.errors import RefusalError, UnavailableError
-from qpunet.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
+from qpunet.leases.channel import SESSION_TIMEOUT_S
 from qpunet.leases.reports import ExecutorInfo, Report
 from qpunet.ledger.model import hash_token
 from qpunet.ledger.worker_credentials import WorkerCredential
@@ -119,7 +119,7 @@ class WorkerEndpoint:
         ready_at = time.monotonic()
         try:
             while True:
-                await asyncio.sleep(REPORT_INTERVAL_S)
+                await asyncio.sleep(protocol.HEARTBEAT_INTERVAL_S)
                 if self._host.get_status().is_ready:
                     ready_at = time.monotonic()
                 if self._known_batch is None and self._host.state.accepts_workers(time.time()):
@@ -170,10 +170,13 @@ class WorkerEndpoint:
                 await self._serve_files(stream, worker)
 
     async def _admit_worker(self, headers: Mapping[str, str]) -> WorkerCredential:
+        token = headers.get("authorization", "").removeprefix("Bearer ")
+        if silent_name := headers.get(protocol.SILENT_HOST_HEADER):
+            self._require_credential(hash_token(token))
+            await self._host.confirm_failure(silent_name)
         if not (status := self._host.get_status()).is_ready:
             raise UnavailableError(f"host {status.name} is not ready: {status.reason}")
         await self._host.synchronize()
-        token = headers.get("authorization", "").removeprefix("Bearer ")
         credential = self._require_credential(hash_token(token))
         try:
             text = headers.get(protocol.VERSIONS_HEADER, "")
@@ -268,7 +271,7 @@ class WorkerEndpoint:
         _logger.info("a worker connected", extra=fields)
         try:
             stream.timeout_s = SESSION_TIMEOUT_S
-            stream.send(protocol.SessionReply(secret))
+            stream.send(protocol.SessionReply(secret, host_name=self._host.name))
             await run_first(self._forward_reports(worker), self._forward_orders(worker))
         except (RefusalError, UnavailableError) as error:
             _logger.info("a worker disconnected", extra=fields | {"reason": str(error)})

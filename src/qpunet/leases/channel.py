@@ -31,7 +31,7 @@ class LeaseChannel(Protocol):
         """Return the `compress_blob` of a file that a current lease names."""
 
     async def store_file(self, lease_id: int, digest: str, content: bytes) -> None:
-        """Give the host the compressed decoder model of a current `PlanLease`."""
+        """Answer an `UploadModel` with the compressed model, or with no bytes if it is lost."""
 
     def close(self) -> None:
         """End the session, which returns its leases at once."""

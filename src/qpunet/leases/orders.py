@@ -52,7 +52,7 @@ class PlanLease(_Lease, frozen=True):
         thread_count: the cores that the search may use.
         search_result: the `SearchFinished.content` of a configuration with the same search.
         serialized_plan: the decisions of a configuration with the same plan. It replaces a search.
-        is_audit: the host only compares the plan, so it needs no decoder model.
+        is_audit: the host only compares the plan.
     """
 
     source: Source
@@ -102,5 +102,13 @@ class ReleasePrograms(_Order, frozen=True):
     key: ConfigurationKey
 
 
+class UploadModel(_Order, frozen=True):
+    """Send the decoder model of an ended `PlanLease` with `LeaseChannel.store_file`."""
+
+    lease_id: int
+    key: ConfigurationKey
+    digest: str
+
+
 Lease = PlanLease | PrepareLease | RunLease
-Order = Lease | CancelLease | ReleasePrograms
+Order = Lease | CancelLease | ReleasePrograms | UploadModel

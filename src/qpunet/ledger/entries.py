@@ -118,7 +118,7 @@ class CommitPlan(_Entry, frozen=True):
 
     @property
     def blob_digests(self) -> set[str]:
-        return {self.plan.decoder_digest} if self.plan.decoder_digest else set()
+        return {digest} if (digest := self.plan.model_blob_digest) else set()
 
 
 class DiscardPlan(RequestEntry, frozen=True):

@@ -73,8 +73,8 @@ def end_sampling(
     """Store a configuration's final state, and release its held batches and its decoder blob."""
     status = drop_held_batches(state, require_status(state, key))
     if status.state == "running" and (plan := state.get_stored_plan(key)):
-        estimates.retain_decoder(state, key, plan.decoder_digest)
-        add_blob_references(state, plan.decoder_digest, -1)
+        estimates.retain_decoder(state, key, plan.model_blob_digest)
+        add_blob_references(state, plan.model_blob_digest, -1)
     if status.committed_shots:
         state.totals[format_row_key(key)] = state.get_totals(key)
     digest = state.get_outcome_digest(key)
@@ -114,7 +114,7 @@ def store_plan(state: LedgerState, entry: CommitPlan) -> ConfigurationStatus | N
             f"batch_size = {plan.batch_size} and qpu_count = {plan.qpu_count} must be at least 1"
         )
     state.plans[format_row_key(entry.key)] = plan
-    add_blob_references(state, plan.decoder_digest, 1)
+    add_blob_references(state, plan.model_blob_digest, 1)
     reuse.register_plan(state, entry.key, plan)
     status = replace(status, state="running", batch_size=plan.batch_size)
     status = reuse.copy_prefix(state, status, plan.reuse_key)
@@ -133,7 +133,7 @@ def discard_plan(
     if status.is_active and not status.committed_shots:
         del state.plans[format_row_key(key)]
         state.batch_formats.pop(key, None)
-        add_blob_references(state, plan.decoder_digest, -1)
+        add_blob_references(state, plan.model_blob_digest, -1)
         status = drop_held_batches(state, status)
         count = status.discard_count + 1
         update_status(state, replace(status, state=new_state, batch_size=0, discard_count=count))
@@ -145,7 +145,7 @@ def reuse_configuration(state: LedgerState, entry: ReuseConfiguration) -> Outcom
     status, plan = require_status(state, entry.key), state.get_plan(entry.source)
     if status.state != "queued" or plan is None or not reuse.can_complete(state, status, plan):
         return DUPLICATE
-    has_decoder = plan.decoder_digest in state.blob_references.rows
+    has_decoder = plan.model_blob_digest in state.blob_references.rows
     commit_plan(state, CommitPlan(entry.key, plan))
     if not has_decoder:
         estimates.retain_decoder(state, entry.key, None)

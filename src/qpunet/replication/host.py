@@ -5,6 +5,7 @@ import secrets
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -199,6 +200,28 @@ class LedgerHost:
         """Wait until this host is a caught-up voter with a leader."""
         while not await self._changed.wait_until(lambda: self.get_status().is_ready, RETRY_DELAY_S):
             pass
+
+    async def confirm_failure(self, host_name: str) -> None:
+        """Raise if a member answers. Otherwise wait for the election that its loss may cause."""
+        if host_name not in self.state.members:
+            raise UnavailableError(f"host {host_name:.64} is not a member")
+        check = partial(self._check_failure, host_name)
+        if not await asyncio.shield(self._driver.tasks.start_once(f"probe {host_name}", check)):
+            raise UnavailableError(f"host {host_name} answers")
+
+    async def _check_failure(self, host_name: str) -> bool:
+        with suppress(UnavailableError):
+            await self.call(host_name, messages.REPORT, None, messages.POLL_TIMEOUT_S)
+            return False
+        await self._changed.wait_until(
+            lambda: self.leader_name != host_name and self.get_status().is_ready, LEADER_TIMEOUT_S
+        )
+        return True
+
+    def list_silent_hosts(self) -> list[str]:
+        """Return the members that have lately answered no heartbeat, if this host leads."""
+        leader = self._election.leader
+        return leader.replicator.list_silent_hosts() if leader else []
 
     def subscribe(self, callback: Subscriber) -> None:
         """Call `callback` with the changed configurations' keys, or with None for "any"."""

@@ -4,8 +4,8 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections import deque
-from collections.abc import Callable
+from collections import defaultdict, deque
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -30,9 +30,7 @@ _logger = logging.getLogger(__name__)
 
 _RETRY_DELAY_S = 0.1
 _CONCURRENT_PLAN_COUNT = 16
-"""Of ordinary plans, and as many of urgent ones."""
-
-_MAX_MODEL_BYTES = 512 << 20
+"""Of each kind: urgent or not, and with a decoder model or without. It bounds those in memory."""
 
 _SHARED_BYTES_PER_S, _SHARED_BURST_S = 128 << 10, 60.0
 """A batch that is stored for reuse shares no sums, and faster commits would soon evict it."""
@@ -107,9 +105,9 @@ class Committer:
         self._tasks = TaskSet()
         self._entry_count = 0
         self._shared_until = 0.0
-        self._model_bytes = 0
-        self._model_freed = Notifier()
-        self._plan_limits = [asyncio.Semaphore(_CONCURRENT_PLAN_COUNT) for _ in range(2)]
+        self._plan_limits = defaultdict[tuple[bool, bool], asyncio.Semaphore](
+            lambda: asyncio.Semaphore(_CONCURRENT_PLAN_COUNT)
+        )
 
     def add_result(self, entry: ResultEntry, handle_commit: _HandleCommit) -> None:
         """Queue a confirmed result. `handle_commit` later gets its key and any rejection."""
@@ -188,24 +186,23 @@ class Committer:
                 return await self._host.append(entry)
             await asyncio.sleep(_RETRY_DELAY_S)
 
-    async def wait_for_model_space(self) -> None:
-        """Wait until the host can hold another decoder model for `commit_plan`."""
-        await self._model_freed.wait_until(lambda: self._model_bytes < _MAX_MODEL_BYTES)
+    async def commit_plan(
+        self, entry: CommitPlan, fetch_model: Callable[[], Awaitable[bytes]], is_urgent: bool
+    ) -> Outcome:
+        """Commit a plan, or raise `UnavailableError`.
 
-    async def commit_plan(self, entry: CommitPlan, model: bytes, is_urgent: bool) -> Outcome:
-        """Commit a plan with its compressed decoder model, or raise `UnavailableError`."""
-        self._model_bytes += len(model)
-        try:
-            async with self._plan_limits[is_urgent]:
-                while True:
-                    # An outage may outlast the retention of an unreferenced blob.
-                    await self._host.put_compressed_blob(entry.plan.decoder_digest or "", model)
-                    try:
-                        return await self._host.append(entry)
-                    except StorageFullError:  # Another host may have space.
-                        raise
-                    except UnavailableError:
-                        await asyncio.sleep(_RETRY_DELAY_S)
-        finally:
-            self._model_bytes -= len(model)
-            self._model_freed.notify()
+        Args:
+            fetch_model: returns the compressed decoder model, if that must be stored.
+        """
+        digest = entry.plan.model_blob_digest
+        async with self._plan_limits[is_urgent, bool(digest)]:
+            model = await fetch_model() if digest else b""
+            while True:
+                if digest:  # An outage may outlast the retention of an unreferenced blob.
+                    await self._host.put_compressed_blob(digest, model)
+                try:
+                    return await self._host.append(entry)
+                except StorageFullError:  # Another host may have space.
+                    raise
+                except UnavailableError:
+                    await asyncio.sleep(_RETRY_DELAY_S)

@@ -44,6 +44,9 @@ _REVIEW_INTERVAL_S = 0.5
 _ADOPTION_TIMEOUT_S = 0.3
 """How long a new leader waits for the other hosts' leases before it grants any."""
 
+_SILENT_HOST_TIMEOUT_S = 1.5
+"""Replaces `HOST_TIMEOUT_S` for a host that answers no heartbeat either."""
+
 _MAX_STREAM_COUNT = 1 << 32
 """Of one process. Its stream IDs count up from a random number."""
 
@@ -123,13 +126,15 @@ class Dispatcher:
 
     def _review_term(self, term: _Term) -> None:
         now, state = time.monotonic(), self._host.state
+        silent_names = self._host.list_silent_hosts()
+        for name, stream in list(term.streams.items()):
+            timeout_s = _SILENT_HOST_TIMEOUT_S if name in silent_names else HOST_TIMEOUT_S
+            if now > stream.updated_at + timeout_s:
+                del term.streams[name]
+                term.scheduler.remove_host(name)
         if now < term.reviewed_at + _REVIEW_INTERVAL_S:
             return
         term.reviewed_at = now
-        for name, stream in list(term.streams.items()):
-            if now > stream.updated_at + HOST_TIMEOUT_S:
-                del term.streams[name]
-                term.scheduler.remove_host(name)
         for key, reason in term.feed.failures.items():
             if phase := state.get_phase(key):
                 end_key = partial(self._end_key, key, phase, Verdict("failed", reason))
@@ -147,8 +152,11 @@ class Dispatcher:
     def _grant_leases(self, term: _Term, caller: str | None = None) -> None:
         """Decide, and wake the hosts with a grant. `caller` gets its own in a reply."""
         scheduler, now = term.scheduler, time.monotonic()
-        has_all_hosts = len(term.streams) >= len(self._host.state.members)
-        if has_all_hosts or now > term.started_at + _ADOPTION_TIMEOUT_S:
+        if now > term.started_at + _ADOPTION_TIMEOUT_S or not (
+            self._host.state.members.keys()
+            - term.streams.keys()
+            - {*self._host.list_silent_hosts()}
+        ):
             scheduler.grant_leases(now)
         for name in scheduler.grants:
             if name != caller:

@@ -26,6 +26,10 @@ _PREDICTION_KEYS = (
 """The keys of a summary whose last bits may depend on the processor."""
 
 
+class _DecoderSummary(msgspec.Struct):
+    decoder: object = None
+
+
 def _hash_values(*values: object) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.json.encode(values, order="deterministic"))
 
@@ -53,13 +57,17 @@ def compute_result_fingerprint(
     return Fingerprint(_hash_result(replace(result, tally=tally)), _hash_result(result))
 
 
+def has_portable_model(plan: Plan) -> bool:
+    """Return whether every machine builds the same decoder model for a checked `plan`."""
+    decoder = msgspec.json.decode(plan.summary_json, type=_DecoderSummary).decoder
+    return decoder in DECODER_NAMES and decoder != "chromobius"  # Stim builds the others.
+
+
 def compute_plan_fingerprint(plan: Plan) -> Fingerprint:
     """Cover everything that an executor states in a checked `plan`. This blocks."""
     summary = msgspec.json.decode(plan.summary_json)
     predictions = msgspec.json.encode([summary.pop(key, None) for key in _PREDICTION_KEYS])
     rounded = msgspec.json.Decoder(float_hook=lambda text: f"{float(text):.6g}").decode(predictions)
-    decoder = summary.get("decoder")
-    is_model_portable = decoder in DECODER_NAMES and decoder != "chromobius"  # Stim builds others.
     exact_digest = _hash_values(
         plan.serialized_plan[:1] + zstandard.decompress(plan.serialized_plan[1:]),
         summary,
@@ -67,6 +75,6 @@ def compute_plan_fingerprint(plan: Plan) -> Fingerprint:
         plan.stream_key,
         plan.batch_size,
         plan.timeline_digest,
-        is_model_portable and plan.decoder_digest,
+        has_portable_model(plan) and plan.decoder_digest,
     )
     return Fingerprint(exact_digest, _hash_values(rounded, plan.decoder_digest))

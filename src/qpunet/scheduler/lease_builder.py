@@ -22,5 +22,5 @@ def build_programs(state: LedgerState, key: ConfigurationKey) -> Programs:
         build_source(state, key),
         replace(plan, serialized_plan=b"", summary_json=""),
         compute_digest(plan.serialized_plan),
-        plan.decoder_digest in state.blob_references.rows,
+        plan.model_blob_digest in state.blob_references.rows,
     )

@@ -143,6 +143,7 @@ class Machine:
         compilations: its plan and prepare leases.
         compile_count: the part of `compilations` that uses cores, each with its `slot_fraction`.
         has_run: whether it has ever had a lease of batches.
+        has_window: whether this leader has seen any held batch or run of it.
         failure_counts: by sweep ID, the works that have failed on it since its last result.
         suspended_until: by sweep ID, the time before which it starts no work of that sweep.
     """
@@ -166,6 +167,7 @@ class Machine:
     compilations: dict[ActiveLease, None] = field(default_factory=dict)
     compile_count: float = 0
     has_run: bool = False
+    has_window: bool = False
     failure_counts: dict[str, int] = field(default_factory=dict)
     suspended_until: dict[str, float] = field(default_factory=dict)
     next_priority_time: float = -math.inf

@@ -84,17 +84,17 @@ def list_expected_lengths(plan: Plan) -> tuple[int, ...]:
     return qpu_count, qpu_count, *[len(summary.links)] * 3, *tally_lengths
 
 
-def check_plan(plan: Plan, configuration_json: str, stored_digest: str | None) -> None:
-    """Check a new plan. `stored_digest` is that of the file that its lease has stored."""
+def check_plan(plan: Plan, configuration_json: str) -> None:
+    """Check a new plan."""
     settings = msgspec.json.decode(configuration_json)
     qpu_count, batch_size = settings["network"]["qpu_count"], settings["batch_size"]
     _require_range("engine_version", plan.engine_version, ENGINE_VERSION, ENGINE_VERSION)
     _require_range("qpu_count", plan.qpu_count, qpu_count, qpu_count)
     _require_range("batch_size", plan.batch_size, batch_size or 1, batch_size or MAX_BATCH_SIZE)
     _require_range("stream_key", plan.stream_key, 0, (1 << 63) - 1)
-    if plan.decoder_digest is None or plan.decoder_digest != stored_digest:
-        raise RejectionError(f"decoder_digest = {plan.decoder_digest!r:.80} was not stored")
-    for name in ("program_digest", "timeline_digest"):
+    if plan.decoder_digest is None:
+        raise RejectionError("decoder_digest is missing")
+    for name in ("program_digest", "timeline_digest", "decoder_digest"):
         if (digest := getattr(plan, name)) is not None and not _DIGEST_PATTERN.fullmatch(digest):
             raise RejectionError(f"{name} = {digest!r:.80} is not a digest")
     try:

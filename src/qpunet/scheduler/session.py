@@ -99,7 +99,7 @@ class Session:
         """See `LeaseChannel`."""
         if (lease := self.leases.get(lease_id)) is None:
             raise UnavailableError(f"{self.info.name} does not have the lease {lease_id}")
-        await lease.store_file(digest, content)
+        lease.store_file(content)
 
     def close(self) -> None:
         """See `LeaseChannel`. The batches and runs that have arrived are kept."""

@@ -3,9 +3,11 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Coroutine
 from dataclasses import dataclass, field
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -20,6 +22,7 @@ from qpunet.leases.orders import (
     Programs,
     RunLease,
     Source,
+    UploadModel,
 )
 from qpunet.ledger.entries import (
     CommitBatches,
@@ -36,7 +39,11 @@ from qpunet.ledger.reuse import can_complete, renew_reuse_key
 from qpunet.ledger.sampling import require_valid_batches
 from qpunet.network.compression import compress_blob
 from qpunet.scheduler.committer import estimate_result_bytes, merge_entries
-from qpunet.scheduler.fingerprints import compute_plan_fingerprint, compute_result_fingerprint
+from qpunet.scheduler.fingerprints import (
+    compute_plan_fingerprint,
+    compute_result_fingerprint,
+    has_portable_model,
+)
 from qpunet.scheduler.lease_builder import build_programs, build_source
 from qpunet.scheduler.protocol import (
     PLAN_INDEX,
@@ -72,6 +79,7 @@ if TYPE_CHECKING:
 _logger = logging.getLogger(__name__)
 
 _MAX_REASON_LENGTH = 4000
+_UPLOAD_TIMEOUT_S = 120.0
 
 
 def _copy_alternatives(plan: Plan, source: Plan) -> Plan:
@@ -127,8 +135,7 @@ class SessionLease:
         self._pending_count = 0
         """The tasks and commits that must end before the lease does."""
         self._plan_source: Plan | None = None
-        self._stored_digest: str | None = None
-        self._model = b""
+        self._model: asyncio.Future[bytes] | None = None
         self._search_key = assignment.search_key
 
     def start(self, position: Position) -> None:
@@ -151,6 +158,8 @@ class SessionLease:
         """Cancel a lease that its session no longer lists. Only its batches and runs are kept."""
         self.session.queue_order(CancelLease(self.assignment.lease_id))
         self._hold_results()
+        if self._model and not self._model.done():
+            self._model.set_result(b"")
         if self.assignment.kind == "plan":
             hold_id = self.assignment.lease_id, self.assignment.keys[0]
             self._gateway.held_results.discard_hold(hold_id)
@@ -189,7 +198,7 @@ class SessionLease:
         host = self._gateway.host
         for key, member in self._members.items():
             source, programs = member.source, member.programs
-            decoder_digest = programs and programs.plan.decoder_digest
+            decoder_digest = programs and programs.plan.model_blob_digest
             if digest in (source.circuit_digest, source.plan_file_digest, decoder_digest):
                 return await host.get_blob(digest, is_compressed=True)
             if programs and digest == programs.serialized_plan_digest:
@@ -198,15 +207,21 @@ class SessionLease:
                 return await asyncio.to_thread(compress_blob, plan.serialized_plan)
         return None
 
-    async def store_file(self, digest: str, content: bytes) -> None:
-        """Keep the one decoder model of a plan lease. The executor does not wait for the disk."""
-        is_plan = self.assignment.kind == "plan" and not self.assignment.is_audit
-        if not is_plan or not self._members or self._stored_digest is not None:
+    def store_file(self, content: bytes) -> None:
+        """Take the answer to an `UploadModel`."""
+        if self._model is None or self._model.done():
             raise UnavailableError(f"lease {self.assignment.lease_id} accepts no file")
-        self._stored_digest = ""
-        if not self.assignment.is_urgent:
-            await self._gateway.committer.wait_for_model_space()
-        self._stored_digest, self._model = digest, content
+        self._model.set_result(content)
+
+    async def _fetch_model(self, key: ConfigurationKey, digest: str) -> bytes:
+        lease_id = self.assignment.lease_id
+        if lease_id in self.session.leases:
+            self._model = asyncio.Future()
+            self.session.queue_order(UploadModel(lease_id, key, digest))
+            with contextlib.suppress(TimeoutError):
+                if model := await asyncio.wait_for(self._model, _UPLOAD_TIMEOUT_S):
+                    return model
+        raise UnavailableError(f"{self.session.info.name} did not send the decoder model {digest}")
 
     def _start_task(self, work: Coroutine[Any, Any, object]) -> None:
         def handle_end(task: asyncio.Task[object]) -> None:
@@ -254,7 +269,7 @@ class SessionLease:
                 return
             if can_complete(state, status, plan):
                 await append_entry(ReuseConfiguration(key, source_key))
-            elif plan.decoder_digest in state.blob_references.rows:
+            elif plan.is_model_portable or plan.decoder_digest in state.blob_references.rows:
                 await self._gateway.host.append(CommitPlan(key, renew_reuse_key(state, plan)))
 
     def _load_plan_source(self, key: ConfigurationKey) -> Plan | None:
@@ -360,8 +375,7 @@ class SessionLease:
             self._search_key = None
             return
         elif isinstance(report, reports.PlanFound) and is_plan:
-            digest = report.plan.decoder_digest if self.assignment.is_audit else self._stored_digest
-            check_plan(report.plan, member.source.configuration_json, digest or None)
+            check_plan(report.plan, member.source.configuration_json)
             self._start_task(self._handle_plan(member.source, report.plan))
         elif isinstance(report, reports.MemberFailed):
             self._queue_failure(replace(report, reason=report.reason[:_MAX_REASON_LENGTH]))
@@ -483,11 +497,13 @@ class SessionLease:
     async def _commit_plan(self, source: Source, plan: Plan, is_self_audited: bool) -> None:
         version = self._get_decoder_version(source.key)
         plan = replace(plan, input_digest=None, reuse_key=None, decoder_version=version)
+        plan = replace(plan, is_model_portable=has_portable_model(plan))
         plan = add_reuse_keys(plan, source.configuration_json)
         plan = renew_reuse_key(self._gateway.host.state, plan)
         entry = CommitPlan(source.key, plan, is_self_audited=is_self_audited)
+        fetch_model = partial(self._fetch_model, source.key, plan.decoder_digest or "")
         outcome = await self._gateway.committer.commit_plan(
-            entry, self._model, self.assignment.is_urgent
+            entry, fetch_model, self.assignment.is_urgent
         )
         if outcome.reason and source.key in self._gateway.host.state.active_statuses:
             self._report_failure(source.key, f"the ledger rejected a result: {outcome.reason}")

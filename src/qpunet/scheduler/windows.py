@@ -18,7 +18,7 @@ from qpunet.spec.plans import ConfigurationKey
 
 MAX_WINDOW_SIZE = 64
 _MAX_OPEN_S = 300.0
-_PROGRESS_INTERVAL_S, _MIN_PROGRESS_SIZE = 4.0, 8
+_PROGRESS_INTERVAL_S, _MIN_PROGRESS_SIZE = 2.0, 8
 """After this long without any, a sweep closes its oldest window of this size, to show progress.
 
 Before its first result, any size will do.
@@ -170,6 +170,11 @@ class WindowTable:
             window.holds.append(event)
             window.fingerprints |= event.fingerprints
             self._changed_works[work] = None
+            if (
+                machine := self._machines.by_worker_id.get(event.worker_id)
+            ) and not machine.has_window:
+                machine.has_window = True  # Its first results verify it, and end an outage.
+                self._close_window(window, now)
             self._count_shots(work, event, 1)
         self._holds[event.hold_id] = _Hold(host, event, work, window)
         work.claim_batches(tuple(event.fingerprints))

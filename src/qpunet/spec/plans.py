@@ -19,12 +19,13 @@ class Plan(msgspec.Struct, frozen=True):
 
     Attributes:
         qpu_count: number of QPU records in every batch.
-        decoder_digest: the blob with the decoder model, kept until the configuration ends.
+        decoder_digest: that of the decoder model.
         input_digest: equal for configurations that compile to this plan; None disables its reuse.
         reuse_key: equal for plans whose batches have equal results; None disables their reuse.
         timeline_digest: equal for plans whose batches can run together on one timeline.
         decoder_version: of an optional decoder's package. Only machines that have it run batches.
         detail_digests: only in the ledger's rows. See `qpunet.ledger.plan_details`.
+        is_model_portable: every machine builds the same decoder model, so none is stored.
     """
 
     serialized_plan: bytes = msgspec.field(name="recipe")  # The key in stored ledgers.
@@ -40,3 +41,9 @@ class Plan(msgspec.Struct, frozen=True):
     timeline_digest: str | None = None
     decoder_version: str | None = None
     detail_digests: dict[str, str] = {}
+    is_model_portable: bool = False
+
+    @property
+    def model_blob_digest(self) -> str | None:
+        """The blob with the decoder model, which is kept until the configuration ends."""
+        return None if self.is_model_portable else self.decoder_digest

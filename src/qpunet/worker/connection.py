@@ -6,8 +6,10 @@ import json
 import logging
 import random
 import ssl
+import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from http import HTTPStatus
 from typing import NoReturn, TypeVar
 from urllib.parse import urlsplit
@@ -32,6 +34,9 @@ _CONNECT_TIMEOUT_S = 3.0
 _MAX_CONNECT_TIMEOUT_S = 16.0
 """The timeout doubles with each round, so that a dead host costs little and a slow one works."""
 
+_MAX_SILENCE_S = 1.2
+"""After this long without a heartbeat, a worker asks another host whether its own has failed."""
+
 _MIN_BACKOFF_S = 0.25
 _MAX_BACKOFF_S = 4.0
 _FILE_CACHE_BYTES = 32 << 20
@@ -45,7 +50,12 @@ _FILE_REPLY = msgspec.msgpack.Decoder(str | None)
 class RemoteChannel:
     """The `LeaseChannel` of a session on a host. Losing either stream closes it."""
 
-    def __init__(self, messages: MessageStream, files: MessageStream) -> None:
+    def __init__(
+        self,
+        messages: MessageStream,
+        files: MessageStream,
+        confirm_failure: Callable[[], Awaitable[bool]],
+    ) -> None:
         self._messages = messages
         self._files = files
         self._file_replies: deque[asyncio.Future[bytes | str]] = deque()
@@ -54,6 +64,7 @@ class RemoteChannel:
         self._flush_timer: asyncio.TimerHandle | None = None
         self._flush_deadline = 0.0
         self._file_receiver = asyncio.create_task(self._receive_files())
+        self._host_monitor = asyncio.create_task(self._monitor_host(confirm_failure))
 
     def send_reports(self, reports: Sequence[Report]) -> None:
         """A message costs the host more than a result, so results wait for the lease's end."""
@@ -87,9 +98,23 @@ class RemoteChannel:
         await self._request_file(protocol.StoreFile(lease_id, digest), *split_chunks(content))
 
     def close(self) -> None:
+        self._host_monitor.cancel()
         self._flush_reports()
         self._messages.writer.close()  # It still sends the results that are queued.
         self._files.close()
+
+    async def _monitor_host(self, confirm_failure: Callable[[], Awaitable[bool]]) -> None:
+        """Silence alone may be due to this machine or its network, so it needs a second opinion."""
+        checked_at = 0.0
+        while True:
+            received_at = self._messages.received_at
+            await asyncio.sleep(max(received_at, checked_at) + _MAX_SILENCE_S - time.monotonic())
+            if self._messages.received_at == received_at:
+                if await confirm_failure() and self._messages.received_at == received_at:
+                    _logger.warning("no other host gets an answer from this worker's host either")
+                    self._messages.close()
+                    return
+                checked_at = time.monotonic()
 
     async def _request_file(self, *messages: object) -> bytes:
         """Requests are pipelined, so any number of them costs one round trip."""
@@ -177,16 +202,31 @@ class HostConnector:
             messages.timeout_s = SESSION_TIMEOUT_S
             cleanup.pop_all()
         _logger.info("connected to %s", endpoint)
-        return RemoteChannel(messages, files)
+        return RemoteChannel(messages, files, partial(self._confirm_failure, reply.host_name))
 
-    async def _open_stream(self, endpoint: str) -> MessageStream:
+    async def _confirm_failure(self, host_name: str) -> bool:
+        """Return whether the next host can serve, but cannot reach the current one, `host_name`."""
+        *others, current = self._endpoints
+        if not others:
+            return False
+        header = f"{protocol.SILENT_HOST_HEADER}: {host_name}\r\n"
+        try:
+            async with asyncio.timeout(_CONNECT_TIMEOUT_S):
+                (await self._open_stream(others[0], header)).close()
+        except (OSError, UnavailableError, RefusalError):
+            self._endpoints = [*others[1:], others[0], current]
+            return False
+        return True
+
+    async def _open_stream(self, endpoint: str, extra_headers: str = "") -> MessageStream:
         url = urlsplit(endpoint)
         context = self._tls_context if url.scheme == "https" else None
         reader, writer = await asyncio.open_connection(url.hostname, url.port, ssl=context)
         with contextlib.ExitStack() as cleanup:
             cleanup.callback(writer.transport.abort)
             configure_tcp_socket(writer.get_extra_info("socket"))
-            request = f"GET /v1/worker HTTP/1.1\r\nHost: {url.netloc}\r\n{self._headers}\r\n"
+            headers = f"Host: {url.netloc}\r\n{self._headers}{extra_headers}"
+            request = f"GET /v1/worker HTTP/1.1\r\n{headers}\r\n"
             writer.write(request.encode())
             try:
                 status_code = int((await reader.readuntil(b"\r\n\r\n")).split()[1])

@@ -1,20 +1,29 @@
 """Starts and cancels the leases of a session, and reports what this machine can accept."""
 
 import asyncio
+import contextlib
 import math
 import time
 from typing import NoReturn
 
+from qpunet.gangs.batch_program import ProgramUnavailableError
 from qpunet.gangs.node_pool import NodePool
 from qpunet.leases.channel import REPORT_INTERVAL_S, LeaseChannel
-from qpunet.leases.orders import CancelLease, Order, PrepareLease, ReleasePrograms, RunLease
+from qpunet.leases.orders import (
+    CancelLease,
+    Order,
+    PrepareLease,
+    ReleasePrograms,
+    RunLease,
+    UploadModel,
+)
 from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared, Released, Report
-from qpunet.network.concurrency import run_first
+from qpunet.network.concurrency import TaskSet, run_first
 from qpunet.processes.resources import get_available_memory_fraction
 from qpunet.spec.plans import ConfigurationKey
 from qpunet.worker.lease_runner import LeaseResources, LeaseRunner
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
-from qpunet.worker.programs import ProgramBuilder
+from qpunet.worker.programs import ProgramBuilder, read_compressed_model
 from qpunet.worker.subprocesses import SubprocessPool
 
 _STARTUP_POLL_INTERVAL_S = 0.02
@@ -37,6 +46,7 @@ class Executor:
         self._prepared = PreparedPrograms()
         self._resources = LeaseResources(info, nodes, subprocesses, builder, self._prepared)
         self._runners: dict[int, LeaseRunner] = {}
+        self._uploads = TaskSet()
         self._reports: list[Report] = []
         self._report_due = asyncio.Event()
         self._reported_programs: dict[ConfigurationKey, Prepared] = {}
@@ -81,6 +91,8 @@ class Executor:
         if isinstance(order, ReleasePrograms):
             self._reported_programs.pop(order.key, None)
             self._prepared.release(order.key)
+        elif isinstance(order, UploadModel):
+            self._uploads.start(self._upload_model(order, channel))
         elif not isinstance(order, CancelLease):
             if isinstance(order, PrepareLease):
                 self._reported_programs.pop(order.programs.source.key, None)
@@ -88,6 +100,13 @@ class Executor:
             self._runners[order.lease_id] = runner
         elif order.lease_id in self._runners:
             self._runners[order.lease_id].cancel(order.key)
+
+    async def _upload_model(self, order: UploadModel, channel: LeaseChannel) -> None:
+        model = b""
+        if directory := self._prepared.get_directory(order.key):
+            with contextlib.suppress(OSError, ProgramUnavailableError):
+                model = await asyncio.to_thread(read_compressed_model, directory.path, order.digest)
+        await channel.store_file(order.lease_id, order.digest, model)
 
     def _queue_report(self, runner: LeaseRunner, report: Report) -> None:
         if self._runners.get(runner.lease.lease_id) is not runner:  # Its session has closed.

@@ -25,7 +25,6 @@ from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
 from qpunet.worker.programs import (
     ModelMismatchError,
     ProgramBuilder,
-    read_compressed_model,
 )
 from qpunet.worker.subprocess_tasks import BatchTask, EstimateRun, EstimateTask, LocalBatch
 from qpunet.worker.subprocesses import (
@@ -187,11 +186,6 @@ class LeaseRunner:
             lambda content: self._queue_report(reports.SearchFinished(lease.lease_id, content)),
         )
         self._resources.prepared.retain(lease.source.key, directory)
-        if not lease.is_audit:
-            digest = plan.decoder_digest
-            assert digest is not None
-            model = await asyncio.to_thread(read_compressed_model, directory.path, digest)
-            await self._channel.store_file(lease.lease_id, digest, model)
         self._queue_report(reports.PlanFound(lease.lease_id, plan))
 
     async def _prepare_programs(

@@ -83,6 +83,12 @@ class PreparedPrograms:
         self.entries[key] = entry
         return entry
 
+    def get_directory(self, key: ConfigurationKey) -> ProgramDirectory | None:
+        """Return the open directory of `key`, if there is one."""
+        if entry := self.entries.get(key):
+            return entry.directory
+        return self._retained[key][1] if key in self._retained else None
+
     def retain(self, key: ConfigurationKey, directory: ProgramDirectory) -> None:
         """Take over the open `directory`, so that it is not evicted before `key` gets an entry."""
         self.release(key)

@@ -17,6 +17,12 @@ UPGRADE_PROTOCOL = "qpunet-worker"
 VERSIONS_HEADER = "qpunet-versions"
 """Holds `collect_versions` as JSON, so that every release can refuse another with the reason."""
 
+SILENT_HOST_HEADER = "qpunet-silent-host"
+"""Names the worker's current host. Another host upgrades only if that one does not answer it."""
+
+HEARTBEAT_INTERVAL_S = 0.5
+"""Of a host's messages to a worker."""
+
 MAX_MESSAGE_BYTES = 64 << 20
 
 
@@ -38,6 +44,7 @@ class SessionReply(msgspec.Struct, frozen=True):
 
     session_secret: str = ""
     refusal: str | None = None
+    host_name: str = ""
 
 
 class AttachFiles(msgspec.Struct, frozen=True, tag=True):

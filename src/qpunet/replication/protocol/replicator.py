@@ -66,6 +66,11 @@ class Replicator:
         oldest_time = self._runner.now - duration_s
         return [name for name, link in self.links.items() if link.answer_time < oldest_time]
 
+    def list_silent_hosts(self) -> list[str]:
+        """Return the hosts that have timed out, or have answered nothing since before the term."""
+        new_names = [name for name, link in self.links.items() if link.report is None]
+        return new_names + self.list_unresponsive_hosts(LEADER_TIMEOUT_S)
+
     def has_majority(self, predicate: Callable[[ReplicaReport], bool]) -> bool:
         """Return whether the recent reports of a majority satisfy `predicate`."""
         reports = self.list_reports(LEADER_TIMEOUT_S).items()
