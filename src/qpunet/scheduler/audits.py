@@ -1,7 +1,6 @@
-"""Leases the audits of windows, and releases or discards each window by its auditors' votes."""
+"""Has windows audited, and releases or discards each one by its auditors' votes."""
 
 import math
-from collections import defaultdict
 from collections.abc import Callable, Iterable
 from itertools import islice
 
@@ -9,11 +8,12 @@ import xxhash
 from msgspec.structs import replace
 
 from qpunet.leases.reports import MemberFailed
-from qpunet.scheduler.auditors import Auditors, can_audit, get_hostname, has_timed_out
+from qpunet.scheduler.audit_leases import AuditLeases
+from qpunet.scheduler.auditors import Auditors, has_timed_out
 from qpunet.scheduler.failures import Restriction
 from qpunet.scheduler.fingerprints import REFUSAL
 from qpunet.scheduler.grants import Granter
-from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
+from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
 from qpunet.scheduler.protocol import (
     AuditFinished,
     Capability,
@@ -23,6 +23,13 @@ from qpunet.scheduler.protocol import (
     ResultsHeld,
 )
 from qpunet.scheduler.trust import Trust
+from qpunet.scheduler.votes import (
+    Agreement,
+    differ_exactly,
+    find_agreement,
+    is_undecidable,
+    spans_machines,
+)
 from qpunet.scheduler.windows import Vote, Window, WindowTable
 from qpunet.scheduler.work import Work
 from qpunet.spec.plans import ConfigurationKey
@@ -32,10 +39,6 @@ _MAX_OFFER_COUNT = 128
 
 _REVIEW_COUNT, _REVIEW_INTERVAL_S = 32, 0.05
 """This many unchanged windows are visited in turn at this interval, for timeouts and retries."""
-
-_MAX_MEMBER_COUNT = 16
-_MAX_VOTE_COUNT = 3
-"""A window on which this many auditors give no decision is discarded."""
 
 _MAX_WAIT_S = 600.0
 """For a machine that can decide a disagreement, or repeat committed results."""
@@ -50,22 +53,6 @@ RejectResult = Callable[[Machine, Work, str, bool], None]
 """Gets a worker whose result was not confirmed, the reason, and whether that was a plan."""
 
 
-def _list_exact_digests(fingerprints: tuple[Fingerprint, ...]) -> list[str]:
-    return [fingerprint.exact_digest for fingerprint in fingerprints]
-
-
-def _spans_machines(worker_ids: list[str]) -> bool:
-    return len(set(map(get_hostname, worker_ids))) > 1
-
-
-def _count_independent_votes(window: Window) -> int:
-    """Without a host's vote, the workers of one hostname count once for each of their results."""
-    if any(vote.is_from_host for vote in window.votes.values()):
-        return len(window.votes)
-    results = {(get_hostname(x), vote.fingerprints) for x, vote in window.votes.items()}
-    return len(results - {(get_hostname(window.worker_id), window.get_claim())})
-
-
 def _describe_results(window: Window) -> str:
     kind = "run" if window.work.phase == "estimate" else "batch"
     subject = "plan" if window.plan_lease else f"{kind} {' or '.join(map(str, window.rounds[0]))}"
@@ -73,10 +60,10 @@ def _describe_results(window: Window) -> str:
 
 
 class AuditTable:
-    """A result is confirmed once two agree on it, of whom one is a host if any host has voted.
+    """A result is confirmed by an `Agreement`.
 
-    Two workers of one machine may share a fault, so they outvote no other machine. While a host
-    can audit, one of the two must be a host or verified.
+    While a host can audit, that must include a host or a verified worker, since others may share
+    a fault.
     """
 
     def __init__(
@@ -93,8 +80,7 @@ class AuditTable:
         self._granter = granter
         self._reject_result = reject_result
         self._wait_reasons: dict[Window, str] = {}
-        self._waiting: dict[Executor, dict[Window, None]] = {}
-        """The windows that wait for the end of an audit on each executor."""
+        self._leases = AuditLeases(windows, self.auditors, granter)
         self._next_review_time = -math.inf
         self._now = 0.0
 
@@ -164,7 +150,7 @@ class AuditTable:
                 self.windows.changed[window] = None
         lease.windows.clear()
         if lease.assignment.is_audit:
-            self._wake_windows(lease.executor)
+            self._leases.wake_windows(lease.executor)
 
     def lease_audits(self, now: float) -> None:
         """Lease the audits of the changed windows, and of a few others in turn."""
@@ -186,7 +172,7 @@ class AuditTable:
         for window in lease.windows.values():
             digests, digest = window.search_digests, xxhash.xxh3_128_hexdigest(content)
             digests[lease.executor.identity] = digest
-            if _spans_machines([x for x in digests if digests[x] == digest]):
+            if spans_machines([x for x in digests if digests[x] == digest]):
                 return True
         return False
 
@@ -230,18 +216,11 @@ class AuditTable:
         elif not candidates:
             is_blocked = bool(window.work.sweep.audits.blocked_auditors)
             self._wait_reasons[window] = _BLOCKED_REASON if is_blocked else _WAIT_REASON
-        elif executor := self.auditors.choose_auditor(window, candidates, now):
-            # A host that only checks on the workers needs no whole family for that.
-            can_share = executor.machine.is_worker or not any(
-                x.machine.is_worker for x in candidates
-            )
-            self._add_lease(executor, window, can_share, now)
-        elif (restriction := window.work.audit_restriction) and restriction.is_retrying:
-            self._wait_reasons[window] = f"retrying an audit after failures: {restriction.reason}"
-        else:
-            executor = next((x for x in candidates if x.machine.is_worker), candidates[0])
-            if any(lease.assignment.is_audit for lease in executor.leases.values()):
-                self._waiting.setdefault(executor, {})[window] = None
+        elif not self._leases.offer_window(window, candidates, now):
+            restriction = window.work.audit_restriction
+            if restriction and restriction.is_retrying:
+                reason = f"retrying an audit after failures: {restriction.reason}"
+                self._wait_reasons[window] = reason
 
     def _has_anchor_audit(self, window: Window) -> bool:
         """Return whether a running audit will verify the worker, and thereby decide `window`."""
@@ -251,38 +230,6 @@ class AuditTable:
             and any(not lease.has_timed_out for lease in other.audit_leases)
             for other in self.windows.closed_by_worker[window.worker_id]
         )
-
-    def _wake_windows(self, executor: Executor) -> None:
-        for window in islice(self._waiting.pop(executor, ()), _REVIEW_COUNT):
-            if window in self.windows.closed:
-                self.windows.changed[window] = None
-
-    def _add_lease(self, executor: Executor, lead: Window, can_share: bool, now: float) -> None:
-        """One lease serves the worker's windows that need the same batches of one timeline."""
-        windows, work = {lead.work.key: lead}, lead.work
-        if lead.plan_lease:
-            task = Task("plan", (work,), (), True, lead.plan_lease.assignment)
-        else:
-            can_share = can_share and bool(work.timeline) and not lead.votes
-            for window in self.windows.closed_by_worker[lead.worker_id] if can_share else ():
-                other, index = window.work, lead.rounds[0][0]
-                if (
-                    (other.timeline, other.sweep) == (work.timeline, work.sweep)
-                    and (window.rounds[0], window.capability) == (lead.rounds[0], lead.capability)
-                    and other.get_shot_count(index) == work.get_shot_count(index)
-                    and other.is_long == work.is_long
-                    and not (window.votes or window.audit_leases or other.audit_restriction)
-                    and not work.audit_restriction
-                    and can_audit(executor, other, now)
-                    and len(windows) < _MAX_MEMBER_COUNT
-                ):
-                    windows.setdefault(other.key, window)
-            works = tuple(window.work for window in windows.values())
-            task = Task("run", works, lead.rounds[0], True)
-        lease = self._granter.add_lease(executor, task, lead.is_urgent)
-        lease.windows = windows
-        for window in windows.values():
-            window.audit_leases[lease] = None
 
     def _add_vote(
         self, window: Window, lease: ActiveLease, fingerprints: tuple[Fingerprint, ...]
@@ -299,74 +246,42 @@ class AuditTable:
                 self._count_votes(window)
 
     def _count_votes(self, window: Window) -> bool:
-        """Return whether that ends the round.
-
-        A worker that has audited itself has two votes, its claim and its repetition.
-        """
-        claim, votes = window.get_claim(), window.votes
-        voter_ids = defaultdict[tuple[Fingerprint, ...], list[str]](list)
-        voter_ids[claim].append(window.worker_id)
-        for voter_id, vote in votes.items():
-            voter_ids[vote.fingerprints].append(voter_id)
-        host_results = [vote.fingerprints for vote in votes.values() if vote.is_from_host]
-        is_local = not (host_results or _spans_machines([window.worker_id, *votes]))
-        for result in host_results or voter_ids:
-            agreeing_ids = voter_ids[result]
-            if len(agreeing_ids) > 1 and (
-                host_results or is_local or _spans_machines(agreeing_ids)
-            ):
-                is_trusted = bool(host_results) or any(
-                    self.trust.is_verified(x, window.capability) for x in agreeing_ids
-                )
-                if not (is_trusted or is_local) and self._awaits_host(window):
-                    if window.is_unanimous:
-                        self.trust.record_agreement(agreeing_ids, window.capability)
-                    return False
-                window.is_self_audited |= is_local
-                self._apply_decision(window, result, voter_ids, is_trusted)
-                return True
-        has_failed = (
-            _count_independent_votes(window) >= _MAX_VOTE_COUNT or window.worker_id in votes
+        """Return whether that ends the round."""
+        if (agreement := find_agreement(window)) is None:
+            if has_failed := is_undecidable(window):
+                self._reject_window(window)
+            return has_failed
+        is_trusted = agreement.has_host or any(
+            self.trust.is_verified(x, window.capability) for x in agreement.worker_ids
         )
-        # If only predictions differ, the host's result is best.
-        if has_failed or _list_exact_digests(claim) in map(_list_exact_digests, host_results):
-            self._reject_window(window)
-            return True
-        return False
+        if not (is_trusted or agreement.is_local) and self._awaits_host(window):
+            if window.is_unanimous:
+                self.trust.record_agreement(agreement.worker_ids, window.capability)
+            return False
+        self._apply_agreement(window, agreement)
+        if is_trusted and not window.is_self_audited:
+            self._verify_workers(agreement.worker_ids, window.capability)
+        return True
 
     def _awaits_host(self, window: Window) -> bool:
-        """Workers that no host has verified may share a fault, so they decide only without one."""
         return bool(self.auditors.list_hosts(window, self._now)) or any(
             not (lease.executor.machine.is_worker or lease.has_timed_out)
             for lease in window.audit_leases
         )
 
-    def _apply_decision(
-        self,
-        window: Window,
-        confirmed: tuple[Fingerprint, ...],
-        voter_ids: dict[tuple[Fingerprint, ...], list[str]],
-        is_trusted: bool,
-    ) -> None:
-        host_ids = {voter_id for voter_id, vote in window.votes.items() if vote.is_from_host}
-        agreeing_ids = voter_ids[confirmed]
-        reason = f"{' and '.join(agreeing_ids)} agree against its {_describe_results(window)}"
-        wrong_ids = {
-            voter_id
-            for result in voter_ids.keys() - {(REFUSAL,)}
-            if _list_exact_digests(result) != _list_exact_digests(confirmed)
-            for voter_id in voter_ids[result]
-        }
-        if confirmed == window.get_claim():
+    def _apply_agreement(self, window: Window, agreement: Agreement) -> None:
+        window.is_self_audited |= agreement.is_local
+        reason = (
+            f"{' and '.join(agreement.voter_ids)} agree against its {_describe_results(window)}"
+        )
+        if agreement.result == window.get_claim():
             self._end_round(window)
         elif window.host is None:
-            self._end_repetition(window, [confirmed])
-        elif window.worker_id not in wrong_ids:
+            self._end_repetition(window, [agreement.result])
+        elif window.worker_id not in agreement.wrong_ids:
             self._reject_window(window)
-        for worker_id in sorted(wrong_ids - host_ids - self.auditors.exclusions.keys()):
+        for worker_id in sorted(agreement.wrong_ids - self.auditors.exclusions.keys()):
             self._exclude_worker(worker_id, reason)
-        if is_trusted and not window.is_self_audited:
-            self._verify_workers(set(agreeing_ids) - host_ids, window.capability)
 
     def _verify_workers(self, worker_ids: set[str], capability: Capability) -> None:
         """Their hosts remember that for the next leader."""
@@ -389,13 +304,11 @@ class AuditTable:
         if not window.fingerprints or (window.host is None and not window.votes):
             return
         is_connected = window.worker_id in self._machines.by_worker_id
-        votes, digests = window.votes.values(), _list_exact_digests(window.get_claim())
+        votes, claim = window.votes.values(), window.get_claim()
         if not votes or not is_connected or any(vote.is_from_host for vote in votes):
             self._reject_window(window)
-        elif window.plan_lease and all(
-            _list_exact_digests(x.fingerprints) == digests for x in votes
-        ):
-            window.is_self_audited |= not _spans_machines([window.worker_id, *window.votes])
+        elif window.plan_lease and not any(differ_exactly(x.fingerprints, claim) for x in votes):
+            window.is_self_audited |= not spans_machines([window.worker_id, *window.votes])
             self._end_round(window)  # Only predictions differ, as on two kinds of processor.
         else:
             self._wait_reasons[window] = _DISAGREEMENT_REASON
@@ -404,7 +317,7 @@ class AuditTable:
         if window.host is None:
             self._end_repetition(window, [window.get_claim()])
             return
-        self._revoke_audits(window)
+        self._leases.revoke_audits(window)
         indices, window.votes = window.rounds.pop(0), {}
         if not window.is_self_audited:
             window.audited_indices += indices
@@ -423,7 +336,7 @@ class AuditTable:
         if results:
             columns = zip(window.rounds[0], window.get_claim(), *results, strict=True)
             window.wrong_indices = tuple(i for i, *values in columns if len(set(values)) > 1)
-        self._revoke_audits(window)
+        self._leases.revoke_audits(window)
         self._remove_window(window)
 
     def _reject_window(self, window: Window) -> None:
@@ -437,9 +350,8 @@ class AuditTable:
             reason += f": {restriction.reason}"
         elif work.traits.decoder:
             reason += f'; if decoder "{work.traits.decoder}" is nondeterministic, it must say so'
-        digests = _list_exact_digests(window.get_claim())
         is_contradicted = any(
-            not window.plan_lease or _list_exact_digests(vote.fingerprints) != digests
+            not window.plan_lease or differ_exactly(vote.fingerprints, window.get_claim())
             for vote in window.votes.values()
         )
         self._discard_window(window)
@@ -470,7 +382,7 @@ class AuditTable:
 
     def _discard_window(self, window: Window) -> None:
         assert window.host is not None
-        self._revoke_audits(window)
+        self._leases.revoke_audits(window)
         self._remove_window(window)
         for event in window.holds:
             self._granter.grants[window.host].discards.append(event.hold_id)
@@ -479,11 +391,3 @@ class AuditTable:
     def _remove_window(self, window: Window) -> None:
         self.windows.remove_window(window)
         self._wait_reasons.pop(window, None)
-
-    def _revoke_audits(self, window: Window) -> None:
-        while window.audit_leases:
-            lease, _ = window.audit_leases.popitem()
-            del lease.windows[window.work.key]
-            if not lease.windows:
-                self._granter.revoke_lease(lease)
-                self._wake_windows(lease.executor)
