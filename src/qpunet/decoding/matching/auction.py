@@ -6,12 +6,17 @@ much, and its previous mate bids in the next round. The invariants of the state 
 every bid, so the auction may stop at any time. It cannot resolve an odd cycle.
 """
 
+from typing import Any
+
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.decoding.matching.candidates import extend_reach, prefetch_far_rows
 from qpunet.decoding.matching.events import load_candidates
-from qpunet.decoding.matching.paths import LABEL_BITS, LABEL_MASK
+from qpunet.decoding.matching.neighborhoods import (
+    extend_reach,
+    get_boundary_path,
+    prefetch_extension,
+)
 from qpunet.decoding.matching.state import (
     BOUNDARY,
     LIST_CAPACITY,
@@ -19,7 +24,6 @@ from qpunet.decoding.matching.state import (
     NEUTRAL,
     UNMATCHED,
     State,
-    Syndrome,
     get_radius,
     set_growth,
 )
@@ -98,24 +102,23 @@ def _run_round(state: State, roots: Array, root_count: int) -> int:
 
 
 @inline_int64_kernel
-def _handle_max_radii(state: State, syndrome: Syndrome, count: int) -> None:
+def _handle_max_radii(state: State, syndrome: Any, count: int) -> None:
     """Match each unmatched one of `state.members[:count]` to the boundary, or extend its reach."""
     for position in range(count):
-        prefetch_far_rows(state, syndrome, state.members[position])
+        prefetch_extension(state, syndrome, state.members[position])
     for position in range(count):
         root = state.members[position]
         match, span = state.matches[root], state.lists[root]
         if match.target != UNMATCHED or get_radius(state, root) != span.max_radius:
             continue
         if span.max_radius < span.reach:
-            label = syndrome.tables.near_rows[syndrome.nodes[root]].limit & LABEL_MASK
-            match.target, match.path = BOUNDARY, span.max_radius >> 1 << LABEL_BITS | label
+            match.target, match.path = BOUNDARY, get_boundary_path(state, syndrome, root)
         elif state.regions[root].level < _MAX_LEVEL:
             extend_reach(state, syndrome, root)
 
 
 @inline_int64_kernel
-def run_auction(state: State, syndrome: Syndrome, roots: Array, root_count: int) -> int:
+def run_auction(state: State, syndrome: Any, roots: Array, root_count: int) -> int:
     """Match some of `roots`, move the vertices that stay unmatched there, and return how many."""
     keep_loops_rolled()
     round_index = 0

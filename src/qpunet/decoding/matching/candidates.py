@@ -9,10 +9,12 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.decoding.matching import neighborhoods
 from qpunet.decoding.matching.paths import (
     INFINITE_DISTANCE,
     INFINITE_PATH,
     LABEL_BITS,
+    LABEL_MASK,
     NO_NODE,
     find_nearest,
 )
@@ -31,6 +33,7 @@ from qpunet.decoding.matching.tables import (
     ROWS_PER_LEVEL,
     count_tabulated_nodes,
 )
+from qpunet.kernels.generic import implement_kernel
 from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
 from qpunet.kernels.intrinsics import cast_pointer
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
@@ -193,6 +196,14 @@ def _get_first_far_row(state: State, syndrome: Syndrome, vertex: int) -> int:
     return index * ROWS_PER_LEVEL
 
 
+@implement_kernel(neighborhoods.get_boundary_path, Syndrome)
+@inline_int64_kernel
+def _get_boundary_path(state: State, syndrome: Syndrome, vertex: int) -> int:
+    label: int = syndrome.tables.near_rows[syndrome.nodes[vertex]].limit & LABEL_MASK
+    return int(state.lists[vertex].max_radius) >> 1 << LABEL_BITS | label
+
+
+@implement_kernel(neighborhoods.prefetch_extension, Syndrome)
 @inline_int64_kernel
 def prefetch_far_rows(state: State, syndrome: Syndrome, vertex: int) -> None:
     """Start to load what `extend_reach` will read."""
@@ -248,6 +259,7 @@ def _extend_by_search(state: State, syndrome: Syndrome, vertex: int) -> None:
     set_reach(state, vertex, reach, syndrome.graph.boundary_paths[syndrome.nodes[vertex]])
 
 
+@implement_kernel(neighborhoods.extend_reach, Syndrome)
 @int64_kernel
 def extend_reach(state: State, syndrome: Syndrome, vertex: int) -> None:
     """Add the next candidates of `vertex`. Its reach grows unless they are all equally far."""

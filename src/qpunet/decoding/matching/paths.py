@@ -62,7 +62,7 @@ def allocate_search(graph: Graph) -> PathSearch:
 
 
 @inline_int64_kernel
-def _join_paths(first: int, second: int) -> int:
+def join_paths(first: int, second: int) -> int:
     """Return the path along both."""
     label = (first ^ second) & PARITY_MASK | (first | second) & OTHER_OBSERVABLES
     return (first & ~LABEL_MASK) + (second & ~LABEL_MASK) | label
@@ -93,7 +93,7 @@ def _relax_arcs(graph: Graph, search: PathSearch, node: int, path: int, pushed_c
         index = search.shorter_arcs[position]
         target = graph.arcs[index].target
         pushed_count += 1
-        _push_node(search, pushed_count, target, _join_paths(path, graph.arcs[index].path))
+        _push_node(search, pushed_count, target, join_paths(path, graph.arcs[index].path))
         search.parent_arcs[target] = index
         prefetch(graph.arcs, graph.arc_offsets[target])
         prefetch(graph.arcs, graph.arc_offsets[target + 1] - 1)

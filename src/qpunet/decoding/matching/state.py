@@ -138,7 +138,7 @@ class Syndrome(NamedTuple):
     tables: Tables
 
 
-def _map_pages(size: int) -> Array:
+def map_pages(size: int) -> Array:
     """Return `size` bytes of which only the part in use becomes resident.
 
     `malloc` would hand out resident pages of a node's heap, and the heap would grow by all `size`.
@@ -162,7 +162,7 @@ def allocate_state(max_vertex_count: int, node_count: int) -> State:
         regions=allocate_aligned(region_count * _REGION.itemsize, np.uint8).view(_REGION),
         nesting=np.empty(region_count, _NESTING),
         lists=np.empty(max_vertex_count, _LIST),
-        candidates=_map_pages(8 * candidate_count).view(np.int64),
+        candidates=map_pages(8 * candidate_count).view(np.int64),
         members=np.empty(region_count, np.int32),
         events=allocate_aligned(4 * max(region_count, INITIAL_SLOT_COUNT), np.int64),
         counters=counters,

@@ -5,9 +5,10 @@ meet halfway, and so several times the candidates. Trees therefore grow in *pass
 exceeds its pass's limits is suspended: its radii and blossoms stay, for other trees to meet.
 """
 
+from typing import Any
+
 from qpunet.arrays import Array
 from qpunet.decoding.matching.blossoms import NO_REGION, expand_blossom, form_blossom, label_region
-from qpunet.decoding.matching.candidates import extend_reach, prefetch_far_rows
 from qpunet.decoding.matching.events import (
     MAX_RADIUS_EVENT,
     finish_tree,
@@ -15,6 +16,11 @@ from qpunet.decoding.matching.events import (
     is_event_due,
     schedule_vertex,
     start_tree,
+)
+from qpunet.decoding.matching.neighborhoods import (
+    extend_reach,
+    get_boundary_path,
+    prefetch_extension,
 )
 from qpunet.decoding.matching.state import (
     BOUNDARY,
@@ -25,7 +31,6 @@ from qpunet.decoding.matching.state import (
     UNMATCHED,
     Edge,
     State,
-    Syndrome,
     get_rate,
     get_top,
     load_edge,
@@ -75,9 +80,7 @@ def _handle_edge(state: State, edge: Edge, time: int) -> bool:
 
 
 @inline_int64_kernel
-def _grow_tree(
-    state: State, syndrome: Syndrome, root: int, max_level: int, max_members: int
-) -> None:
+def _grow_tree(state: State, syndrome: Any, root: int, max_level: int, max_members: int) -> None:
     """Grow a tree until its root is matched or it exceeds a limit."""
     counters = state.counters
     start_tree(state)
@@ -96,11 +99,11 @@ def _grow_tree(
                 break
         elif region.event == MAX_RADIUS_EVENT:
             if state.lists[index].max_radius < state.lists[index].reach:
-                boundary_path = syndrome.graph.boundary_paths[syndrome.nodes[index]]
+                boundary_path = get_boundary_path(state, syndrome, index)
                 _augment_path(state, (index, BOUNDARY, boundary_path))
                 break
             if region.level >= max_level:
-                prefetch_far_rows(state, syndrome, index)
+                prefetch_extension(state, syndrome, index)
                 break
             extend_reach(state, syndrome, index)
         schedule_vertex(state, index)
@@ -109,7 +112,7 @@ def _grow_tree(
 
 @int64_kernel
 def _run_pass(
-    state: State, syndrome: Syndrome, roots: Array, root_count: int, limits: tuple[int, int]
+    state: State, syndrome: Any, roots: Array, root_count: int, limits: tuple[int, int]
 ) -> int:
     """Grow the trees of `roots`, move the suspended ones to its start, and return their number."""
     keep_code_compact()
@@ -124,7 +127,7 @@ def _run_pass(
 
 
 @inline_int64_kernel
-def grow_trees(state: State, syndrome: Syndrome, roots: Array, root_count: int) -> None:
+def grow_trees(state: State, syndrome: Any, roots: Array, root_count: int) -> None:
     """Match the regions of all `roots`, unless the search budget runs out."""
     counters = state.counters
     counters.region_count, counters.mark = counters.vertex_count, 0
