@@ -18,7 +18,7 @@ from qpunet.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER
 from qpunet.planner.refinement.nets import SHARED, SHARED_IF_NATIVE, TELEPORTED, UNSHARED
 from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.search import Search, search_candidates
-from qpunet.planner.threads import ThreadPool
+from qpunet.threads import ThreadPool
 from tests.support.simulation import build_configuration
 
 MEMORY = generate_circuit_text("surface_code:rotated_memory_x", 5, 8, 0.001)

@@ -3,7 +3,7 @@
 A Pauli is two bits, `x | z << 1`. The input circuit and the distributed circuit share this form.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import xxhash
@@ -159,6 +159,11 @@ class Circuit:
     @property
     def qubit_count(self) -> int:
         return len(self.qubit_labels)
+
+    def remove_probabilities(self) -> "Circuit":
+        """Return a copy with empty tables of channels, as the key of a stage that reads none."""
+        empty = np.zeros(0)
+        return replace(self, channels1=empty, channels2=empty, correlated_probabilities=empty)
 
     def compute_noiseless_digest(self) -> str:
         """Return a hash of the gates and observables, which two bases of a code never share."""

@@ -8,6 +8,7 @@ import os
 import shutil
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TypeVarTuple
 
@@ -95,12 +96,14 @@ def call_cached(
     """Return `function(*arguments)`, computed once for equal contents of `arguments`.
 
     Args:
-        directory: None disables the cache. Entries name no code version, so it must be empty
-            when a cluster or a worker starts.
-        function: a module's function that reads nothing but its arguments.
+        directory: None disables the cache.
+        function: a module's function that reads nothing but its arguments. It may be a `partial`
+            of one with keywords that do not affect the result.
     """
     if directory is not None:
-        digest = xxhash.xxh3_128(f"{function.__module__} {function.__qualname__}".encode())
+        source = function.func if isinstance(function, partial) else function
+        name = f"{hash_installation()} {source.__module__} {source.__qualname__}"
+        digest = xxhash.xxh3_128(name.encode())
         if _hash_value(digest, arguments) >= _MIN_ARGUMENT_BYTES:
             key, build = digest.hexdigest(), lambda: function(*arguments)
             return _load_or_build(directory, key, build, _MAX_CALL_CACHE_BYTES)

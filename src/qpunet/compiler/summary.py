@@ -15,7 +15,6 @@ from qpunet.compiler.schedule.policy import NO_TIMER
 from qpunet.compiler.timeline_summary import summarize_timeline
 from qpunet.error_model.detector_model import build_error_model
 from qpunet.errors import RefusalError
-from qpunet.estimation.prediction import predict_error_rate
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE
 
@@ -45,10 +44,11 @@ def _count_correction_bits(evaluation: Evaluation) -> int:
     """Count the records that each other QPU reads."""
     protocols = evaluation.protocols
     operations = protocols.circuit.operations
-    feedback = operations[operations["kind"] == model.FEEDBACK]
+    feedback = operations.compress(operations["kind"] == model.FEEDBACK)
     records, readers = feedback["argument"].astype(np.int64), protocols.qubit_qpus[feedback["a"]]
     is_remote = protocols.record_qpus[records] != readers
-    return len(np.unique((records * evaluation.hardware.qpu_count + readers)[is_remote]))
+    keys = np.sort((records * evaluation.hardware.qpu_count + readers)[is_remote])
+    return int(np.count_nonzero(np.diff(keys, prepend=-1)))
 
 
 def _bound_generation_times(evaluation: Evaluation) -> Array:
@@ -175,7 +175,6 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation, options: ScheduleOp
         "bottleneck": _describe_bottleneck(generation_times, busy_times, pair_counts),
         "policy": _summarize_policy(evaluation, options),
         "expected_faults": evaluation.expected_faults,
-        "predicted_error_rate": predict_error_rate(evaluation.distributed.circuit, circuit),
         "qpus": [
             dict(zip(qpu_columns, row, strict=True))
             for row in zip(*qpu_columns.values(), strict=True)

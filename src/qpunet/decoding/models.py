@@ -59,6 +59,7 @@ def build_decoder_model(
     *,
     input_text: str | bytes | None = None,
     options: DecoderOptions = _DEFAULT_OPTIONS,
+    check_matchable: Callable[[Circuit], bool] = is_matchable,
 ) -> dict[str, Array]:
     """Return a distributed circuit's decoder model, which is stored until its last batch.
 
@@ -69,6 +70,7 @@ def build_decoder_model(
         input_circuit: the circuit before the cut. With it, `auto` also avoids matching where that
             would mispredict single faults of the code itself.
         input_text: its text. `pymatching-correlated` accepts every cut of one that Stim decomposes.
+        check_matchable: returns `is_matchable` of `input_circuit`, possibly from a cache.
 
     Raises:
         RefusalError: the circuit has no error model, or the decoder cannot represent it.
@@ -88,7 +90,7 @@ def build_decoder_model(
             raise create_refusal(decoder_name, error) from error
     else:
         decoder_name, arrays = _build_native_arrays(
-            decoder_name, circuit, input_circuit, input_text, options
+            decoder_name, circuit, input_circuit, input_text, options, check_matchable
         )
     target_count = len(circuit.detectors) + len(circuit.observables)
     arrays.setdefault("target_flips", np.zeros(target_count, np.uint8))
@@ -134,13 +136,15 @@ def _build_native_arrays(
     input_circuit: Circuit | None,
     input_text: str | bytes | None,
     options: DecoderOptions,
+    check_matchable: Callable[[Circuit], bool],
 ) -> tuple[str, dict[str, Array]]:
     """Return the decoder that `decoder_name` resolves to, and its arrays."""
     reduced_circuit, parts = remove_redundant_detectors(circuit)
     # A cut moves flags between slots, so they are found in the input.
     source = dataclasses.replace(input_circuit or circuit, detectors=reduced_circuit.detectors)
     analysis = _Analysis(circuit, reduced_circuit, parts, find_heralds(source))
-    name = _choose_decoder(analysis, input_circuit) if decoder_name == "auto" else decoder_name
+    if (name := decoder_name) == "auto":
+        name = _choose_decoder(analysis, input_circuit, check_matchable)
     try:
         arrays = _build_arrays(name, analysis, options)
     except HyperedgeError as error:
@@ -153,9 +157,11 @@ def _build_native_arrays(
     return name, arrays | {"defect_count": _count_defects(parts, arrays["node_detectors"])}
 
 
-def _choose_decoder(analysis: _Analysis, input_circuit: Circuit | None) -> str:
+def _choose_decoder(
+    analysis: _Analysis, input_circuit: Circuit | None, check_matchable: Callable[[Circuit], bool]
+) -> str:
     """Apply the rule of `auto`. It judges the input circuit, so that its cuts share a decoder."""
-    if input_circuit is not None and not is_matchable(input_circuit):
+    if input_circuit is not None and not check_matchable(input_circuit):
         return "bp-ensemble"
     if analysis.is_herald.any() or (input_circuit is not None and is_y_biased(input_circuit)):
         whole = build_error_model(analysis.circuit, should_decompose=False)

@@ -121,7 +121,7 @@ def measure_distances(circuit: Circuit) -> dict[int, int]:
     )
     model.probabilities[sensitivities.operation_sets[is_channel | ~is_channel.any()]] = 1
     model.probabilities[sensitivities.record_sets] = 1
-    model = model.select(np.flatnonzero(model.probabilities * (model.list_detectors().sizes <= 2)))
+    model = model.select(np.flatnonzero(model.probabilities * (model.count_detectors() <= 2)))
     graph = DetectorGraph(list_edge_ends(model.list_detectors()), model.pack_observables(), {})
     return {index: item.distance for index, item in graph.classes.items()}
 
@@ -161,7 +161,11 @@ def count_logical_errors(
     return _sum_class_errors(model, distances, max_source_work, _compute_class_objective)
 
 
-def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
+def predict_error_rate(
+    distributed: Circuit,
+    uncut: Circuit,
+    get_distances: Callable[[Circuit], Mapping[int, int]] = measure_distances,
+) -> float | None:
     """Return the probability that matching mispredicts an observable of a cut of `uncut`.
 
     Returns None without a reliable prediction: the circuit has no observable or no error model, has
@@ -171,10 +175,10 @@ def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
         return None
     try:
         model = build_prediction_model(distributed, propagate_deterministic(distributed))
-        if not is_graphlike(model.list_detectors().sizes):
+        if not is_graphlike(model.count_detectors()):
             return None
         error_count = _sum_class_errors(
-            model, measure_distances(uncut), _MAX_SOURCE_WORK, _predict_class_errors
+            model, get_distances(uncut), _MAX_SOURCE_WORK, _predict_class_errors
         )
     except RefusalError:
         return None

@@ -1,7 +1,9 @@
 """The compiler's entry points: from a configuration to its plan and its node programs."""
 
+import operator
+from collections.abc import Callable
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +20,7 @@ from qpunet.circuit.parser import parse_circuit
 from qpunet.circuit.products import sort_products
 from qpunet.circuit.result_order import read_result_order
 from qpunet.compiler.batch_size import choose_batch_size, estimate_cpu_seconds
-from qpunet.compiler.cache import StageCache
+from qpunet.compiler.cache import StageCache, call_cached
 from qpunet.compiler.evaluation import evaluate_routing
 from qpunet.compiler.export import export_circuit, format_circuit
 from qpunet.compiler.hardware import Hardware
@@ -40,15 +42,17 @@ from qpunet.compiler.summary import summarize_plan
 from qpunet.compiler.verifier import verify_plan
 from qpunet.decoding.cost import DecoderCost, estimate_decoder_cost
 from qpunet.decoding.decoders import check_installed
+from qpunet.decoding.matchability import is_matchable
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model, get_decoder_name
 from qpunet.decoding.readout import build_readout, resolve_postselection
 from qpunet.errors import RefusalError
+from qpunet.estimation.prediction import measure_distances, predict_error_rate
 from qpunet.planner.plan_files.reader import read_plan_file
 from qpunet.planner.plan_files.writer import write_plan_file
 from qpunet.planner.selection import Planner, SelectedPlan
-from qpunet.planner.threads import ThreadPool
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
 from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.threads import ThreadPool, locked_property
 
 
 @dataclass(frozen=True)
@@ -56,7 +60,7 @@ class CompiledConfiguration:
     """A configuration with its plan. Everything else is derived on first use.
 
     Attributes:
-        search_result: as from `run_search`; None if a serialized plan or a plan file was given.
+        search_result: as `share_search` gets it; None for a serialized plan or a plan file.
         thread_count: the most threads that `build_outputs` uses.
         call_cache_directory: the `directory` of `call_cached`.
     """
@@ -82,11 +86,12 @@ class CompiledConfiguration:
     def qpu_record_counts(self) -> tuple[int, ...]:
         return tuple(np.bincount(self._record_qpus, minlength=self.qpu_count).tolist())
 
-    @cached_property
+    @locked_property
     def summary(self) -> dict[str, Any]:
         """The plan's cost and predictions, as JSON values."""
         evaluation, cost = self.plan.evaluation, self._decoder_cost
         return self._plan_summary | {
+            "predicted_error_rate": self._predicted_error_rate,
             "decoder_requested": self.configuration.decoder,
             "decoder": get_decoder_name(self.decoder_model) if cost else None,
             "cpu_s_per_shot": estimate_cpu_seconds(evaluation.distributed.circuit, cost),
@@ -94,17 +99,14 @@ class CompiledConfiguration:
             "stream_batch_size": self._stream_batch_size,
             "timeline_digest": self.timeline_digest,
             "alternatives": self.plan.alternatives,
-            "qubit_coordinates": find_qubit_coordinates(
-                self.circuit_text, self.circuit.qubit_labels
-            ),
         }
 
-    @cached_property
+    @locked_property
     def serialized_plan(self) -> bytes:
         """The decisions that `compile_configuration` needs to rebuild the same programs."""
         return serialize_plan(self.plan.routing, self.plan.options)
 
-    @cached_property
+    @locked_property
     def program_digest(self) -> str:
         """The digest of every program file."""
         return compute_program_digest(self._sampling_digest, self._readout_file)
@@ -114,16 +116,21 @@ class CompiledConfiguration:
         """The key of all random streams. Decoder, postselection and shot count do not affect it."""
         return self._sampling_files.key ^ hash_to_key(self._seed_parameters)
 
-    @cached_property
+    @locked_property
     def timeline_digest(self) -> str:
         """Equal for configurations whose shots have the same waits."""
         digest = hash_timeline(self.plan.evaluation.pilot)
         return xxhash.xxh3_128_hexdigest(digest + self._seed_parameters)
 
-    def build_outputs(self) -> None:
-        """Build the programs, the decoder model and the summary concurrently, for later use."""
-        names = ("program_digest", "_decoder_cost", "_plan_summary", "serialized_plan")
-        ThreadPool(self.thread_count).map_items(lambda name: getattr(self, name), names)
+    def build_outputs(self, *consumers: Callable[[], object]) -> None:
+        """Build the programs, the decoder model and the summary, concurrently with `consumers`."""
+        names = ["program_digest", "_decoder_cost", "_predicted_error_rate", "_plan_summary"]
+        names += ["serialized_plan", "timeline_digest"]
+        steps: list[Callable[[], object]] = [
+            *consumers,
+            *(partial(getattr, self, name) for name in names),
+        ]
+        ThreadPool(self.thread_count).map_items(operator.call, steps)
 
     def write_programs(self, directory: Path) -> None:
         """Write `link.bin`, `readout.bin` and each QPU's `qpu-<index>.bin`."""
@@ -132,7 +139,7 @@ class CompiledConfiguration:
         for name, content in zip(list_program_files(self.qpu_count), contents, strict=True):
             (directory / name).write_bytes(content)
 
-    @cached_property
+    @locked_property
     def decoder_model(self) -> dict[str, Array]:
         """The decoder's arrays, which may not rebuild bit for bit on another machine.
 
@@ -147,6 +154,7 @@ class CompiledConfiguration:
             self.circuit,
             input_text=self.circuit_text,
             options=self.configuration.decoder_options,
+            check_matchable=self._check_matchable,
         )
 
     def build_decoder_model(self) -> bytes:
@@ -182,15 +190,29 @@ class CompiledConfiguration:
         sample: Array = stim.Circuit(format_circuit(self.circuit)).reference_sample()
         return sample.take(self._result_order)
 
-    @cached_property
+    @locked_property
     def _result_order(self) -> Array:
         return read_result_order(self.circuit_text, self.circuit.measurement_count)
 
-    @cached_property
+    @locked_property
     def _plan_summary(self) -> dict[str, Any]:
-        return summarize_plan(self.circuit, self.plan.evaluation, self.plan.options)
+        summary = summarize_plan(self.circuit, self.plan.evaluation, self.plan.options)
+        coordinates = find_qubit_coordinates(self.circuit_text, self.circuit.qubit_labels)
+        return summary | {"qubit_coordinates": coordinates}
 
-    @cached_property
+    @locked_property
+    def _predicted_error_rate(self) -> float | None:
+        distributed = self.plan.evaluation.distributed.circuit
+        return predict_error_rate(distributed, self.circuit, self._get_distances)
+
+    def _check_matchable(self, circuit: Circuit) -> bool:
+        return bool(call_cached(self.call_cache_directory, _store_matchability, circuit)["value"])
+
+    def _get_distances(self, circuit: Circuit) -> dict[int, int]:
+        rows = call_cached(self.call_cache_directory, _tabulate_distances, circuit)["rows"]
+        return dict(rows.tolist())
+
+    @locked_property
     def _decoder_cost(self) -> DecoderCost | None:
         """None if the decoder refuses the circuit, which can still be exported and sampled."""
         try:
@@ -211,15 +233,17 @@ class CompiledConfiguration:
     def _record_qpus(self) -> Array:
         return self.plan.evaluation.protocols.record_qpus[: self.circuit.output_record_count]
 
-    @cached_property
+    @locked_property
     def _sampling_files(self) -> SamplingFiles:
-        return lower_sampling_files(self.plan.evaluation, self.call_cache_directory)
+        return lower_sampling_files(
+            self.plan.evaluation, self.call_cache_directory, self.thread_count
+        )
 
-    @cached_property
+    @locked_property
     def _sampling_digest(self) -> bytes:
         return hash_sampling_files(self._sampling_files.contents)
 
-    @cached_property
+    @locked_property
     def _readout_file(self) -> bytes:
         readout = build_readout(
             self.circuit,
@@ -233,9 +257,17 @@ class CompiledConfiguration:
         return pack_arrays(readout)
 
 
-def write_decoder_file(model: bytes, directory: Path) -> None:
+def _store_matchability(circuit: Circuit) -> dict[str, Array]:
+    return {"value": np.array(is_matchable(circuit))}
+
+
+def _tabulate_distances(circuit: Circuit) -> dict[str, Array]:
+    return {"rows": np.array(list(measure_distances(circuit).items()), np.int64)}
+
+
+def write_decoder_file(model: bytes, directory: Path, thread_count: int = 1) -> None:
     """Write `decoder.bin` from a result of `CompiledConfiguration.build_decoder_model`."""
-    arrays = add_lookup_tables(unpack_arrays(bytearray(model)))
+    arrays = add_lookup_tables(unpack_arrays(bytearray(model)), thread_count)
     with (directory / "decoder.bin").open("wb") as file:
         write_arrays(file, arrays)
 
@@ -278,7 +310,8 @@ def compile_configuration(
     *,
     search_result: bytes | None = None,
     thread_count: int = 1,
-    is_verified: bool = False,
+    share_search: Callable[[bytes], object] | None = None,
+    should_verify: bool = True,
     call_cache_directory: Path | None = None,
 ) -> CompiledConfiguration:
     """Plan a configuration. The result depends on nothing but `configuration` and its circuit.
@@ -291,9 +324,10 @@ def compile_configuration(
         plan_file_text: the text of `configuration.plan.file`.
         search_result: from `run_search`. It is ignored unless it is that of the same search.
         thread_count: the most threads to use.
-        is_verified: skips `verify_plan`, because the caller compares `program_digest` with that
-            of a verified plan.
-        call_cache_directory: where schedules and program templates are shared; see `call_cached`.
+        share_search: gets the result of `run_search` as soon as the search ends.
+        should_verify: if false, the caller runs `verify_plan`, or compares `program_digest` with
+            that of a verified plan.
+        call_cache_directory: the `directory` of `call_cached`; by default in `cache_directory`.
 
     Raises:
         InvalidInputError: the circuit is malformed, or the configuration does not match it.
@@ -302,6 +336,7 @@ def compile_configuration(
     circuit_text = _get_circuit_text(configuration, circuit_text)
     circuit = parse_circuit(circuit_text)
     resolve_postselection(configuration.postselected_detectors, len(circuit.detectors))
+    call_cache_directory = call_cache_directory or (cache_directory and cache_directory / "calls")
     hardware, used_search_result = Hardware.from_configuration(configuration), None
     if serialized_plan is None and configuration.plan.file:
         if plan_file_text is None:
@@ -311,6 +346,9 @@ def compile_configuration(
         cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
         pool = ThreadPool(thread_count)
         planner = Planner(circuit, circuit_text, cache, pool, search_result, call_cache_directory)
+        if share_search:
+            planner.run_search(configuration)
+            share_search(planner.search_results.serialize())
         plan = planner.choose_plan(configuration)
         used_search_result = planner.search_results.serialize()
     else:
@@ -320,7 +358,7 @@ def compile_configuration(
             sorted_circuit, routing, hardware, options, call_cache_directory
         )
         plan = SelectedPlan(routing, options, evaluation, [])
-    if not is_verified:
+    if should_verify:
         verify_plan(plan.evaluation)
     return CompiledConfiguration(
         configuration,

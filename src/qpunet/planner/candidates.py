@@ -32,8 +32,8 @@ from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.refinement.refiner import anneal_level, exchange_qpus
 from qpunet.planner.routing.assignment import Assignment
 from qpunet.planner.routing.router import RoutingPolicy, route_assignment
-from qpunet.planner.threads import ThreadPool
 from qpunet.spec.configuration import Configuration
+from qpunet.threads import ThreadPool
 
 
 @dataclass(frozen=True, eq=False)

@@ -24,8 +24,8 @@ from qpunet.planner.generators import (
     list_modes,
 )
 from qpunet.planner.refinement.nets import SHARED, TELEPORTED, UNSHARED
-from qpunet.planner.threads import ThreadPool
 from qpunet.spec.configuration import Configuration
+from qpunet.threads import ThreadPool
 
 
 class _Rung(NamedTuple):

@@ -27,10 +27,10 @@ from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.sampling import find_best_sample, sample_errors
 from qpunet.planner.search import Search, search_candidates
 from qpunet.planner.search_results import Ranking, SearchResults, decode_ranking, encode_ranking
-from qpunet.planner.threads import ThreadPool
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.search_keys import describe_plan_inputs, describe_search_inputs
+from qpunet.threads import ThreadPool
 
 _SEARCH_FIDELITIES = (0.97, 0.995, 0.9)
 """Every `link.fidelity` chooses among the finalists of these. A sweep therefore searches once, and

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -17,16 +17,17 @@ from qpunet.worker.program_cache import ProgramCache, ProgramDirectory, list_dir
 from qpunet.worker.program_checksums import create_damage_error
 from qpunet.worker.subprocess_tasks import (
     MODEL_FILE_NAME,
+    SEARCH_FILE_NAME,
     Compilation,
     CompileTask,
     ExtraFile,
-    Search,
-    SearchTask,
 )
 from qpunet.worker.subprocesses import CpuAccount, SubprocessPool, UnsupportedTaskError
 
 FileFetcher = Callable[[str], Awaitable[bytes]]
 """Returns the compressed file with a digest, as `LeaseChannel.fetch_file` does."""
+
+_POLL_INTERVAL_S = 0.02
 
 _logger = logging.getLogger(__name__)
 
@@ -56,6 +57,29 @@ async def _read_file(fetch_file: FileFetcher, digest: str | None) -> bytes | Non
     return content
 
 
+@contextlib.contextmanager
+def _watch_file(path: Path, handle_content: Callable[[bytes], None]) -> Iterator[None]:
+    """Pass on the file `path` once if it appears before the block ends, and then delete it."""
+
+    async def poll_file() -> None:
+        while not path.exists():
+            await asyncio.sleep(_POLL_INTERVAL_S)
+        consume_file()
+
+    def consume_file() -> None:
+        with contextlib.suppress(OSError):
+            handle_content(path.read_bytes())
+
+    polling = asyncio.create_task(poll_file())
+    try:
+        yield
+    finally:
+        if polling.cancel():
+            consume_file()
+        with contextlib.suppress(OSError):
+            path.unlink()
+
+
 class ProgramBuilder:
     """Compiles into `cache`. The caller closes the directory that a method returns.
 
@@ -75,29 +99,26 @@ class ProgramBuilder:
     ) -> tuple[Plan, ProgramDirectory]:
         """Return a new plan and its programs. `share_search` gets a new search's result at once."""
         task = await self._create_task(lease.source, fetch_file)
-        search_result = lease.search_result
-        if not (search_result or lease.serialized_plan or task.plan_file):
-            search = SearchTask(
-                task.configuration_json, task.circuit, task.cache_directory, lease.thread_count
-            )
-            search_result = (await self._subprocesses.run(search, Search, account)).content
-            share_search(search_result)
         task = replace(
             task,
             serialized_plan=lease.serialized_plan,
-            search_result=search_result,
+            search_result=lease.search_result,
             thread_count=lease.thread_count,
         )
-        return await self.compile_plan(task, account)
+        return await self.compile_plan(task, account, share_search)
 
     async def compile_plan(
-        self, task: CompileTask, account: CpuAccount
+        self,
+        task: CompileTask,
+        account: CpuAccount,
+        share_search: Callable[[bytes], None] = lambda _: None,
     ) -> tuple[Plan, ProgramDirectory]:
         """Run `task` in a new directory, and return its plan and that directory."""
         with contextlib.ExitStack() as cleanup:
             directory = cleanup.enter_context(self._cache.create_directory())
             task = replace(task, output_directory=str(directory.path))
-            plan = (await self._subprocesses.run(task, Compilation, account)).plan
+            with _watch_file(directory.path / SEARCH_FILE_NAME, share_search):
+                plan = (await self._subprocesses.run(task, Compilation, account)).plan
             assert plan is not None
             await directory.verify()
             self._cache.publish_directory(directory, list_directory_names(plan).with_decoder)

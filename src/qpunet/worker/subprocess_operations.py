@@ -4,10 +4,13 @@ import errno
 import importlib
 import json
 import math
+import operator
 import os
 import secrets
 import shutil
 import tempfile
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,6 +19,7 @@ import numpy as np
 
 from qpunet.arrays import Array, map_arrays
 from qpunet.compiler.program_files import list_program_files, read_program_digest
+from qpunet.compiler.verifier import verify_plan
 from qpunet.decoding.readout import extract_samples, get_bit_count
 from qpunet.decoding.tally import Tallier
 from qpunet.engine.frames import FrameProgram
@@ -28,7 +32,6 @@ from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.pipeline.compilation import (
     CompiledConfiguration,
     compile_configuration,
-    run_search,
     write_decoder_file,
 )
 from qpunet.pipeline.estimation_file import write_estimation_file
@@ -36,10 +39,12 @@ from qpunet.pipeline.example_plans import EXAMPLE_SETTINGS
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import Plan
+from qpunet.threads import ThreadPool
 from qpunet.worker.program_checksums import Checksums, create_damage_error
 from qpunet.worker.subprocess_tasks import (
     MANIFEST_FILE_NAME,
     MODEL_FILE_NAME,
+    SEARCH_FILE_NAME,
     BatchTask,
     Compilation,
     CompileTask,
@@ -52,8 +57,6 @@ from qpunet.worker.subprocess_tasks import (
     Result,
     Samples,
     SampleTask,
-    Search,
-    SearchTask,
     Task,
 )
 
@@ -68,12 +71,6 @@ def run_task(task: Task) -> Result:
     if isinstance(task, EstimateTask):
         estimator = Estimator(Path(task.program_directory))
         return EstimateRun(estimator.execute_run(task.stream_key, task.run_index))
-    if isinstance(task, SearchTask):
-        configuration = Configuration.model_validate_json(task.configuration_json)
-        directory = Path(task.cache_directory)
-        return Search(
-            run_search(configuration, task.circuit, directory, thread_count=task.thread_count)
-        )
     if isinstance(task, BatchTask):
         return _run_local_batch(task)
     if isinstance(task, PlanExportTask):
@@ -130,64 +127,96 @@ def build_ledger_plan(compiled: CompiledConfiguration, decoder_digest: str | Non
     )
 
 
-def _compile_programs(task: CompileTask) -> Compilation:
-    directory = Path(task.output_directory)
-    compiled = compile_configuration(
-        Configuration.model_validate_json(task.configuration_json),
-        task.circuit,
-        Path(task.cache_directory),
-        task.serialized_plan,
-        plan_file_text=task.plan_file,
-        search_result=task.search_result,
-        thread_count=task.thread_count,
-        is_verified=task.is_committed,
-        call_cache_directory=Path(task.call_cache_directory) if task.call_cache_directory else None,
-    )
-    if not task.is_committed:
-        compiled.build_outputs()
-    checksums = Checksums(secrets.token_hex(8), {})
-    try:
-        decoder_digest = _write_files(compiled, task, checksums)
-    except Exception:
-        checksums.verify_files(directory)  # Damage is no fault of the configuration.
-        raise
-    checksums.write(directory)
-    plan = None if task.is_committed else build_ledger_plan(compiled, decoder_digest)
-    return Compilation(compiled.program_digest, decoder_digest, compiled.stream_key, plan)
+class _ProgramWriter:
+    """Fills the output directory of `task`. Its methods may run in different threads."""
 
+    def __init__(self, task: CompileTask) -> None:
+        self.checksums = Checksums(secrets.token_hex(8), {})
+        self.decoder_digest: str | None = None
+        self._task, self._directory = task, Path(task.output_directory)
 
-def _write_files(
-    compiled: CompiledConfiguration, task: CompileTask, checksums: Checksums
-) -> str | None:
-    """Fill `task.output_directory` and `checksums`. Return the digest of a new decoder model."""
-    directory = Path(task.output_directory)
-    compiled.write_programs(directory)
-    checksums.add_files(directory, list_program_files(compiled.qpu_count))
-    if read_program_digest(directory, compiled.qpu_count) != compiled.program_digest:
-        raise create_damage_error(directory)
-    manifest = build_manifest(directory, compiled.qpu_count)
-    (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(manifest))
-    checksums.add_files(directory, [MANIFEST_FILE_NAME])
-    model_path = directory / MODEL_FILE_NAME
-    model = decoder_digest = None
-    if "decoder_model" in task.extra_files:
+    def write_files(self) -> CompiledConfiguration:
+        """Compile, and meanwhile build the tables of a model that the directory already has."""
+        task, directory = self._task, self._directory
+        steps: list[Callable[[], CompiledConfiguration | None]] = [self._write_compiled_files]
+        if task.model_digest:
+            steps.append(self._write_received_model)
+        compiled = ThreadPool(task.thread_count).map_items(operator.call, steps)[0]
+        assert compiled is not None
+        if "estimation" in task.extra_files:  # It reads the decoder's tables.
+            write_estimation_file(compiled, directory)
+            self.checksums.add_files(directory, [ESTIMATION_FILE])
+        if "reference_sample" in task.extra_files:
+            np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
+            self.checksums.add_files(directory, [_REFERENCE_FILE_NAME])
+        return compiled
+
+    def _write_compiled_files(self) -> CompiledConfiguration:
+        task, call_directory = self._task, self._task.call_cache_directory
+        compiled = compile_configuration(
+            Configuration.model_validate_json(task.configuration_json),
+            task.circuit,
+            Path(task.cache_directory),
+            task.serialized_plan,
+            plan_file_text=task.plan_file,
+            search_result=task.search_result,
+            thread_count=task.thread_count,
+            share_search=None if task.search_result else self._write_search_file,
+            should_verify=False,
+            call_cache_directory=Path(call_directory) if call_directory else None,
+        )
+        writers = [partial(self._write_programs, compiled)]
+        if "decoder_model" in task.extra_files:
+            writers.append(partial(self._write_new_model, compiled))
+        if task.is_committed:
+            ThreadPool(task.thread_count).map_items(operator.call, writers)
+        else:
+            compiled.build_outputs(partial(verify_plan, compiled.plan.evaluation), *writers)
+        return compiled
+
+    def _write_search_file(self, content: bytes) -> None:
+        path = self._directory / f"{SEARCH_FILE_NAME}.partial"
+        path.write_bytes(content)
+        path.replace(self._directory / SEARCH_FILE_NAME)
+
+    def _write_programs(self, compiled: CompiledConfiguration) -> None:
+        directory = self._directory
+        compiled.write_programs(directory)
+        self.checksums.add_files(directory, list_program_files(compiled.qpu_count))
+        if read_program_digest(directory, compiled.qpu_count) != compiled.program_digest:
+            raise create_damage_error(directory)
+        manifest = build_manifest(directory, compiled.qpu_count)
+        (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(manifest))
+        self.checksums.add_files(directory, [MANIFEST_FILE_NAME])
+
+    def _write_new_model(self, compiled: CompiledConfiguration) -> None:
         model = compiled.build_decoder_model()
-        decoder_digest = compute_digest(model)
-        model_path.write_bytes(model)
-    elif (
-        task.model_digest and compute_digest(model := model_path.read_bytes()) != task.model_digest
-    ):
-        raise create_damage_error(model_path)
-    if model is not None:  # A directory for replaying samples has no decoder.
-        write_decoder_file(model, directory)
-        checksums.add_files(directory, ["decoder.bin"])
-    if "estimation" in task.extra_files:
-        write_estimation_file(compiled, directory)
-        checksums.add_files(directory, [ESTIMATION_FILE])
-    if "reference_sample" in task.extra_files:
-        np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
-        checksums.add_files(directory, [_REFERENCE_FILE_NAME])
-    return decoder_digest
+        self.decoder_digest = compute_digest(model)
+        (self._directory / MODEL_FILE_NAME).write_bytes(model)
+        self._write_decoder_tables(model)
+
+    def _write_received_model(self) -> None:
+        model = (path := self._directory / MODEL_FILE_NAME).read_bytes()
+        if compute_digest(model) != self._task.model_digest:
+            raise create_damage_error(path)
+        self._write_decoder_tables(model)
+
+    def _write_decoder_tables(self, model: bytes) -> None:
+        write_decoder_file(model, self._directory, self._task.thread_count)
+        self.checksums.add_files(self._directory, ["decoder.bin"])
+
+
+def _compile_programs(task: CompileTask) -> Compilation:
+    directory, writer = Path(task.output_directory), _ProgramWriter(task)
+    directory.mkdir(parents=True, exist_ok=True)
+    try:
+        compiled = writer.write_files()
+    except Exception:
+        writer.checksums.verify_files(directory)  # Damage is no fault of the configuration.
+        raise
+    writer.checksums.write(directory)
+    plan = None if task.is_committed else build_ledger_plan(compiled, writer.decoder_digest)
+    return Compilation(compiled.program_digest, writer.decoder_digest, compiled.stream_key, plan)
 
 
 def _run_local_batch(task: BatchTask) -> LocalBatch:

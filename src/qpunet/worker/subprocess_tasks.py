@@ -12,6 +12,8 @@ from qpunet.spec.plans import Plan
 MODEL_FILE_NAME = "model.bin"
 """The decoder model, from which a subprocess builds `decoder.bin`."""
 MANIFEST_FILE_NAME = "manifest.json"
+SEARCH_FILE_NAME = "search.bin"
+"""Appears in the output directory of a `CompileTask` as soon as it has run a new search."""
 
 URGENT_MARKER = b"!"
 """The packet of a task that gets its own session, and so its own scheduling autogroup."""
@@ -37,7 +39,7 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     Attributes:
         serialized_plan: a plan's decisions, or None to search for a plan.
         extra_files: what to build besides the programs.
-        search_result: the `Search.content` of a configuration with the same search.
+        search_result: the `SEARCH_FILE_NAME` of a configuration with the same search.
         is_committed: the ledger has the plan, so the result needs none.
         call_cache_directory: as in `compile_configuration`.
         model_digest: that of the decoder model that `output_directory` already holds, if any.
@@ -55,21 +57,6 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     is_committed: bool = False
     call_cache_directory: str | None = None
     model_digest: str | None = None
-
-
-class SearchTask(msgspec.Struct, frozen=True, tag=True):
-    """Runs the part of planning that similar configurations share."""
-
-    configuration_json: str
-    circuit: bytes | None
-    cache_directory: str
-    thread_count: int
-
-
-class Search(msgspec.Struct, frozen=True, tag=True):
-    """The result of a `SearchTask`."""
-
-    content: bytes
 
 
 class SampleTask(msgspec.Struct, frozen=True, tag=True):
@@ -150,8 +137,8 @@ class Failure(msgspec.Struct, frozen=True, tag=True):
     message: str
 
 
-Task = SearchTask | CompileTask | SampleTask | BatchTask | EstimateTask | PlanExportTask
-Result = Search | Compilation | Samples | LocalBatch | EstimateRun | PlanExport
+Task = CompileTask | SampleTask | BatchTask | EstimateTask | PlanExportTask
+Result = Compilation | Samples | LocalBatch | EstimateRun | PlanExport
 
 
 class SubprocessReply(msgspec.Struct, Generic[AnyResult], frozen=True):

@@ -1,18 +1,18 @@
 """Lowers the frame dataflow graph to one program per QPU (`engine.frame_format`)."""
 
+import operator
+from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, pack_arrays
 from qpunet.compiler.cache import call_cached
 from qpunet.compiler.lowering.frame_blocks import count_events, group_sites
-from qpunet.compiler.lowering.frame_channels import (
-    OperationChannels,
-    collect_channels,
-    select_channels,
-)
+from qpunet.compiler.lowering.frame_channels import OperationChannels, select_channels
 from qpunet.compiler.lowering.frame_dataflow import (
     LOCAL_PART,
     PARTS,
@@ -27,6 +27,7 @@ from qpunet.engine import frame_format as opcodes
 from qpunet.engine.frame_format import INSTRUCTION, MESSAGE, SIZES
 from qpunet.kernels.jit import leaf_kernel
 from qpunet.kernels.sorting import sort_by_key
+from qpunet.threads import ThreadPool
 
 
 @leaf_kernel
@@ -107,22 +108,26 @@ def get_record_rows(record_qpus: Array, qpu_count: int) -> tuple[Array, Array]:
 
 
 def _build_templates(
-    distributed: DistributedCircuit, channels: OperationChannels, link_sites: LinkSites
+    distributed: DistributedCircuit,
+    channels: OperationChannels,
+    link_sites: LinkSites,
+    pool: ThreadPool,
 ) -> dict[str, Array]:
     """Return the part of the programs that no probability affects, with keys "<qpu> <name>"."""
     circuit, qpu_count = distributed.circuit, len(link_sites.packed_offsets) - 1
-    dataflows = [
-        build_dataflow(distributed, channels, link_sites.operation_sites, part) for part in PARTS
-    ]
-    graphs, transfers = zip(*dataflows, strict=True)
+    build_part = partial(build_dataflow, distributed, channels, link_sites.operation_sites)
+    graphs, transfers = zip(*pool.map_items(build_part, PARTS), strict=True)
     record_qpus = distributed.record_qpus[: circuit.output_record_count]
     record_counts = np.bincount(record_qpus, minlength=qpu_count)
     site_counts = np.diff([link_sites.packed_offsets, link_sites.sparse_offsets]).T.tolist()
-    sites = group_sites(graphs[LOCAL_PART], channels, qpu_count)
-    ports, incoming, outgoing = _assign_ports(transfers[SEND_PART], record_qpus, qpu_count)
-    parts = [index_by_qpu(nodes, qpu_count) for nodes in graphs]
-    templates: dict[str, Array] = {}
-    for qpu in range(qpu_count):
+    stages: list[Callable[[], Any]] = [
+        partial(group_sites, graphs[LOCAL_PART], channels, qpu_count),
+        partial(_assign_ports, transfers[SEND_PART], record_qpus, qpu_count),
+        *(partial(index_by_qpu, nodes, qpu_count) for nodes in graphs),
+    ]
+    sites, (ports, incoming, outgoing), *parts = pool.map_items(operator.call, stages)
+
+    def build_template(qpu: int) -> dict[str, Array]:
         code = build_code(parts, qpu, sites, site_counts[qpu][1], ports)
         for messages in (incoming[qpu], outgoing[qpu]):
             messages["phase"] = np.searchsorted(code.phases, messages["phase"])
@@ -141,37 +146,41 @@ def _build_templates(
         template["channel_rows"], code.blocks["channel"] = np.unique(
             code.blocks["channel"], return_inverse=True
         )
-        templates |= {f"{qpu} {name}": array for name, array in template.items()}
-    return templates
+        return {f"{qpu} {name}": array for name, array in template.items()}
+
+    templates = pool.map_items(build_template, range(qpu_count))
+    return {key: array for template in templates for key, array in template.items()}
 
 
-def _fill_template(program: dict[str, Array], channels: OperationChannels) -> dict[str, Array]:
-    """Return the arrays of one QPU's template, with the probabilities of `channels`."""
+def _pack_program(program: dict[str, Array], channels: OperationChannels) -> bytes:
+    """Return the file of one QPU's template, with the probabilities of `channels`."""
     rows, indices = program.pop("channel_rows"), program.pop("bernoulli_indices")
     # Writing to a cached template would copy its pages one fault at a time.
     instructions = program["instructions"].view(np.uint8).copy().view(INSTRUCTION)
     instructions["count"][indices] = channels.densities[instructions["argument"][indices]]
     program["sizes"]["local_events"] = count_events(program["blocks"], channels.probabilities[rows])
-    return program | select_channels(channels, rows) | {"instructions": instructions}
+    return pack_arrays(program | select_channels(channels, rows) | {"instructions": instructions})
 
 
 def lower_frames(
-    distributed: DistributedCircuit, link_sites: LinkSites, cache_directory: Path | None = None
-) -> list[dict[str, Array]]:
-    """Return the arrays of each QPU's program. `cache_directory` is that of `call_cached`."""
-    channels = collect_channels(distributed.circuit)
+    distributed: DistributedCircuit,
+    channels: OperationChannels,
+    link_sites: LinkSites,
+    cache_directory: Path | None,
+    pool: ThreadPool,
+) -> list[bytes]:
+    """Return the file of each QPU's program. `cache_directory` is that of `call_cached`."""
     # Without probabilities, the arguments are equal at other fidelities and noise strengths.
-    circuit, empty = distributed.circuit, np.zeros(0)
-    circuit = replace(circuit, channels1=empty, channels2=empty, correlated_probabilities=empty)
     structure = channels._replace(
         densities=np.minimum(channels.densities, 1),
-        probabilities=empty,
+        probabilities=channels.probabilities[:0],
         thresholds=channels.thresholds[:0],
     )
-    distributed = replace(distributed, circuit=circuit)
-    arrays = call_cached(cache_directory, _build_templates, distributed, structure, link_sites)
+    distributed = replace(distributed, circuit=distributed.circuit.remove_probabilities())
+    build = partial(_build_templates, pool=pool)
+    arrays = call_cached(cache_directory, build, distributed, structure, link_sites)
     templates: list[dict[str, Array]] = [{} for _ in link_sites.packed_offsets[1:]]
     for key, array in arrays.items():
         qpu, name = key.split()
         templates[int(qpu)][name] = array
-    return [_fill_template(template, channels) for template in templates]
+    return pool.map_items(partial(_pack_program, channels=channels), templates)

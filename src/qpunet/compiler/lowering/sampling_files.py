@@ -1,16 +1,21 @@
 """Lowers a plan to the files that determine its shots, and hashes them for the random streams."""
 
+import operator
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import xxhash
 
 from qpunet.arrays import pack_arrays
 from qpunet.compiler.evaluation import Evaluation
+from qpunet.compiler.lowering.frame_channels import collect_channels
 from qpunet.compiler.lowering.frame_lowering import lower_frames
 from qpunet.compiler.lowering.link_sites import lower_link_program
 from qpunet.compiler.pilot import Pilot
 from qpunet.compiler.program_files import hash_sampling_files
+from qpunet.threads import ThreadPool
 
 
 class SamplingFiles(NamedTuple):
@@ -31,12 +36,17 @@ def hash_timeline(pilot: Pilot) -> bytes:
 
 
 def lower_sampling_files(
-    evaluation: Evaluation, cache_directory: Path | None = None
+    evaluation: Evaluation, cache_directory: Path | None = None, thread_count: int = 1
 ) -> SamplingFiles:
     """Return the link and QPU programs. `cache_directory` is that of `call_cached`."""
-    link_arrays, link_sites = lower_link_program(evaluation)
-    qpu_programs = lower_frames(evaluation.distributed, link_sites, cache_directory)
-    qpu_files = list(map(pack_arrays, qpu_programs))
+    pool, distributed = ThreadPool(thread_count), evaluation.distributed
+    stages: list[Callable[[], Any]] = [
+        partial(lower_link_program, evaluation),
+        partial(collect_channels, distributed.circuit),
+        partial(hash_timeline, evaluation.pilot),
+    ]
+    (link_arrays, link_sites), channels, timeline_digest = pool.map_items(operator.call, stages)
+    qpu_files = lower_frames(distributed, channels, link_sites, cache_directory, pool)
     key = hash_to_key(hash_sampling_files([pack_arrays(link_arrays), *qpu_files]))
-    link_arrays["timeline_key_mask"][...] = key ^ hash_to_key(hash_timeline(evaluation.pilot))
+    link_arrays["timeline_key_mask"][...] = key ^ hash_to_key(timeline_digest)
     return SamplingFiles([pack_arrays(link_arrays), *qpu_files], key)
