@@ -8,7 +8,7 @@ import sys
 import pytest
 
 from qpunet import QpunetError
-from qpunet.client.connection import find_client_file
+from qpunet.deployment.client_file import find_client_file
 from qpunet.deployment.machine import DataDirectory
 from qpunet.kernels.cache import get_kernel_directory
 from qpunet.paths import get_cache_directory, get_plan_cache_directory, get_state_directory

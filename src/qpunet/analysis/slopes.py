@@ -8,7 +8,7 @@ distribution and does not rely on one estimate of it. See journal/fits.md.
 from typing import NamedTuple
 
 import numpy as np
-from scipy.special import chdtrc, ndtr
+import scipy
 
 from qpunet.arrays import Array
 
@@ -45,7 +45,9 @@ def _find_margin(probabilities: Array, offsets: Array, deviations: Array) -> flo
     low, high = deviations.min(), (np.abs(offsets) + NORMAL_QUANTILE * deviations).max()
     for _ in range(_BISECTION_STEP_COUNT):
         margin = (low * high) ** 0.5
-        tails = ndtr((offsets - margin) / deviations) + ndtr((-offsets - margin) / deviations)
+        tails = scipy.special.ndtr((offsets - margin) / deviations) + scipy.special.ndtr(
+            (-offsets - margin) / deviations
+        )
         is_too_small = probabilities @ tails > 2 * _TAIL_PROBABILITY
         low, high = (margin, high) if is_too_small else (low, margin)
     return float(high)
@@ -73,7 +75,7 @@ def fit_slope(distances: Array, log_rates: Array, standard_errors: Array) -> Slo
         for column in (slopes, sampling_margins, _SCATTER_GRID)
     )
     count = np.searchsorted(_SCATTER_GRID[:-1], max(_MAX_UNOBSERVED_SCATTER, 2 * scatter)) + 1
-    probabilities = np.diff([0, *chdtrc(degree_count, chi_squared[: count - 1]), 1])
+    probabilities = np.diff([0, *scipy.special.chdtrc(degree_count, chi_squared[: count - 1]), 1])
     margin = _find_margin(probabilities, slopes[:count] - value, np.sqrt(variances[:count]))
     reduced_chi_squared = float(chi_squared[0]) / degree_count
     return Slope(value, max(margin, sampling_margin), sampling_margin, scatter, reduced_chi_squared)

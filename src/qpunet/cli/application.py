@@ -31,6 +31,9 @@ from qpunet.errors import InvalidInputError, QpunetError, RefusalError
 from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT
 from qpunet.resource_limits import append_limits
 
+_GC_THRESHOLD = 100_000
+"""Imports allocate many objects and leave little garbage."""
+
 app = typer.Typer(
     name="qpunet",
     no_args_is_help=True,
@@ -105,6 +108,7 @@ def _get_exit_code(error: Exception) -> ExitCode:
 def main() -> None:
     """Run the command in `sys.argv`. SIGTERM cleans up as Ctrl-C does."""
     atexit.register(gc.freeze)  # The last collections would take a tenth of a short command.
+    gc.set_threshold(_GC_THRESHOLD)
     os.environ.update(SINGLE_THREAD_ENVIRONMENT)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     if isinstance(sys.stdout, io.TextIOWrapper):

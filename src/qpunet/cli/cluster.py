@@ -270,7 +270,7 @@ def show_status(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Show the hosts, their processes, the workers and the users' shares."""
-    from qpunet.client.connection import find_client_file
+    from qpunet.deployment.client_file import find_client_file
 
     client_file = data_directory / CLIENT_FILE_NAME if data_directory else find_client_file()
     status = _fetch_status(client_file)

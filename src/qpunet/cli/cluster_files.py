@@ -72,8 +72,11 @@ def update_file(
     ] = None,
 ) -> None:
     """Point a client file or a worker file at a restored cluster. Its token stays."""
-    from qpunet.client.connection import CLIENT_FILE_VARIABLE, find_client_file
-    from qpunet.deployment.client_file import read_client_file
+    from qpunet.deployment.client_file import (
+        CLIENT_FILE_VARIABLE,
+        find_client_file,
+        read_client_file,
+    )
     from qpunet.spec.text_files import read_text_file
     from qpunet.worker.worker_file import read_worker_file
 

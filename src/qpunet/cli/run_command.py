@@ -43,7 +43,7 @@ _OUTPUT_PATTERNS = ("results.json", "solutions.json", ".runs/*.sweep")
 @contextlib.contextmanager
 def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
     """Yield a client of the configured cluster, else of a local one that stops afterwards."""
-    from qpunet.client.connection import find_client_file
+    from qpunet.deployment.client_file import find_client_file
     from qpunet.deployment.temporary_keys import choose_key_lifetime
 
     client_file = find_client_file()
@@ -66,8 +66,8 @@ def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[
 
 def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: str) -> None:
     """Cancel the sweep file's interrupted versions, and name the directory's other sweeps."""
-    from qpunet.client.connection import find_client_file
     from qpunet.client.successors import iterate_with_successors
+    from qpunet.deployment.client_file import find_client_file
 
     other_ids = set()
     for other_id in set(records.list_sweep_ids()) - {sweep_id}:
@@ -201,7 +201,7 @@ def _wait_for_sweep(
 
 
 def _has_stopped_cluster(output: Path) -> bool:
-    from qpunet.client.connection import find_client_file
+    from qpunet.deployment.client_file import find_client_file
     from qpunet.deployment.machine import DataDirectory
 
     return not (find_client_file() or DataDirectory(output / "cluster").get_watchdog_pid())
@@ -233,8 +233,8 @@ def run_sweep(
     Uses the configured cluster, else starts a local one and stops it. After an interruption, the
     same command resumes the sweep, or cancels it if the file has changed.
     """
-    sweep = qpunet.Sweep.from_file(sweep_file)
-    records = RunRecords(output, sweep_file)
+    from qpunet.client.early_searches import open_search_pool
+
     options = {
         "hosts": hosts,
         "qpu_nodes": qpu_nodes,
@@ -244,15 +244,19 @@ def run_sweep(
         "etcd": etcd,
     }
     given_options = {name: value for name, value in options.items() if value is not None}
-    content = sweep.submission.encode_json()
-    with lock_output(output):
-        is_finished = _has_stopped_cluster(output) and records.is_finished(content)
-        results = qpunet.Results.from_file(output) if is_finished else None
-    if results is None:
-        with connect_or_start(output / "cluster", given_options) as client:
-            results = _wait_for_sweep(client, sweep, output, records)
-    else:
-        print_message(f"Sweep {results.sweep_id} has already finished")
+    searches_early = cores is None and memory_limit_mib is None and _has_stopped_cluster(output)
+    with open_search_pool(is_enabled=searches_early) as start_searches:
+        sweep = qpunet.Sweep.from_file(sweep_file)
+        records, content = RunRecords(output, sweep_file), sweep.submission.encode_json()
+        with lock_output(output):
+            is_finished = _has_stopped_cluster(output) and records.is_finished(content)
+            results = qpunet.Results.from_file(output) if is_finished else None
+        if results is None:
+            start_searches(sweep.submission)
+            with connect_or_start(output / "cluster", given_options) as client:
+                results = _wait_for_sweep(client, sweep, output, records)
+        else:
+            print_message(f"Sweep {results.sweep_id} has already finished")
     with lock_output(output):
         results.write_files(output)
         if _has_stopped_cluster(output) and _is_final(results):

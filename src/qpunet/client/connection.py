@@ -12,23 +12,18 @@ import uuid
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from http import HTTPStatus
-from pathlib import Path
 from typing import Any
 
 import httpx
 import msgspec
 
 from qpunet.deployment.client_file import (
-    CLIENT_FILE_NAME,
     HEARTBEAT_HEADER,
     IDEMPOTENCY_HEADER,
     POSITION_HEADER,
     ClientSettings,
 )
 from qpunet.errors import InvalidInputError, QpunetError
-from qpunet.paths import find_user_directory
-
-CLIENT_FILE_VARIABLE = "QPUNET_CONFIG"
 
 _RESPONSE_TIMEOUTS_S = (2.0, 5.0, 15.0)
 """By pass over the hosts; the last repeats. A paused host accepts connections and never replies,
@@ -53,16 +48,6 @@ _logger = logging.getLogger(__name__)
 
 class ClusterUnavailableError(QpunetError):
     """No host answered in time. A write may still have taken effect, and is safe to repeat."""
-
-
-def find_client_file() -> Path | None:
-    """Return the file that `QPUNET_CONFIG` names, else the user's default file if it exists."""
-    if path := os.environ.get(CLIENT_FILE_VARIABLE):
-        return Path(path)
-    directory = find_user_directory("XDG_CONFIG_HOME", ".config")
-    if directory and os.path.exists(directory / CLIENT_FILE_NAME):
-        return directory / CLIENT_FILE_NAME
-    return None
 
 
 def decode_document(response: httpx.Response) -> dict[str, Any]:

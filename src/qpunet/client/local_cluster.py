@@ -2,15 +2,30 @@
 
 import atexit
 import contextlib
+import importlib
 import os
 import shutil
 import tempfile
 from pathlib import Path
 from typing import Self
 
-from qpunet.client.cluster_client import Client
 from qpunet.deployment import launcher
 from qpunet.deployment.client_file import CLIENT_FILE_NAME
+
+_CLIENT_MODULES = (
+    "qpunet.client.cluster_client",
+    "httpcore",
+    "qpunet.analysis.progress",
+    "qpunet.analysis.report",
+    "qpunet.analysis.text_report",
+    "scipy.special",
+)
+"""What submitting a sweep and showing its results import."""
+
+
+def _import_client_modules() -> None:
+    for module_name in _CLIENT_MODULES:
+        importlib.import_module(module_name)
 
 
 class LocalCluster:
@@ -54,8 +69,15 @@ class LocalCluster:
                 cleanup.callback(shutil.rmtree, data_directory, ignore_errors=True)
             self.data_directory = Path(data_directory).absolute()
             self.client_file = self.data_directory / CLIENT_FILE_NAME
-            settings = launcher.start_local_cluster(self.data_directory, size, etcd_path=etcd_path)
+            settings = launcher.start_local_cluster(
+                self.data_directory,
+                size,
+                etcd_path=etcd_path,
+                prepare_client=_import_client_modules,
+            )
             cleanup.callback(launcher.release_local_cluster, self.data_directory)
+            from qpunet.client.cluster_client import Client
+
             self.client = cleanup.enter_context(Client(settings))
             self._cleanup = cleanup.pop_all()
         self._owner_pid = os.getpid()

@@ -4,15 +4,27 @@ from pathlib import Path
 
 from qpunet.analysis.output_files import write_output_file
 from qpunet.circuit.model import Circuit
+from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.models import get_decoder_name
 from qpunet.error_model.distance import compute_distance
 from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.pipeline.compilation import compile_configuration, get_circuit_text, run_search
 from qpunet.pipeline.suggestions import list_suggestions
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.results import build_configuration_result
+
+_MAX_EARLY_OPERATION_COUNT = 200_000
+
+
+def search_small_circuit(
+    configuration: Configuration, circuit_text: bytes | None, cache_directory: Path
+) -> None:
+    """Fill the plan cache. A large circuit is left to the cluster, which gives it threads."""
+    text = get_circuit_text(configuration, circuit_text)
+    if len(parse_circuit(text).operations) <= _MAX_EARLY_OPERATION_COUNT:
+        run_search(configuration, text, cache_directory)
 
 
 def _find_distances(circuits: dict[str, Circuit]) -> Document:

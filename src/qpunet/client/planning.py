@@ -9,7 +9,7 @@ import numpy as np
 
 from qpunet.analysis.results import Results
 from qpunet.arrays import Array
-from qpunet.client.subprocesses import run_in_subprocesses
+from qpunet.client.subprocesses import LazyFunction, run_in_subprocesses
 from qpunet.compiler.cache import StageCache
 from qpunet.paths import get_plan_cache_directory
 from qpunet.processes.resources import count_cores
@@ -31,11 +31,9 @@ def plan_sweep(
     """Return the plans of the configurations at `indices`. See `Sweep.plan`."""
 
     def plan_configurations() -> dict[str, Array]:
-        from qpunet.client.plan_tasks import plan_configuration
-
         tasks = [
             functools.partial(
-                plan_configuration,
+                LazyFunction("qpunet.client.plan_tasks:plan_configuration"),
                 index,
                 submission.configurations[index],
                 submission.get_circuit_text(submission.configurations[index]),

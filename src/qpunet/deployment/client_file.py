@@ -1,13 +1,16 @@
 """`client.toml`: the endpoints and the token with which a client reaches a cluster."""
 
 import json
+import os
 import tomllib
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from qpunet.errors import InvalidInputError
+from qpunet.paths import find_user_directory
 
 CLIENT_FILE_NAME = "client.toml"
+CLIENT_FILE_VARIABLE = "QPUNET_CONFIG"
 POSITION_HEADER = "Qpunet-Position"
 """The header in which replies state a ledger position, `<epoch>.<index>`, and clients return it."""
 
@@ -55,3 +58,13 @@ def read_client_file(path: Path) -> ClientSettings:
         case {"endpoints": [str(), *_] as endpoints, "token": str(token)}:
             return ClientSettings(tuple(map(str, endpoints)), token, values.get("ca_certificate"))
     raise InvalidInputError(f"{path}: expected `endpoints`, a list of URLs, and `token`, a string")
+
+
+def find_client_file() -> Path | None:
+    """Return the file that `QPUNET_CONFIG` names, else the user's default file if it exists."""
+    if path := os.environ.get(CLIENT_FILE_VARIABLE):
+        return Path(path)
+    directory = find_user_directory("XDG_CONFIG_HOME", ".config")
+    if directory and os.path.exists(directory / CLIENT_FILE_NAME):
+        return directory / CLIENT_FILE_NAME
+    return None

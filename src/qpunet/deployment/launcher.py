@@ -11,7 +11,7 @@ import ssl
 import subprocess
 import sys
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -103,6 +103,7 @@ def start_local_cluster(
     port: int | None = None,
     detach: bool = False,
     etcd_path: Path | None = None,
+    prepare_client: Callable[[], object] = lambda: None,
 ) -> ClientSettings:
     """Start the hosts of `data_directory` unless they run, and return once all are ready.
 
@@ -112,6 +113,7 @@ def start_local_cluster(
         port: the first host's HTTP port; the others follow. By default ports are chosen.
         detach: if true, the cluster runs until it is stopped. If false, a new one stops when the
             calling process and its other users have ended, however they end.
+        prepare_client: runs while the hosts start.
     """
     if size and (name := _find_blocking_removal(DataDirectory(data_directory), size)):
         existing_size = dataclasses.replace(size, hosts=None)
@@ -138,6 +140,7 @@ def start_local_cluster(
             else:
                 _spawn_watchdog(directory, reservations)
                 reservations.close()
+        prepare_client()
         try:
             unready_reason = _wait_until_ready(directory, settings, client)
         except QpunetError as error:

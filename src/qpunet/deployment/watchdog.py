@@ -29,6 +29,7 @@ from qpunet.deployment.temporary_keys import delete_temporary_keys
 from qpunet.durable_files import write_durably
 from qpunet.file_locks import FileLock
 from qpunet.logs import configure_logging
+from qpunet.processes.interpreter import exit_without_teardown
 from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
 from qpunet.processes.supervisor import ChildReaper, build_module_command, supervise_process
 from qpunet.replication.etcd.binary import ETCD_VARIABLE
@@ -244,7 +245,7 @@ def main() -> None:
             exit_code = asyncio.run(_run_watchdog(directory))
         for descriptor in reservations:  # The next launcher may start as soon as the lock is free.
             os.close(descriptor)
-    sys.exit(exit_code)
+    exit_without_teardown(exit_code)
 
 
 if __name__ == "__main__":

@@ -272,7 +272,8 @@ def write_decoder_file(model: bytes, directory: Path, thread_count: int = 1) -> 
         write_arrays(file, arrays)
 
 
-def _get_circuit_text(configuration: Configuration, stored_text: str | bytes | None) -> str | bytes:
+def get_circuit_text(configuration: Configuration, stored_text: str | bytes | None) -> str | bytes:
+    """Return the Stim text of the generated circuit, or else `stored_text`."""
     source = configuration.circuit
     if isinstance(source, GeneratedCircuit):
         return generate_circuit_text(**source.model_dump())
@@ -292,7 +293,7 @@ def run_search(
 
     The arguments and errors are those of `compile_configuration`.
     """
-    circuit_text = _get_circuit_text(configuration, circuit_text)
+    circuit_text = get_circuit_text(configuration, circuit_text)
     cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
     planner = Planner(
         parse_circuit(circuit_text), circuit_text, cache, ThreadPool(thread_count), None
@@ -333,7 +334,7 @@ def compile_configuration(
         InvalidInputError: the circuit is malformed, or the configuration does not match it.
         RefusalError: no plan fits the network and the budget.
     """
-    circuit_text = _get_circuit_text(configuration, circuit_text)
+    circuit_text = get_circuit_text(configuration, circuit_text)
     circuit = parse_circuit(circuit_text)
     resolve_postselection(configuration.postselected_detectors, len(circuit.detectors))
     call_cache_directory = call_cache_directory or (cache_directory and cache_directory / "calls")

@@ -1,20 +1,19 @@
 """Starts a fork server. Usage: `python -m qpunet.processes.fork_server_main PARENT_PID MODULE ...`.
 
-Its imports take seconds, in which it must already end with its parent. They create little garbage,
-so the collector is off meanwhile. Then the module's `main` runs.
+Its imports are slow, and it must already end with its parent meanwhile. Then the module's `main`
+runs.
 """
 
-import gc
 import importlib
 import sys
 
+from qpunet.processes.interpreter import exit_without_teardown, freeze_imports
 from qpunet.processes.linux import exit_with_parent
 
 if __name__ == "__main__":
     exit_with_parent(int(sys.argv[1]))
-    gc.disable()
     del sys.argv[:2]
-    module = importlib.import_module(sys.argv[0])
-    gc.freeze()
-    gc.enable()
+    with freeze_imports():
+        module = importlib.import_module(sys.argv[0])
     module.main()
+    exit_without_teardown()

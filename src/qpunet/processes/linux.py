@@ -12,9 +12,19 @@ SINGLE_THREAD_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
     "OPENBLAS_NUM_THREADS": "1",
     "HWLOC_COMPONENTS": "-x86",
+    "HWLOC_THISSYSTEM": "0",
 }
 """Keeps numerical libraries from starting a thread per core, which also makes `fork` safe, and
-Mt-KaHyPar from waiting for its turn on every core to identify it."""
+Mt-KaHyPar from waiting for its turn on every core to identify it, and from migrating the process's
+pages between NUMA nodes."""
+
+COMPILER_ENVIRONMENT = {
+    **SINGLE_THREAD_ENVIRONMENT,
+    "MALLOC_ARENA_MAX": "1",
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(256 << 20),
+}
+"""A compilation's threads then reuse each other's freed arrays, which avoids page faults."""
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _prctl = _libc.prctl

@@ -11,6 +11,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
+from qpunet.processes.linux import COMPILER_ENVIRONMENT
+
 FORK_SERVER_RESTART_DELAY_S = 0.5
 EXTERNAL_SIGNALS = frozenset({signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP})
 """They usually come from an operator or the OOM killer, and say little about a child's work."""
@@ -91,7 +93,8 @@ async def open_task_server(module_name: str, cache_directory: Path) -> AsyncIter
             stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET)
         )
         command = build_fork_server_command(module_name, cache_directory)
-        process = await stack.enter_async_context(run_subprocess(command, server_end.fileno()))
+        server = run_subprocess(command, server_end.fileno(), os.environ | COMPILER_ENVIRONMENT)
+        process = await stack.enter_async_context(server)
         server_end.close()
         yield process, control
 

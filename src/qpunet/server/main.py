@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import importlib
 import logging
 import signal
 import sys
@@ -14,27 +15,43 @@ from qpunet.deployment.exit_causes import JOIN_REFUSED_EXIT_CODE, JoinRefusedErr
 from qpunet.deployment.machine import DataDirectory
 from qpunet.errors import QpunetError
 from qpunet.logs import configure_logging
+from qpunet.processes.interpreter import exit_without_teardown, freeze_imports
 from qpunet.processes.linux import exit_with_parent
 from qpunet.processes.supervisor import start_task_server_early
 
 _GC_THRESHOLDS = 30_000, 2, 50
 """A full collection blocks the event loop for 0.1 s or more when 1,000 workers are connected."""
 
+_IMPORT_SWITCH_INTERVAL_S = 2e-4
+
 _logger = logging.getLogger("qpunet.server.main")
 
 
-async def _run_agent(directory: DataDirectory, name: str) -> None:
-    await start_task_server_early("qpunet.server.subprocess_main", directory.cache_directory)
-    from qpunet.deployment.agent import Agent
-    from qpunet.deployment.join_refusals import monitor_join_refusals
-    from qpunet.server.http_server import serve_http
+def _import_in_background(*module_names: str) -> None:
+    """Import in this thread, and yield the GIL to the event loop quickly meanwhile."""
+    interval_s = sys.getswitchinterval()
+    sys.setswitchinterval(_IMPORT_SWITCH_INTERVAL_S)
+    with freeze_imports():
+        for module_name in module_names:
+            importlib.import_module(module_name)
+    sys.setswitchinterval(interval_s)
 
-    gc.freeze()
+
+async def _run_agent(directory: DataDirectory, name: str) -> None:
+    """Start the fork servers and etcd first, and load the HTTP API while they start."""
+    await start_task_server_early("qpunet.server.subprocess_main", directory.cache_directory)
+    with freeze_imports():
+        from qpunet.deployment.agent import Agent
+        from qpunet.deployment.join_refusals import monitor_join_refusals
 
     async def serve_clients() -> None:
         async with asyncio.TaskGroup() as tasks:
             if not agent.settings.is_standalone:
                 tasks.create_task(monitor_join_refusals(agent))
+            await asyncio.to_thread(_import_in_background, "aiohttp", "qpunet.server.http_server")
+            from qpunet.server.http_server import serve_http
+
+            tasks.create_task(asyncio.to_thread(_import_in_background, "scipy.special"))
             await serve_http(agent)
 
     agent = Agent(directory, name)
@@ -63,3 +80,4 @@ def main() -> None:
 
 if __name__ == "__main__":
     main()
+    exit_without_teardown()

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 import msgspec
-from scipy.special import pdtr, pdtrc
+import scipy
 
 from qpunet.spec.aliases import Document
 from qpunet.spec.rates import compute_confidence_interval
@@ -158,7 +158,10 @@ def find_count_conflict(
 ) -> str | None:
     """Return the `reason` if `errors` in `kept_shots` refute an estimate, and otherwise None."""
     low, high = confidence_interval
-    tails = pdtrc(errors - 1, kept_shots * high) if errors else 1.0, pdtr(errors, kept_shots * low)
+    tails = (
+        scipy.special.pdtrc(errors - 1, kept_shots * high) if errors else 1.0,
+        scipy.special.pdtr(errors, kept_shots * low),
+    )
     if round(float(min(tails)), 10) >= _CONFLICT_PROBABILITY:
         return None
     return (

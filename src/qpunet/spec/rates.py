@@ -3,14 +3,14 @@
 import functools
 import math
 
-from scipy.special import betaincinv
-
 _TAIL_PROBABILITY = 0.025
 
 
 @functools.lru_cache(maxsize=1 << 14)
 def compute_confidence_interval(error_count: int, shot_count: int) -> tuple[float, float]:
     """Return the two-sided 95% Clopper-Pearson interval, whose coverage is never below 95%."""
+    from scipy.special import betaincinv  # Its import would delay the start of every process.
+
     correct_count = shot_count - error_count
     low = betaincinv(error_count, correct_count + 1, _TAIL_PROBABILITY) if error_count else 0
     high = betaincinv(error_count + 1, correct_count, 1 - _TAIL_PROBABILITY) if correct_count else 1

@@ -61,6 +61,8 @@ from qpunet.worker.subprocess_tasks import (
 )
 
 _REFERENCE_FILE_NAME = "reference.npy"
+_LAZY_MODULES = ("numpy.ma", "numpy.random", "scipy.special")
+"""Each task would import them on first use."""
 _EVENT_BYTES = 4
 _REPLAY_RANGE_BYTES = 32 << 20
 """The frames and samples that a replay holds at once. A whole batch may need several machines."""
@@ -93,7 +95,7 @@ def load_kernels(cache_directory: Path) -> None:
             with tempfile.TemporaryDirectory(dir=cache_directory) as path:
                 _compile_programs(CompileTask(json.dumps(tiled), None, path, path))
     load_cached_kernels()
-    for module_name in ("numpy.ma", "numpy.random"):  # Each task would import them on first use.
+    for module_name in _LAZY_MODULES:
         importlib.import_module(module_name)
 
 

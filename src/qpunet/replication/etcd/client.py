@@ -6,7 +6,6 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-import aiohttp
 import msgspec
 
 from qpunet.replication.protocol.errors import EtcdUnavailableError
@@ -32,6 +31,9 @@ class EtcdClient:
     def __init__(
         self, list_endpoints: Callable[[], list[str]], context: ssl.SSLContext, timeout: float
     ) -> None:
+        import aiohttp  # An agent starts its child processes first, and imports this meanwhile.
+
+        self._client_error = aiohttp.ClientError
         self.list_endpoints = list_endpoints
         self._timeout = timeout
         self._session = aiohttp.ClientSession(
@@ -55,7 +57,7 @@ class EtcdClient:
                 ) as response,
             ):
                 body = await response.read()
-        except (aiohttp.ClientError, OSError) as error:
+        except (self._client_error, OSError) as error:
             raise EtcdUnavailableError(f"etcd at {endpoint} failed on {path}: {error!r}") from error
         if response.status != 200:
             raise EtcdUnavailableError(f"etcd at {endpoint} refused {path}: {body[:200]!r}")
