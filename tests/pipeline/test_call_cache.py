@@ -39,7 +39,8 @@ def test_fidelities_share_templates_and_bases_share_a_schedule(tmp_path):
         for fidelity, noise in ((0.8, 0.001), (0.85, 0.001), (0.9, 0.002)):
             layer = {"link": {"fidelity": fidelity}}
             assert_equal_digests(tmp_path, layer, basis=basis, noise=noise, serialized_plan=plan)
-    assert len(list(tmp_path.iterdir())) == 3
+    # Each of the 4 input circuits also has its distances and its matchability.
+    assert len(list(tmp_path.iterdir())) == 3 + 4 * 2
 
 
 def test_unlike_configurations_in_one_cache_keep_their_digests(tmp_path):
