@@ -143,6 +143,6 @@ def test_auto_matches_with_heralds_where_a_model_exceeds_the_limit(spell, monkey
     monkeypatch.setattr("qpunet.decoding.models.MAX_ENTRY_COUNT", 100)
     text = ERASURE_CIRCUITS["surface"]
     shots = sample_shots(text, 3000)
-    assert get_decoder_name(create_model(spell(text), "auto")) == "pymatching-correlated"
+    assert get_decoder_name(create_model(spell(text), "auto")) == "matching-correlated"
     errors = tally_shots(spell(text), "auto", shots).errors
     assert 0 < errors <= 1.2 * count_correlated_errors(text, shots)

@@ -17,7 +17,8 @@ from tests.support.decoding import (
     tally_shots,
 )
 
-NATIVE_MODEL_DECODERS = ["matching", "pymatching", "pymatching-correlated", "bposd", "bp-ensemble"]
+MATCHERS = ["matching", "matching-correlated", "pymatching", "pymatching-correlated"]
+NATIVE_MODEL_DECODERS = [*MATCHERS, "bposd", "bp-ensemble"]
 STEANE_CODE = """
 X_ERROR(0.03) 0 1 2 3 4 5 6
 M 0 1 2 3 4 5 6
@@ -28,7 +29,7 @@ OBSERVABLE_INCLUDE(0) rec[-1] rec[-2] rec[-3] rec[-4] rec[-5] rec[-6] rec[-7]
 """
 
 
-@pytest.mark.parametrize("decoder_name", ["matching", "pymatching", "pymatching-correlated"])
+@pytest.mark.parametrize("decoder_name", MATCHERS)
 def test_matching_refuses_a_hyperedge(decoder_name):
     with pytest.raises(RefusalError, match=f'"{decoder_name}" cannot represent'):
         create_model(HYPEREDGE_CIRCUIT, decoder_name)
@@ -41,7 +42,7 @@ def test_oversized_check_matrix_is_refused(decoder_name, monkeypatch):
         create_model(HYPEREDGE_CIRCUIT, decoder_name)
 
 
-@pytest.mark.parametrize("decoder_name", ["matching", "pymatching", "pymatching-correlated"])
+@pytest.mark.parametrize("decoder_name", MATCHERS)
 def test_parallel_edges_predict_the_observable_of_the_likelier_fault(decoder_name):
     text = "X_ERROR(0.01) 0\nX_ERROR[a(1)](0.2) 1\nM 0 1\nDETECTOR rec[-1] rec[-2]\n"
     text += "OBSERVABLE_INCLUDE(0) rec[-1]"

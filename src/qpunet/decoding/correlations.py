@@ -5,6 +5,7 @@ model of an export would depend on how the export spells a channel. This one doe
 """
 
 import itertools
+from typing import NamedTuple
 
 import numpy as np
 
@@ -16,9 +17,35 @@ from qpunet.error_model.detector_model import ErrorModel, list_case_parts, propa
 from qpunet.error_model.fault_sites import list_fault_sites
 from qpunet.error_model.graphs import find_logical_graphs, list_edge_ends
 from qpunet.kernels.set_pool import get_table
+from qpunet.kernels.set_table import SetTable
 
 _MAX_JOINED_DISTANCE = 3
 """Longer codes keep Stim's decomposition, and with it the error counts of sinter's decoder."""
+
+
+class FaultEdges(NamedTuple):
+    """Independent faults, each as the edges and the heralds that it flips.
+
+    Attributes:
+        edges: each has one herald or at most two other detectors. They may repeat, and their
+            probabilities have no meaning.
+        faults: indices into `edges`.
+    """
+
+    edges: ErrorModel
+    faults: SetTable
+    probabilities: Array
+
+
+def list_fault_edges(circuit: Circuit, is_herald: Array, *, is_strict: bool) -> FaultEdges:
+    """Return the faults of `circuit`, or raise `HyperedgeError` as `find_covers` does."""
+    parts, fault_parts, probabilities = _list_faults(circuit)
+    edges, part_edges = _split_parts(parts, is_herald, is_strict)
+    pieces = part_edges.select(fault_parts.ravel())
+    faults = SetTable(pieces.offsets[:: fault_parts.shape[1]], pieces.elements)
+    is_possible = np.flatnonzero(probabilities > 0)
+    edge_model = parts._replace(faults=edges, probabilities=np.zeros(edges.set_count))
+    return FaultEdges(edge_model, faults.select(is_possible), probabilities[is_possible])
 
 
 def build_correlated_model(
@@ -137,6 +164,16 @@ def _format_parts(
     parts: ErrorModel, is_herald: Array, node_detectors: Array, is_strict: bool
 ) -> Array:
     """Return, as an object array, each part's edges in Stim's notation."""
+    edges, part_edges = _split_parts(parts, is_herald, is_strict)
+    names = {detector: f"D{node}" for node, detector in enumerate(node_detectors.tolist())}
+    names |= {parts.detector_count + index: f"L{index}" for index in range(parts.observable_count)}
+    texts = [" ".join(map(names.__getitem__, edges.get_set(e))) for e in range(edges.set_count)]
+    rows = map(part_edges.get_set, range(part_edges.set_count))
+    return np.array([" ^ ".join(texts[edge] for edge in row) for row in rows], object)
+
+
+def _split_parts(parts: ErrorModel, is_herald: Array, is_strict: bool) -> tuple[SetTable, SetTable]:
+    """Return the targets of edges, and the edges of each part. A herald is an edge of its own."""
     detectors = parts.list_detectors()
     is_split_off = np.append(is_herald, np.zeros(parts.observable_count, np.bool_))
     is_split_off = is_split_off[parts.faults.elements]
@@ -146,20 +183,23 @@ def _format_parts(
     heralds = parts.faults.keep_elements(is_split_off)
     remainders = parts.faults.keep_elements(~is_split_off)
     covers = find_covers(parts._replace(faults=remainders), is_strict=is_strict)
-    names = {detector: f"D{node}" for node, detector in enumerate(node_detectors.tolist())}
-    names |= {parts.detector_count + index: f"L{index}" for index in range(parts.observable_count)}
     siblings: dict[int, set[frozenset[int]]] = {}
     for part, herald in zip(heralds.list_rows().tolist(), heralds.elements.tolist(), strict=True):
         siblings.setdefault(herald, set()).add(frozenset(remainders.get_set(part)))
-    texts = np.empty(remainders.set_count, object)
-    for part in range(len(texts)):
+    is_edge = (heralds.sizes == 0) & (detectors.sizes <= 2)
+    rows = np.flatnonzero(is_edge & (parts.faults.sizes > 0)).tolist()
+    pieces: list[list[int]] = []
+    whole_edges = remainders.select(np.array(rows, np.int32))
+    for part in np.flatnonzero(~is_edge).tolist():
         cover, new_edges = covers.get(part, ([part], []))
         edges = [*map(remainders.get_set, cover), *new_edges]
         if part_heralds := heralds.get_set(part):
             cases = _split_case(remainders.get_set(part), siblings[part_heralds[0]], len(is_herald))
             edges = [*([herald] for herald in part_heralds), *(cases or edges)]
-        texts[part] = " ^ ".join(" ".join(names[t] for t in edge) for edge in edges if edge)
-    return texts
+        pieces += filter(None, edges)
+        rows += [part] * sum(map(bool, edges))
+    edge_parts = SetTable.from_sizes(np.ones(len(rows), np.int32), np.array(rows))
+    return whole_edges.append(pieces), edge_parts.transpose(len(is_edge))
 
 
 def _split_case(

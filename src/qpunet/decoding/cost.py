@@ -13,6 +13,7 @@ from qpunet.spec.decoder_options import DEFAULT_OPTIONS, PLUGIN_PREFIX
 
 _POWER_LAWS = {
     "matching": (8e-8, 0, 1),
+    "matching-correlated": (1.2e-7, 0, 1),
     "pymatching": (8e-7, 0, 1),
     "pymatching-correlated": (1.5e-6, 0, 1.1),
     "chromobius": (2.2e-6, 0, 1.15),

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from qpunet.arrays import ArrayBundle
 from qpunet.decoding import libraries
 from qpunet.decoding.bundles import Predict, decode_text, get_options
+from qpunet.decoding.correlated.matcher import CorrelatedMatcher
 from qpunet.decoding.ensemble.decoder import BpEnsemble
 from qpunet.decoding.frozen_imports import use_frozen_imports
 from qpunet.decoding.matching import Matcher
@@ -66,12 +67,17 @@ def _load_matcher(model: ArrayBundle, _observable_count: int) -> Predict:
     return lambda syndromes: matcher.decode(*list_defects(syndromes))[0]
 
 
+def _load_correlated_matcher(model: ArrayBundle, _observable_count: int) -> Predict:
+    return CorrelatedMatcher(model).predict
+
+
 def _load_bp_ensemble(model: ArrayBundle, _observable_count: int) -> Predict:
     return BpEnsemble(model, get_options(model)).predict
 
 
 _LOADERS: dict[str, Callable[[ArrayBundle, int], Predict]] = {
     "matching": _load_matcher,
+    "matching-correlated": _load_correlated_matcher,
     "pymatching": libraries.load_pymatching,
     "pymatching-correlated": libraries.load_correlated_pymatching,
     "bp-ensemble": _load_bp_ensemble,

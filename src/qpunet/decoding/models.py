@@ -20,7 +20,9 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.bundles import create_bundle, decode_text, encode_text
-from qpunet.decoding.correlations import build_correlated_model
+from qpunet.decoding.correlated.matcher import build_correlated_tables
+from qpunet.decoding.correlated.model import build_weighted_model
+from qpunet.decoding.correlations import build_correlated_model, list_fault_edges
 from qpunet.decoding.decoders import create_refusal, load_decoder
 from qpunet.decoding.detector_selection import find_heralds, remove_redundant_detectors
 from qpunet.decoding.graph import WEIGHT_SCALE, build_matching_graph, remove_likely_faults
@@ -39,6 +41,7 @@ _DEEP_LEVEL_COUNT = 24
 _MAX_DEEP_NODE_COUNT = 100_000
 """Deep tables take 3.3 KB a node."""
 
+_CORRELATED_MATCHERS = ("matching-correlated", "pymatching-correlated")
 _DEFAULT_OPTIONS = DecoderOptions()
 
 
@@ -69,7 +72,7 @@ def build_decoder_model(
         export_text: returns `circuit` as Stim text. Required only for plug-ins and `chromobius`.
         input_circuit: the circuit before the cut. With it, `auto` also avoids matching where that
             would mispredict single faults of the code itself.
-        input_text: its text. `pymatching-correlated` accepts every cut of one that Stim decomposes.
+        input_text: its text. A correlated matcher accepts every cut of one that Stim decomposes.
         check_matchable: returns `is_matchable` of `input_circuit`, possibly from a cache.
 
     Raises:
@@ -105,6 +108,8 @@ def add_lookup_tables(model_arrays: ArrayBundle, thread_count: int = 1) -> dict[
     machine builds its own. `thread_count` changes only the time that this takes.
     """
     node_count = len(model_arrays["node_detectors"])
+    if get_decoder_name(model_arrays) == "matching-correlated" and node_count:
+        return {**model_arrays, **build_correlated_tables(model_arrays)}
     if get_decoder_name(model_arrays) != "matching" or not node_count:
         return dict(model_arrays)
     edges = (
@@ -150,8 +155,8 @@ def _build_native_arrays(
     except HyperedgeError as error:
         if decoder_name == "auto":
             name, arrays = "bp-ensemble", _build_arrays("bp-ensemble", analysis, options)
-        elif name == "pymatching-correlated" and input_text and is_decomposable(input_text):
-            arrays = build_correlated_model(reduced_circuit, analysis.is_herald, is_strict=False)
+        elif name in _CORRELATED_MATCHERS and input_text and is_decomposable(input_text):
+            arrays = _build_correlated_arrays(name, analysis, is_strict=False)
         else:
             raise create_refusal(name, error) from error
     return name, arrays | {"defect_count": _count_defects(parts, arrays["node_detectors"])}
@@ -166,7 +171,7 @@ def _choose_decoder(
     if analysis.is_herald.any() or (input_circuit is not None and is_y_biased(input_circuit)):
         whole = build_error_model(analysis.circuit, should_decompose=False)
         is_within_limit = len(whole.faults.elements) <= MAX_ENTRY_COUNT
-        return "bp-ensemble" if is_within_limit else "pymatching-correlated"
+        return "bp-ensemble" if is_within_limit else "matching-correlated"
     return "matching"
 
 
@@ -174,11 +179,20 @@ def _build_arrays(name: str, analysis: _Analysis, options: DecoderOptions) -> di
     if name in ("matching", "pymatching"):
         edges, flips = remove_likely_faults(split_hyperedges(analysis.parts))
         return {"target_flips": flips, **build_matching_graph(edges)}
-    if name == "pymatching-correlated":
-        return build_correlated_model(analysis.reduced_circuit, analysis.is_herald, is_strict=True)
+    if name in _CORRELATED_MATCHERS:
+        return _build_correlated_arrays(name, analysis, is_strict=True)
     detectors = options.resolve_values(name)["detectors"]
     return build_hypergraph_model(
         analysis.circuit, analysis.is_herald, detectors, has_sectors=name == "bp-ensemble"
+    )
+
+
+def _build_correlated_arrays(name: str, analysis: _Analysis, is_strict: bool) -> dict[str, Array]:
+    circuit, is_herald = analysis.reduced_circuit, analysis.is_herald
+    if name == "pymatching-correlated":
+        return build_correlated_model(circuit, is_herald, is_strict=is_strict)
+    return build_weighted_model(
+        list_fault_edges(circuit, is_herald, is_strict=is_strict), is_herald
     )
 
 
@@ -195,5 +209,6 @@ def load_kernels() -> None:
     """Compile or load the kernels that only some decoders need."""
     circuit = parse_circuit("X_ERROR(0.1) 0\nM 0\nDETECTOR rec[-1]\nOBSERVABLE_INCLUDE(0) rec[-1]")
     build_decoder_model("pymatching-correlated", circuit)
-    if predict := load_decoder(build_decoder_model("bp-ensemble", circuit), 1):
-        predict(np.ones((1, 1), np.uint64))
+    for name in ("bp-ensemble", "matching-correlated"):
+        if predict := load_decoder(add_lookup_tables(build_decoder_model(name, circuit)), 1):
+            predict(np.ones((1, 1), np.uint64))

@@ -136,12 +136,23 @@ def min_lanes(_: Any, value: Any) -> Any:
 
 @intrinsic
 def add_saturating(_: Any, first: Any, second: Any) -> Any:
-    """Add two vectors of unsigned integers. A sum that overflows becomes the largest value."""
+    """Add two vectors of integers. A sum that overflows becomes the nearest value."""
+    name = "sadd.sat" if first.element.signed else "uadd.sat"
 
     def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
-        return _call_llvm(builder, "uadd.sat", values[0].type, values)
+        return _call_llvm(builder, name, values[0].type, values)
 
     return first(first, second), emit
+
+
+@intrinsic
+def unpack_word(_: Any, word: Any) -> Any:
+    """Return the bits of a uint64 as the result of a comparison: the inverse of `pack_mask`."""
+
+    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        return builder.bitcast(values[0], ir.VectorType(ir.IntType(1), _WORD.width))
+
+    return VectorType(types.boolean, _WORD.width)(types.uint64), emit
 
 
 @intrinsic

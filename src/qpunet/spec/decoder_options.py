@@ -31,6 +31,7 @@ _UNLIMITED_BEAM = 65_535
 DEFAULT_OPTIONS: dict[str, dict[str, Any]] = {
     "auto": {},
     "matching": {},
+    "matching-correlated": {},
     "pymatching": {},
     "pymatching-correlated": {},
     "bp-ensemble": {

@@ -1,0 +1,1 @@
+"""Exact matching on each shot's own weights, which heralds and the other basis set."""
