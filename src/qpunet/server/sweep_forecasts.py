@@ -13,6 +13,8 @@ from typing import NamedTuple
 
 import cachetools
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep
 from qpunet.ledger.state import LedgerState
@@ -39,6 +41,15 @@ class _Work(NamedTuple):
     shot_count: int = 0
     remaining_shots: float = 0.0
 
+    @property
+    def remaining_terms(self) -> NDArray[np.float64]:
+        """The seconds left by its measured cost, those by its prediction, and 1 if unknown."""
+        if math.isnan(self.remaining_shots):
+            return np.array([0.0, 0.0, 1.0])
+        if self.shot_count:
+            return np.array([self.remaining_shots * self.cpu_s / self.shot_count, 0.0, 0.0])
+        return np.array([0.0, self.remaining_shots * self.predicted_shot_s, 0.0])
+
 
 def _read_circuit_size(state: LedgerState, key: ConfigurationKey) -> int:
     """Return what a shot's cost is about proportional to, as far as it is known without a plan."""
@@ -62,6 +73,8 @@ class SweepForecast:
 
     def __init__(self, state: LedgerState, sweep: StoredSweep) -> None:
         self._running: dict[ConfigurationKey, _Work] = {}
+        self._remaining_sums = np.zeros(3)
+        """Of the `remaining_terms` of `_running`."""
         self._cpu_s = self._predicted_s = 0.0
         self._committed_at = -math.inf
         self._planned_shot_s, self._planned_size = 0.0, 0
@@ -85,6 +98,7 @@ class SweepForecast:
         cpu_s = sum(cost for name, cost in totals.costs.items() if name.endswith("_cpu_ns")) / 1e9
         shot_count = status.committed_shots - status.reused_shots
         if work := self._running.pop(key, None):
+            self._remaining_sums -= work.remaining_terms
             if shot_count > work.shot_count:
                 self._committed_at = now
             self._cpu_s += cpu_s - work.cpu_s
@@ -96,7 +110,8 @@ class SweepForecast:
             self._planned_size += work.size
         if work and status.is_active:
             shots = _predict_remaining_shots(status, totals.tally.errors)
-            self._running[key] = _Work(*work[:2], cpu_s, shot_count, shots)
+            work = self._running[key] = _Work(*work[:2], cpu_s, shot_count, shots)
+            self._remaining_sums += work.remaining_terms
         if not self._samples or now - self._samples[-1][0] >= _WINDOW_S / _SAMPLE_COUNT:
             sweep = state.sweeps[key.sweep_id]
             self._samples.append((now, sweep.committed_shots - sweep.reused_shots, self._cpu_s))
@@ -104,15 +119,8 @@ class SweepForecast:
     def _predict_cpu_seconds(self, sweep: StoredSweep) -> float:
         """Use each measured cost, else the plan's prediction, else the circuit's size."""
         calibration = self._cpu_s / self._predicted_s
-        seconds = sum(
-            work.remaining_shots
-            * (
-                work.cpu_s / work.shot_count
-                if work.shot_count
-                else calibration * work.predicted_shot_s
-            )
-            for work in self._running.values()
-        )
+        measured_s, predicted_s, unknown_count = map(float, self._remaining_sums)
+        seconds = math.nan if unknown_count else max(measured_s + calibration * predicted_s, 0.0)
         active_count = sum(sweep.state_counts.get(state, 0) for state in ("queued", "running"))
         if self._unplanned:
             mean_size = sum(size * shots for size, shots in self._unplanned.values()) / len(

@@ -28,6 +28,9 @@ from qpunet.spec.aliases import Document
 from qpunet.spec.results import build_sweep_results
 
 _SCHEDULER_STATUS_AGE_S = 0.25
+_SCHEDULER_STATUS_AGE_S_PER_KEY = 1e-4
+"""A status costs the leader and this host about 1 us for each configuration that it lists."""
+
 _SCHEDULER_STATUS_WAIT_S = 0.025
 _UNCOMMITTED_SHOTS_AGE_S = 2.0
 _MIN_POLL_S = 0.05
@@ -90,6 +93,9 @@ class SweepViews:
 
     async def _refresh_scheduler_status(self, max_age_s: float = _SCHEDULER_STATUS_AGE_S) -> None:
         """Ask for a recent status, but wait only briefly: a later read gets a slow answer."""
+        status = self._scheduler_status
+        parts = status.compiling, status.uncommitted_shots, status.held_shots, status.wait_reasons
+        max_age_s = max(max_age_s, _SCHEDULER_STATUS_AGE_S_PER_KEY * sum(map(len, parts)))
         if time.monotonic() > self._scheduler_status_time + max_age_s:
             self._scheduler_status_time = time.monotonic()
             fetch = self.fetch_scheduler_status(_SCHEDULER_STATUS_AGE_S)
