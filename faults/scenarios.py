@@ -356,6 +356,12 @@ def disable_host_computing(deployment: Deployment) -> None:
     deployment.has_computing_hosts = False
 
 
+def sum_all_batches(deployment: Deployment) -> None:
+    """Let only workers compute, and treat their batches as a host does under full load."""
+    disable_host_computing(deployment)
+    deployment.environment["FAULTS_SUMS_ALL_BATCHES"] = "1"
+
+
 _inject_all_faults = partial(add_worker_faults, inject_random_faults)
 
 
@@ -384,6 +390,7 @@ CAMPAIGN_SCENARIOS = {
         _inject_all_faults, 3, True, disable_host_computing, has_sharing=True
     ),
     "workers-3": Scenario(_inject_all_faults, 3, prepare=disable_host_computing, has_sharing=True),
+    "workers-summed-3": Scenario(_inject_all_faults, 3, prepare=sum_all_batches, has_sharing=True),
     "workers-mixed-5": Scenario(_inject_all_faults, 5, has_sharing=True),
     "wiped-5": Scenario(wipe_every_minority, 5),
     "partitioned-5": Scenario(partition_every_minority, 5, has_network=True),

@@ -2,6 +2,7 @@
 
 import os
 import select
+import sys
 import time
 
 
@@ -27,3 +28,8 @@ if "FAULTS_DISK_STALL_FILE" in os.environ:
     import disk_stalls  # type: ignore[import-not-found]
 
     disk_stalls.install_disk_stalls()
+
+if "FAULTS_SUMS_ALL_BATCHES" in os.environ and "qpunet.server.main" in sys.orig_argv:
+    from qpunet.scheduler import committer
+
+    committer._SHARED_BURST_S = 0.0
