@@ -10,4 +10,4 @@ script, the next change was acknowledged 11 s after the 503.
 
 **Tests.** `tests/replication/test_slow_links.py`.
 
-**Cost.** After several timeouts, a copy from a host that has stopped can wait longer. Such a record still costs an election, and its first submission a 503.
+**Cost.** After several timeouts, a copy from a host that has stopped can wait longer. Such a record still cost an election, and its first submission a 503, until [entries were split](ledger-by-leases.md#small-records).
