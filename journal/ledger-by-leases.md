@@ -72,8 +72,8 @@ Parts pass through etcd too, so they cross a link twice as often as a file would
 | A follower | 503 | 13.3 s | 0.6 s before, 0.7 s after |
 | The leader | 503, and an election | 12.6 s, no election | 16.8 s before, 0.6 s after |
 
-The guess that large plans limited their commits to 12 a second was wrong. A reference plan has 40 KB, or 9 KB in a record, and commits in 1 ms. What
-`ledger throughput` leaves out is the decoder model, a file of up to 0.5 MB that a majority had to copy and sync for each plan.
+The size of plans does not explain why release 0.4 committed only 12 a second. A reference plan has 40 KB, or 9 KB in a record, and commits in 1 ms.
+`ledger throughput` leaves out the audit and the decoder model, a file that a majority had to copy and sync for each plan.
 
 ## Reads
 
