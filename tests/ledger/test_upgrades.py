@@ -51,9 +51,11 @@ def test_a_configuration_without_shots_is_planned_again(ledger):
     assert ledger.state.sweeps.queued_counts == {"alice": 1}
     assert ledger.state.blob_references.rows == {}
     assert ledger.state.plan_sources.get("old") is None
-    assert ledger.apply(create_plan(key, qpu_count=3)).status == "applied"
+    plan = replace(create_plan(key).plan, program_digest="new")
+    assert ledger.apply(replace(create_plan(key), plan=plan)).status == "applied"
     for index in range(2):
-        assert ledger.apply(create_batch(key, index, qpu_count=3)).status == "applied"
+        batch = replace(create_batch(key, index), program_digest="new")
+        assert ledger.apply(batch).status == "applied"
     assert ledger.state.get_totals(key).tally.errors == 2
     assert ledger.state.get_phase(key) == "estimate"
 

@@ -120,12 +120,12 @@ async def test_combined_calls_return_each_outcome_to_its_own_caller(tmp_path):
         key = await cluster.start_configuration()
         await wait_for_relays(cluster)
         indices = range(20 * HOST_COUNT)
-        batches = [create_batch(key, i, qpu_count=3 if i % 5 == 0 else 2) for i in indices]
+        batches = [create_batch(key, i, shot_count=99 if i % 5 == 0 else 100) for i in indices]
         outcomes = await asyncio.gather(
             *(cluster.append(i % HOST_COUNT, batches[i]) for i in indices)
         )
         for index, outcome in enumerate(outcomes):
-            reason = f"batch {index} has QPU record count 3, expected 2"
+            reason = f"batch {index} has shot_count 99, expected 100"
             assert outcome.reason == (reason if index % 5 == 0 else None)
         assert await count_batches_everywhere(cluster) == {16 * HOST_COUNT}
 

@@ -138,7 +138,6 @@ class BatchFormat(NamedTuple):
     """The values of a `Plan` that every commit of a batch needs."""
 
     program_digest: str
-    qpu_count: int
     reuse_key: str | None
 
 

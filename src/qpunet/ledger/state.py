@@ -193,7 +193,7 @@ class LedgerState:
         """Return the part of `get_plan` that each commit needs. Plans outgrow their cache."""
         batch_format = self.batch_formats.get(key)
         if batch_format is None and (plan := self.get_stored_plan(key)):
-            batch_format = BatchFormat(plan.program_digest, plan.qpu_count, plan.reuse_key)
+            batch_format = BatchFormat(plan.program_digest, plan.reuse_key)
             if key in self.active_statuses:
                 self.batch_formats[key] = batch_format
         return batch_format

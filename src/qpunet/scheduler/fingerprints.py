@@ -69,7 +69,8 @@ def compute_plan_fingerprint(plan: Plan) -> Fingerprint:
     predictions = msgspec.json.encode([summary.pop(key, None) for key in _PREDICTION_KEYS])
     rounded = msgspec.json.Decoder(float_hook=lambda text: f"{float(text):.6g}").decode(predictions)
     exact_digest = _hash_values(
-        plan.serialized_plan[:1] + zstandard.decompress(plan.serialized_plan[1:]),
+        plan.serialized_plan[:1],
+        xxhash.xxh3_128_hexdigest(zstandard.decompress(plan.serialized_plan[1:])),
         summary,
         plan.program_digest,
         plan.stream_key,
