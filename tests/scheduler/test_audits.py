@@ -223,6 +223,20 @@ def test_workers_stay_verified_under_a_new_leader(ledger):
     assert cluster.list_counts(key).count(("completed", 100, 0)) == 100 - waiting_count >= 98
 
 
+@pytest.mark.parametrize("is_election", [False, True])
+def test_a_workers_first_results_after_a_failover_are_audited_at_once(ledger, is_election):
+    cluster = AuditedCluster(ledger, ["a"])
+    key = commit_plan(cluster, shots=10**6)
+    cluster.run_until_idle(stop=lambda: cluster.get_counts(key)[1])
+    shot_count = cluster.get_counts(key)[1]
+    cluster.restart_host(cluster.machines["a"].host)
+    if is_election:
+        cluster.elect_leader()
+    cluster.finish_lease("a")
+    cluster.run_until_idle(cluster.hosts)
+    assert cluster.get_counts(key)[1] > shot_count
+
+
 def test_a_slow_sweep_commits_long_before_its_window_is_full(ledger):
     cluster = AuditedCluster(ledger, ["a"])
     key, shot_counts = commit_plan(cluster, shots=10**6), []

@@ -111,9 +111,10 @@ class Auditors:
         self._trust = trust
         self._ring: SortedSet[tuple[int, str]] = SortedSet()
 
-    def add_worker(self, worker_id: str) -> None:
+    def add_worker(self, executor: Executor) -> None:
         """Let a worker audit its predecessors, for as long as it is connected."""
-        self._ring.add(_get_ring_item(worker_id))
+        executor.machine.is_returning = (item := _get_ring_item(executor.identity)) in self._ring
+        self._ring.add(item)
 
     def record_timeout(self, lease: ActiveLease, now: float) -> None:
         """Keep a sweep's audits off a blocked auditor. It may be only slow, so it gets more time.
@@ -170,7 +171,9 @@ class Auditors:
             return trusted + computing_hosts
         else:
             is_first = _is_first_sample(window)
-            first_hosts = [x for x in hosts if is_first or now >= x.next_audit_time]
+            # A host is slower, since it must compile, so it takes none of a sweep's last audits.
+            has_time = window.work.sweep.waiting or window.work.count_pending_batches()
+            first_hosts = [x for x in hosts if is_first or (has_time and now >= x.next_audit_time)]
         if window.is_urgent:
             workers = trusted + workers
         elif now < window.started_at + _PREFERENCE_TIMEOUT_S:

@@ -89,7 +89,7 @@ class AuditTable:
         if reason := self.auditors.exclusions.get(executor.identity):
             self._granter.grants[executor.host].exclusions[executor.identity] = reason
         elif executor.machine.is_worker:
-            self.auditors.add_worker(executor.identity)
+            self.auditors.add_worker(executor)
 
     def restore_trust(self, worker_id: str, capabilities: Iterable[Capability]) -> None:
         """Adopt a former leader's verifications, unless a worker has been wrong since."""

@@ -173,8 +173,9 @@ class WindowTable:
             if (
                 machine := self._machines.by_worker_id.get(event.worker_id)
             ) and not machine.has_window:
-                machine.has_window = True  # Its first results verify it, and end an outage.
-                self._close_window(window, now)
+                machine.has_window = True
+                if machine.is_returning or work.sweep.audits.is_resumed:  # That ends an outage.
+                    self._close_window(window, now)
             self._count_shots(work, event, 1)
         self._holds[event.hold_id] = _Hold(host, event, work, window)
         work.claim_batches(tuple(event.fingerprints))
