@@ -1,5 +1,6 @@
 """What audits let into the ledger, on the real state machine with simulated machines."""
 
+import itertools
 import random
 
 import pytest
@@ -301,6 +302,7 @@ def test_a_search_is_repeated_at_once_and_shared_only_if_both_agree(ledger, is_e
 def test_all_work_ends_right_despite_faults_cancellations_and_elections(ledger, seed):
     generator, cluster = random.Random(seed), AuditedCluster(ledger, "abc"[: 1 + seed % 3], 3)
     choose, shot_counts, faulty_ids = generator.choice, {}, set()
+    faults = itertools.count(1)  # Two workers with one fault can confirm each other.
     cluster.get_reuse_key = lambda key: str(int(key.sweep_id, 16) % 5)
 
     def submit_sweep():
@@ -318,7 +320,7 @@ def test_all_work_ends_right_despite_faults_cancellations_and_elections(ledger, 
     def break_worker():
         faulty_ids.add(name := choose_worker())
         machine = cluster.machines[name]
-        machine.fault, machine.plan = 1 + sorted(cluster.machines).index(name), Fingerprint(name)
+        machine.fault, machine.plan = next(faults), Fingerprint(name)
 
     def replace_worker():
         cluster.disconnect_machine(choose_worker())

@@ -1,6 +1,7 @@
 """The leader's handling of the hosts' updates, on a real host."""
 
 import contextlib
+import time
 from unittest.mock import Mock
 
 import pytest
@@ -93,6 +94,18 @@ async def start_leader(directory):
         yield host, dispatcher
     finally:
         await host.stop()
+
+
+@pytest.mark.parametrize("is_silent", [False, True])
+@run_async
+async def test_a_host_that_answers_no_heartbeat_loses_its_leases_sooner(tmp_path, is_silent):
+    async with start_leader(tmp_path) as (host, dispatcher):
+        await host.call_leader(UPDATE, HostUpdate("other", 0, 0, []))
+        host.list_silent_hosts = lambda: ["other"] * is_silent
+        term = dispatcher._get_term()
+        term.streams["other"].updated_at = time.monotonic() - 1.6
+        dispatcher._review_term(term)
+        assert ("other" in term.streams) != is_silent
 
 
 def list_verdicts_after_failure(dispatcher, key, host_name, decoder=None):
