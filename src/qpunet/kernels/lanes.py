@@ -11,10 +11,19 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 
-from qpunet.kernels.jit import inline_kernel
-from qpunet.kernels.simd import LINE_LANES, Vector, VectorType, create_constructors, reinterpret
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel
+from qpunet.kernels.simd import (
+    LINE_LANES,
+    Vector,
+    VectorType,
+    create_constructors,
+    load_line,
+    reinterpret,
+)
 
 _INDEX, _WORD = ir.IntType(32), ir.IntType(64)
+Minima = tuple[Vector, Vector]
+"""The least and the second least values, by lane."""
 
 
 def create_gather(lane_count: int, index_count: int) -> Any:
@@ -53,61 +62,33 @@ def _emit_shuffle(builder: Any, first: Any, second: Any, lanes: Sequence[int]) -
     return builder.shuffle_vector(first, second, ir.VectorType(_INDEX, len(lanes))([*lanes]))
 
 
-def _emit_set_lanes(context: Any, builder: Any, mask: Any) -> Any:
-    """Return a vector with the index of each set lane of `mask` minus 128, and then zeros."""
-    lane_count = mask.type.count
-    bits = builder.zext(builder.bitcast(mask, ir.IntType(lane_count)), _WORD)
-    packed = ir.IntType(8 * lane_count)(0)
-    for first in reversed(range(0, lane_count, 8)):
-        rows = (
-            bytes(128 + first + bit for bit in range(8) if key >> bit & 1) for key in range(256)
-        )
-        entries = ir.ArrayType(_WORD, 256)([int.from_bytes(row, "little") for row in rows])
-        table = context.insert_unique_const(builder.module, f"set_lanes_{first}", entries)
-        byte = builder.and_(builder.lshr(bits, _WORD(first)), _WORD(255))
-        entry = builder.zext(builder.load(builder.gep(table, [_WORD(0), byte])), packed.type)
-        shift = builder.zext(builder.mul(builder.ctpop(byte), _WORD(8)), packed.type)
-        packed = builder.or_(builder.shl(packed, shift), entry)
-    lanes = builder.bitcast(packed, ir.VectorType(ir.IntType(8), lane_count))
-    return builder.sext(lanes, ir.VectorType(_INDEX, lane_count))
+def _create_bit_lister(ranks: Sequence[int]) -> Any:
+    """Return `list_bits(byte)`. Its lane i is the index of set bit number `ranks[i]`, or 0."""
+    rows = ([bit for bit in range(8) if byte >> bit & 1] + [0] * 8 for byte in range(256))
+    words = [int.from_bytes(bytes(row[rank] for rank in ranks), "little") for row in rows]
 
+    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        name = "set_bits_" + "".join(map(str, ranks))
+        table = context.insert_unique_const(builder.module, name, ir.ArrayType(_WORD, 256)(words))
+        word = builder.load(builder.gep(table, [_WORD(0), values[0]]))
+        lanes = builder.bitcast(word, ir.VectorType(ir.IntType(8), LINE_LANES))
+        return builder.zext(lanes, ir.VectorType(_INDEX, LINE_LANES))
 
-def _emit_permutation(builder: Any, source: Any, indices: Any) -> Any:
-    """Return `source[indices]`, in the form that LLVM matches with one instruction."""
-    result = source.type(None)
-    for lane in map(_INDEX, range(source.type.count)):
-        item = builder.extract_element(source, builder.extract_element(indices, lane))
-        result = builder.insert_element(result, item, lane)
-    return result
-
-
-def _emit_table_compression(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
-    value, mask, padding = values
-    groups = [range(first, first + 8) for first in range(0, mask.type.count, 8)]
-    set_lanes, parts = _emit_set_lanes(context, builder, mask), []
-    for group in groups:
-        indices, part = (_emit_shuffle(builder, v, v, group) for v in (set_lanes, padding))
-        for source_group in groups:
-            source = _emit_shuffle(builder, value, value, source_group)
-            items = _emit_permutation(builder, source, builder.and_(indices, indices.type(7)))
-            starts = builder.and_(indices, indices.type(-8))
-            is_source = builder.icmp_signed("==", starts, indices.type(source_group[0] - 128))
-            part = builder.select(is_source, items, part)
-        parts.append(part)
-    return _emit_shuffle(builder, parts[0], parts[-1], range(mask.type.count))
+    return intrinsic(lambda _, byte: (VectorType(types.int32, LINE_LANES)(types.int64), emit))
 
 
 @intrinsic
-def compress_lanes(_: Any, value: Any, mask: Any, padding: Any) -> Any:
-    """Move the int32 lanes that a comparison selects, of 8 or 16, to the front of `padding`."""
+def _permute_lanes(_: Any, source: Any, indices: Any) -> Any:
+    """Return `source[indices]`, in the form that LLVM matches with one instruction."""
 
-    def emit(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        # Without the instruction, LLVM would move the lanes through memory one at a time.
-        if "+avx512f" not in context.codegen().magic_tuple()[2]:
-            return _emit_table_compression(context, builder, signature, values)
-        return _call_llvm(builder, "experimental.vector.compress", values[0].type, values)
+    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        result = values[0].type(None)
+        for lane in map(_INDEX, range(source.lane_count)):
+            item = builder.extract_element(values[0], builder.extract_element(values[1], lane))
+            result = builder.insert_element(result, item, lane)
+        return result
 
-    return value(value, mask, padding), emit
+    return source(source, indices), emit
 
 
 def create_shuffle(list_lanes: Callable[[int], Iterable[int]]) -> Any:
@@ -156,14 +137,11 @@ def unpack_word(_: Any, word: Any) -> Any:
 
 
 @intrinsic
-def count_lanes(_: Any, mask: Any) -> Any:
-    """Return the number of lanes that a comparison selects."""
-
-    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
-        bits = builder.bitcast(values[0], ir.IntType(mask.lane_count))
-        return builder.ctpop(builder.zext(bits, _WORD))
-
-    return types.int64(mask), emit
+def count_set_bits(_: Any, word: Any) -> Any:
+    """Return the population count of an integer."""
+    return types.int64(types.int64), lambda _context, builder, _signature, values: builder.ctpop(
+        values[0]
+    )
 
 
 gather_line = create_gather(LINE_LANES, LINE_LANES)
@@ -173,6 +151,18 @@ _get_odd_lanes = create_shuffle(lambda count: range(1, count, 2))
 _interleave_line = create_shuffle(
     lambda count: [lane + side for lane in range(LINE_LANES) for side in (0, count)]
 )
+list_set_bits = _create_bit_lister(range(LINE_LANES))
+
+# AVX2 moves lanes quickly only within the 128-bit halves of a register, as the following do.
+_UNPACK_ORDER = (0, 1, 4, 5, 2, 3, 6, 7)
+_list_set_bits_for_unpacking = _create_bit_lister(_UNPACK_ORDER)
+_unpack_lines = create_shuffle(
+    lambda count: [lane + side for lane in _UNPACK_ORDER for side in (0, count)]
+)
+_pair_even_lanes = create_shuffle(lambda _: (0, 2, 8, 10, 4, 6, 12, 14))
+_pair_odd_lanes = create_shuffle(lambda _: (1, 3, 9, 11, 5, 7, 13, 15))
+_pair_low_halves = create_shuffle(lambda _: (0, 1, 2, 3, 8, 9, 10, 11))
+_pair_high_halves = create_shuffle(lambda _: (4, 5, 6, 7, 12, 13, 14, 15))
 
 
 @inline_kernel
@@ -186,3 +176,43 @@ def split_words(words: Vector) -> tuple[Vector, Vector]:
 def join_words(low: Vector, high: Vector) -> Vector:
     """Return the int64 lanes whose halves are the first `LINE_LANES` of `low` and `high`."""
     return reinterpret(_interleave_line(low, high), np.int64)
+
+
+@inline_int64_kernel
+def compress_words(low: Vector, high: Vector, byte: int) -> Vector:
+    """Like `join_words`, with the lanes whose bit is set in `byte` first. Lane 0 fills the rest."""
+    order = _list_set_bits_for_unpacking(byte)
+    halves = _unpack_lines(_permute_lanes(low, order), _permute_lanes(high, order))
+    return reinterpret(halves, np.int64)
+
+
+@inline_kernel
+def _merge_minima(firsts: tuple[Vector, Vector], seconds: tuple[Vector, Vector]) -> Minima:
+    return min(firsts[0], firsts[1]), min(max(firsts[0], firsts[1]), min(seconds[0], seconds[1]))
+
+
+@inline_kernel
+def _pair_lanes(first: Vector, second: Vector) -> tuple[Vector, Vector]:
+    return _pair_even_lanes(first, second), _pair_odd_lanes(first, second)
+
+
+@inline_kernel
+def _pair_halves(first: Vector, second: Vector) -> tuple[Vector, Vector]:
+    return _pair_low_halves(first, second), _pair_high_halves(first, second)
+
+
+@inline_int64_kernel
+def _reduce_four_rows(rows: Any, start: int) -> Minima:
+    first = _pair_lanes(load_line(rows, start), load_line(rows, start + 8))
+    second = _pair_lanes(load_line(rows, start + 16), load_line(rows, start + 24))
+    return _merge_minima(
+        _pair_lanes(min(first[0], first[1]), min(second[0], second[1])),
+        _pair_lanes(max(first[0], first[1]), max(second[0], second[1])),
+    )
+
+
+@inline_int64_kernel
+def find_row_minima(rows: Any, start: int) -> Minima:
+    """Return the least and the second least int32 of each of 8 rows of 8, from a flat offset."""
+    first, second = _reduce_four_rows(rows, start), _reduce_four_rows(rows, start + 32)
+    return _merge_minima(_pair_halves(first[0], second[0]), _pair_halves(first[1], second[1]))

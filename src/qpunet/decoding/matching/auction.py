@@ -4,6 +4,9 @@ In each round, every unmatched vertex bids for the candidate that it would meet 
 is matched, the bidder grows on until it would meet a second candidate. The target shrinks by as
 much, and its previous mate bids in the next round. The invariants of the state module hold after
 every bid, so the auction may stop at any time. It cannot resolve an odd cycle.
+
+The bids of a block are computed before any is applied, so that their latencies overlap. Its bidders
+have the rate OUTER until then, and each leaves another bidder half of the slack between them.
 """
 
 from typing import Any
@@ -18,28 +21,33 @@ from qpunet.decoding.matching.neighborhoods import (
     prefetch_extension,
 )
 from qpunet.decoding.matching.state import (
+    BIDDER_COUNT,
     BOUNDARY,
     LIST_CAPACITY,
     LOW_HALF,
     NEUTRAL,
+    OUTER,
     UNMATCHED,
     State,
+    get_length,
     get_radius,
+    get_rate,
     set_growth,
 )
 from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
 from qpunet.kernels.intrinsics import hide_value, select_value
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
-from qpunet.kernels.lanes import get_line_indices, min_lanes
+from qpunet.kernels.lanes import find_row_minima, get_line_indices, min_lanes
 from qpunet.kernels.simd import (
     LINE_LANES,
+    Vector,
     broadcast_line,
     prefetch,
     select,
+    store,
 )
 
 _ROUND_COUNT = 5
-_PREFETCH_DISTANCE = LINE_LANES
 _MAX_LEVEL = 3
 """A bidder extends its reach up to this level, which all tables have. Radii thus fit in 12 bits."""
 
@@ -50,55 +58,103 @@ _NO_INDEX = (1 << _INDEX_BITS) - 1
 
 
 @inline_int64_kernel
-def _find_least_keys(state: State, root: int) -> tuple[int, int]:
-    """Return the two least keys of `root`. That of its maximum radius has `_NO_INDEX`."""
-    span = state.lists[root]
-    limit = (span.max_radius + 1 << _INDEX_BITS) - 1
-    first = second = broadcast_line(np.int32(limit))
-    index, stop, size = hide_value(span.start), span.stop, span.stop - span.start
-    lanes = get_line_indices(np.int32)
-    while True:
-        radii, _, _ = load_candidates(state, index)
-        keys = select(lanes < size, radii << _INDEX_BITS | lanes, limit)
-        first, second = min(first, keys), min(second, max(first, keys))
-        index, lanes = hide_value(index + LINE_LANES), lanes + LINE_LANES
-        if index >= stop:
-            least = min_lanes(first)
-            return least, min_lanes(select(first == least, second, first))
+def _select_bidders(state: State, roots: Array, start: int, stop: int) -> int:
+    """Make the unmatched ones of `roots[start:stop]` the bidders, and return their number."""
+    keep_loops_rolled()
+    count = 0
+    for position in range(start, stop):
+        root = state.bids.bidders[count] = roots[position]
+        prefetch(state.candidates, root * LIST_CAPACITY)
+        is_unmatched = state.matches[root].target == UNMATCHED
+        set_growth(state, root, get_radius(state, root), NEUTRAL + is_unmatched * OUTER)
+        count += is_unmatched
+    return count
+
+
+@inline_int64_kernel
+def _load_keys(state: State, root: int, offset: int, limit: int) -> Vector:
+    """Return the keys of a cache line of the candidates of `root`, at most `limit`."""
+    span, lanes = state.lists[root], get_line_indices(np.int32) + offset
+    radii, growths, _ = load_candidates(state, span.start + offset)
+    radii = select(growths & OUTER + 1 == 0, radii, radii + get_radius(state, root) >> 1)
+    return select(lanes < span.stop - span.start, min(radii << _INDEX_BITS | lanes, limit), limit)
 
 
 @int64_kernel
-def _run_round(state: State, roots: Array, root_count: int) -> int:
-    """Let each of `roots` bid, and replace it with the vertex that it displaces.
+def _compute_bids(state: State, bidder_count: int) -> None:
+    """Find the two least keys of each bidder. That of its maximum radius has `_NO_INDEX`."""
+    keep_code_compact()
+    bids = state.bids
+    for index in range(bidder_count):
+        root = bids.bidders[index]
+        span = state.lists[root]
+        size, limit = span.stop - span.start, (span.max_radius + 1 << _INDEX_BITS) - 1
+        keys = _load_keys(state, root, 0, limit)
+        if size > LINE_LANES:
+            seconds, offset = broadcast_line(np.int32(limit)), LINE_LANES
+            while offset < size:
+                next_keys = _load_keys(state, root, offset, limit)
+                keys, seconds = min(keys, next_keys), min(seconds, max(keys, next_keys))
+                offset = hide_value(offset + LINE_LANES)
+            keys = select(keys == min_lanes(keys), keys, min(keys, min_lanes(seconds)))
+        store(bids.keys, index * LINE_LANES, keys)
+    for index in range(0, bidder_count, LINE_LANES):
+        firsts, seconds = find_row_minima(bids.keys, index * LINE_LANES)
+        store(bids.first_keys, index, firsts)
+        store(bids.second_keys, index, seconds)
 
-    Returns:
-        The number of bidders that arrive at their maximum radius. They are in `state.members`.
+
+@int64_kernel
+def _apply_bids(
+    state: State, bidder_count: int, roots: Array, root_count: int, stopped_count: int
+) -> tuple[int, int]:
+    """Apply the bids in order, and return the new `root_count` and `stopped_count`.
+
+    Vertices that stay or become unmatched are appended to `roots`. Bidders that arrive at their
+    maximum radius are also appended to `state.members`.
     """
     keep_code_compact()
-    matches, stopped_count = state.matches, 0
-    for position in range(root_count):
-        prefetch(state.candidates, roots[position + _PREFETCH_DISTANCE] * LIST_CAPACITY)
-        root = roots[position]
-        if matches[root].target != UNMATCHED:
+    matches, bids = state.matches, state.bids
+    for index in range(bidder_count):
+        root, key = bids.bidders[index], bids.first_keys[index]
+        if get_rate(state, root) != OUTER:  # An earlier bid has matched it.
             continue
-        first, second = _find_least_keys(state, root)
-        radius = first >> _INDEX_BITS
-        if first & _NO_INDEX == _NO_INDEX:
-            set_growth(state, root, radius, NEUTRAL)
+        roots[root_count] = root
+        if key & _NO_INDEX == _NO_INDEX:
+            set_growth(state, root, key >> _INDEX_BITS, NEUTRAL)
             state.members[stopped_count] = root
-            stopped_count += 1
+            root_count, stopped_count = root_count + 1, stopped_count + 1
             continue
-        candidate = state.candidates[state.lists[root].start + (first & _NO_INDEX)]
+        candidate = state.candidates[state.lists[root].start + (key & _NO_INDEX)]
         target, path = candidate & LOW_HALF, candidate >> 32
         mate, target_radius = matches[target].target, get_radius(state, target)
-        step = select_value(mate < 0, 0, min((second >> _INDEX_BITS) - radius, target_radius))
-        displaced = roots[position] = select_value(mate < 0, root, mate)
+        radius = get_length(path) - target_radius
+        slack = (bids.second_keys[index] >> _INDEX_BITS) - radius
+        if slack < 0:  # The target has shrunk, or has not grown by its half.
+            set_growth(state, root, key >> _INDEX_BITS, NEUTRAL)
+            root_count += 1
+            continue
+        step = select_value(mate < 0, 0, min(slack, target_radius))
+        displaced = roots[root_count] = select_value(mate < 0, root, mate)
+        root_count += mate >= 0
         matches[displaced].target = UNMATCHED
         matches[root].target, matches[root].path = target, path
         matches[target].target, matches[target].path = root, path
         set_growth(state, root, radius + step, NEUTRAL)
         set_growth(state, target, target_radius - step, NEUTRAL)
-    return stopped_count
+    return root_count, stopped_count
+
+
+@int64_kernel
+def _run_round(state: State, roots: Array, root_count: int) -> tuple[int, int]:
+    """Let each of `roots` bid. Return the number of the next roots, and that of stopped bidders."""
+    keep_code_compact()
+    next_count = stopped_count = 0
+    for start in range(0, root_count, BIDDER_COUNT):
+        count = _select_bidders(state, roots, start, min(start + BIDDER_COUNT, root_count))
+        _compute_bids(state, count)
+        next_count, stopped_count = _apply_bids(state, count, roots, next_count, stopped_count)
+    return next_count, stopped_count
 
 
 @inline_int64_kernel
@@ -119,14 +175,11 @@ def _handle_max_radii(state: State, syndrome: Any, count: int) -> None:
 
 @inline_int64_kernel
 def run_auction(state: State, syndrome: Any, roots: Array, root_count: int) -> int:
-    """Match some of `roots`, move the vertices that stay unmatched there, and return how many."""
+    """Match some of `roots`. Return a count of them that includes every unmatched vertex."""
     keep_loops_rolled()
     round_index = 0
     while root_count and round_index < _ROUND_COUNT:
-        _handle_max_radii(state, syndrome, _run_round(state, roots, root_count))
-        count = 0
-        for position in range(root_count):
-            root = roots[count] = roots[position]
-            count += state.matches[root].target == UNMATCHED
-        root_count, round_index = count, hide_value(round_index + 1)
+        root_count, stopped_count = _run_round(state, roots, root_count)
+        _handle_max_radii(state, syndrome, stopped_count)
+        round_index = hide_value(round_index + 1)
     return root_count

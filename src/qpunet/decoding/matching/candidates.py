@@ -23,6 +23,7 @@ from qpunet.decoding.matching.state import (
     CANDIDATE_BUDGET_PER_VERTEX,
     LIST_CAPACITY,
     LOOKAHEAD,
+    LOW_HALF,
     State,
     Syndrome,
     set_reach,
@@ -35,24 +36,23 @@ from qpunet.decoding.matching.tables import (
 )
 from qpunet.kernels.generic import implement_kernel
 from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
-from qpunet.kernels.intrinsics import cast_pointer
+from qpunet.kernels.intrinsics import cast_pointer, select_value
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 from qpunet.kernels.lanes import (
-    compress_lanes,
-    count_lanes,
+    compress_words,
+    count_set_bits,
     create_gather,
-    create_shuffle,
-    join_words,
 )
 from qpunet.kernels.simd import (
     LINE_LANES,
     SHORT_LANES,
     Vector,
+    allocate_aligned,
     broadcast_short,
     convert,
     count_trailing_zeros,
-    get_lane,
-    load_short,
+    get_short_lane_indices,
+    load_line,
     pack_mask,
     prefetch,
     store,
@@ -64,20 +64,21 @@ _COLUMN_BITS = 4
 
 _gather_near_row = create_gather(SHORT_LANES, NEAR_ROW_SIZE)
 _gather_far_row = create_gather(SHORT_LANES, ROW_SIZE)
-_get_upper_lanes = create_shuffle(lambda count: range(count // 2, count))
 
 
 class NearEdges(NamedTuple):
-    """The working memory of `collect_candidates`."""
+    """The working memory of `collect_candidates`, for one block of vertices."""
 
-    targets: Array  # int32, by edge: the vertex whose row does not have it
-    entries: Array  # int64, by edge: the candidate for that vertex's list
+    row_vertices: Array  # int32, by vertex and column: the items of `Syndrome.vertices`
+    indices: Array  # int16, by edge: its index in the block's lists
+    entries: Array  # int64, by edge: the candidate for the list of its lower vertex
+    positions: Array  # int32, by edge: the index in `State.candidates` for that entry
 
 
 def allocate_near_edges() -> NearEdges:
-    """Return the memory for one block of vertices."""
+    """Return the memory for any shot."""
     size = _BLOCK_VERTEX_COUNT * SHORT_LANES
-    return NearEdges(np.empty(size, np.int32), np.empty(size, np.int64))
+    return NearEdges(*(allocate_aligned(size, t) for t in (np.int32, np.int16, np.int64, np.int32)))
 
 
 @leaf_kernel
@@ -114,61 +115,78 @@ def add_edge(state: State, source: int, target: int, path: int) -> None:
     _append_candidate(state, target, path << 32 | source)
 
 
-@inline_int64_kernel
-def _scan_row(
-    syndrome: Syndrome, row: Any, node: int, vertex_base: int
-) -> tuple[int, Vector, Vector]:
-    """Return how many defects `row` has, and their vertices and paths in the first lanes."""
-    targets = (
-        _gather_near_row(syndrome.vertices, node, cast_pointer(row, np.int16), 0) - vertex_base
-    )
-    paths = convert(load_short(cast_pointer(row, np.int16), SHORT_LANES), np.int32) & 0xFFFF
-    is_hit = targets >= 0
-    return (
-        count_lanes(is_hit),
-        compress_lanes(targets, is_hit, broadcast_short(np.int32(0))),
-        compress_lanes(paths, is_hit, broadcast_short(np.int32(INFINITE_PATH))),
-    )
-
-
-@inline_int64_kernel
-def _store_candidates(array: Array, start: int, count: int, targets: Vector, paths: Vector) -> None:
-    store(array, start, join_words(targets, paths))
-    if count > LINE_LANES:
-        targets, paths = _get_upper_lanes(targets, targets), _get_upper_lanes(paths, paths)
-        store(array, start + LINE_LANES, join_words(targets, paths))
-
-
-@leaf_kernel
-def _scan_near_rows(
+@int64_kernel
+def _gather_near_rows(
     state: State, syndrome: Syndrome, edges: NearEdges, first: int, stop: int
-) -> int:
-    """Start each vertex's list with the defects of its near row, and return their total.
-
-    A near row has only lower nodes, so this also fills `syndrome.vertices` in time.
-    """
+) -> None:
+    """Fill `edges.row_vertices`, and `syndrome.vertices` before any row of lower nodes reads it."""
     keep_code_compact()
-    nodes, rows = syndrome.nodes, syndrome.tables.near_rows
-    vertex_base, edge_count = state.counters.vertex_base, 0
+    nodes, rows, vertex_base = syndrome.nodes, syndrome.tables.near_rows, state.counters.vertex_base
     for vertex in range(first, stop):
-        upcoming_node = nodes[vertex + LOOKAHEAD]
-        prefetch(state.candidates, (vertex + LINE_LANES) * LIST_CAPACITY)
+        node, upcoming_node = nodes[vertex], nodes[vertex + LOOKAHEAD]
         prefetch(rows, upcoming_node)
         prefetch(syndrome.vertices, upcoming_node)
-        node, span, start = nodes[vertex], state.lists[vertex], vertex * LIST_CAPACITY
-        reach, limit = rows[node].reach, rows[node].limit
-        count, targets, paths = _scan_row(syndrome, rows[node], node, vertex_base)
+        prefetch(state.candidates, vertex * LIST_CAPACITY)
+        vertices = _gather_near_row(syndrome.vertices, node, cast_pointer(rows[node], np.int16), 0)
+        store(edges.row_vertices, (vertex - first) * SHORT_LANES, vertices)
         syndrome.vertices[node] = vertex_base + vertex
-        _store_candidates(state.candidates, start, count, targets, paths)
-        sources = broadcast_short(np.int32(vertex))
-        _store_candidates(edges.entries, edge_count, count, sources, paths)
-        store(edges.targets, edge_count, targets)
-        edge_count += count
-        span.start, span.stop = start, start + count
-        span.reach, span.max_radius = reach, limit >> LABEL_BITS
-        nearest = get_lane(join_words(targets, paths), 0)
-        cast_pointer(state.matches, np.int64)[vertex] = min(nearest, limit << 32 | vertex)
+
+
+@inline_int64_kernel
+def _append_defects(candidates: Array, stop: int, targets: Vector, row: Any, column: int) -> int:
+    """Append the non-negative `targets` of 8 columns at index `stop`, and return the new `stop`."""
+    mask: Any = np.int64(pack_mask(targets < 0)) ^ 0xFF
+    paths = convert(load_line(cast_pointer(row, np.int16), SHORT_LANES + column), np.int32) & 0xFFFF
+    store(candidates, stop, compress_words(max(targets, 0), paths, mask))
+    new_stop: int = stop + count_set_bits(mask)
+    return new_stop
+
+
+@int64_kernel
+def _start_lists(state: State, syndrome: Syndrome, edges: NearEdges, first: int, stop: int) -> int:
+    """Start each vertex's list with the defects of its near row, and return their total."""
+    keep_code_compact()
+    vertex_base, nearest = state.counters.vertex_base, cast_pointer(state.matches, np.int64)
+    edge_count, indices = 0, get_short_lane_indices(np.int16)
+    for vertex in range(first, stop):
+        row = syndrome.tables.near_rows[syndrome.nodes[vertex]]
+        offset = (vertex - first) * SHORT_LANES
+        reach, limit, start = row.reach, row.limit, vertex * LIST_CAPACITY
+        low = load_line(edges.row_vertices, offset) - vertex_base
+        high = load_line(edges.row_vertices, offset + LINE_LANES) - vertex_base
+        end = _append_defects(state.candidates, start, low, row, 0)
+        end = _append_defects(state.candidates, end, high, row, LINE_LANES)
+        store(edges.indices, edge_count, indices)
+        edge_count, indices = edge_count + end - start, indices + LIST_CAPACITY
+        span = cast_pointer(state.lists[vertex], np.int64)
+        span[0], span[1] = end << 32 | start, limit >> LABEL_BITS << 32 | reach
+        least = select_value(end > start, state.candidates[start], INFINITE_PATH << 32)
+        nearest[vertex] = min(least, limit << 32 | vertex)
     return edge_count
+
+
+@int64_kernel
+def _add_reverse_edges(state: State, edges: NearEdges, first: int, edge_count: int) -> None:
+    """Append the edges of the block that starts at vertex `first` to their lower vertices' lists.
+
+    The entries are stored in a second loop. A store whose address comes from `span.stop` would
+    delay the next load of one.
+    """
+    keep_code_compact()
+    nearest, stop = cast_pointer(state.matches, np.int64), 0
+    while stop < edge_count:
+        start, is_full, span = stop, False, state.lists[first]
+        while stop < edge_count and not is_full:
+            index = first * LIST_CAPACITY + edges.indices[stop]
+            target = state.candidates[index] & LOW_HALF
+            entry = edges.entries[stop] = state.candidates[index] - target + index // LIST_CAPACITY
+            nearest[target], span = min(nearest[target], entry), state.lists[target]
+            position = edges.positions[stop] = span.stop
+            span.stop, is_full, stop = position + 1, (position + 1) % LIST_CAPACITY == 0, stop + 1
+        for edge in range(start, stop):
+            state.candidates[edges.positions[edge]] = edges.entries[edge]
+        if is_full:
+            _grow_list(state.candidates, state.counters, span)
 
 
 @inline_int64_kernel
@@ -184,10 +202,8 @@ def collect_candidates(state: State, syndrome: Syndrome, edges: NearEdges) -> No
     store(nearest, vertex_count, broadcast_short(0))
     for first in range(0, vertex_count, _BLOCK_VERTEX_COUNT):
         stop = min(first + _BLOCK_VERTEX_COUNT, vertex_count)
-        for index in range(_scan_near_rows(state, syndrome, edges, first, stop)):
-            target, candidate = edges.targets[index], edges.entries[index]
-            nearest[target] = min(nearest[target], candidate)
-            _append_candidate(state, target, candidate)
+        _gather_near_rows(state, syndrome, edges, first, stop)
+        _add_reverse_edges(state, edges, first, _start_lists(state, syndrome, edges, first, stop))
 
 
 @inline_int64_kernel
@@ -269,5 +285,3 @@ def extend_reach(state: State, syndrome: Syndrome, vertex: int) -> None:
     else:
         _extend_by_search(state, syndrome, vertex)
     state.regions[vertex].level += 1
-    if state.regions[vertex].level > 1:  # Most vertices need only one level.
-        prefetch_far_rows(state, syndrome, vertex)

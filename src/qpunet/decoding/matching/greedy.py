@@ -9,14 +9,14 @@ from qpunet.kernels.hints import keep_code_compact
 from qpunet.kernels.intrinsics import cast_pointer
 from qpunet.kernels.jit import leaf_kernel
 from qpunet.kernels.lanes import (
-    compress_lanes,
-    count_lanes,
+    count_set_bits,
     gather_line,
     get_line_indices,
     join_words,
+    list_set_bits,
     split_words,
 )
-from qpunet.kernels.simd import LINE_LANES, load_line, select, store
+from qpunet.kernels.simd import LINE_LANES, load_line, pack_mask, select, store
 
 
 @leaf_kernel
@@ -38,8 +38,8 @@ def match_mutual_neighbors(state: State, roots: Array) -> int:
         is_root = ~is_mutual | (targets == vertices)
         store(matches, first, join_words(select(is_root, UNMATCHED, targets), paths))
         store(duals, first, join_words(paths >> LABEL_BITS << RATE_BITS | NEUTRAL + 1, vertices))
-        is_root &= vertices < vertex_count
-        store(roots, root_count, compress_lanes(vertices, is_root, vertices))
-        root_count += count_lanes(is_root)
+        mask = np.int64(pack_mask(is_root & (vertices < vertex_count)))
+        store(roots, root_count, list_set_bits(mask) + first)
+        root_count += count_set_bits(mask)
     reset_regions(state, 0, vertex_count)
     return root_count

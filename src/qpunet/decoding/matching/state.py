@@ -34,6 +34,7 @@ from qpunet.decoding.matching.tables import Tables
 from qpunet.kernels.intrinsics import cast_pointer
 from qpunet.kernels.jit import inline_int64_kernel
 from qpunet.kernels.simd import (
+    LINE_LANES,
     SHORT_LANES,
     allocate_aligned,
     get_short_lane_indices,
@@ -55,6 +56,8 @@ LIST_CAPACITY = 16
 """The initial capacity of a vertex's list of candidates. Most lists use only its first half."""
 LOOKAHEAD = 24
 """How many vertices ahead the near rows are prefetched."""
+BIDDER_COUNT = 64
+"""How many vertices bid at once."""
 INITIAL_SLOT_COUNT = 16
 """The initial capacity of a tree's event queue."""
 BASE_CANDIDATE_BUDGET = 1 << 22
@@ -114,6 +117,15 @@ _COUNTERS = np.dtype(
 )
 
 
+class Bids(NamedTuple):
+    """The working memory of the auction, for the vertices that bid at once. All are int32."""
+
+    bidders: Array
+    keys: Array  # by bidder and lane: keys that include its least two
+    first_keys: Array
+    second_keys: Array
+
+
 class State(NamedTuple):
     """The matching, its dual solution and the growing tree."""
 
@@ -125,6 +137,7 @@ class State(NamedTuple):
     candidates: Array  # int64: path << 32 | target vertex
     members: Array  # int32: the regions whose rate the tree has changed
     events: Array  # int64: see the events module
+    bids: Bids
     counters: Any  # _COUNTERS
 
 
@@ -165,6 +178,7 @@ def allocate_state(max_vertex_count: int, node_count: int) -> State:
         candidates=map_pages(8 * candidate_count).view(np.int64),
         members=np.empty(region_count, np.int32),
         events=allocate_aligned(4 * max(region_count, INITIAL_SLOT_COUNT), np.int64),
+        bids=Bids(*(allocate_aligned(BIDDER_COUNT * n, np.int32) for n in (1, LINE_LANES, 1, 1))),
         counters=counters,
     )
 

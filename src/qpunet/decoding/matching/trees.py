@@ -80,6 +80,13 @@ def _handle_edge(state: State, edge: Edge, time: int) -> bool:
 
 
 @inline_int64_kernel
+def _prefetch_event(state: State, syndrome: Any, index: int) -> None:
+    """Start to load the extension of member `index`, if that is its next event."""
+    if index < state.counters.vertex_count and state.regions[index].event == MAX_RADIUS_EVENT:
+        prefetch_extension(state, syndrome, index)
+
+
+@inline_int64_kernel
 def _grow_tree(state: State, syndrome: Any, root: int, max_level: int, max_members: int) -> None:
     """Grow a tree until its root is matched or it exceeds a limit."""
     counters = state.counters
@@ -107,6 +114,8 @@ def _grow_tree(state: State, syndrome: Any, root: int, max_level: int, max_membe
                 break
             extend_reach(state, syndrome, index)
         schedule_vertex(state, index)
+        _prefetch_event(state, syndrome, index)
+        _prefetch_event(state, syndrome, state.members[counters.member_count - 1])
     finish_tree(state, time)
 
 
