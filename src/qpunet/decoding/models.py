@@ -22,7 +22,7 @@ from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.bundles import create_bundle, decode_text, encode_text
 from qpunet.decoding.correlated.matcher import build_correlated_tables
 from qpunet.decoding.correlated.model import build_weighted_model
-from qpunet.decoding.correlations import build_correlated_model, list_fault_edges
+from qpunet.decoding.correlations import build_correlated_model
 from qpunet.decoding.decoders import create_refusal, load_decoder
 from qpunet.decoding.detector_selection import find_heralds, remove_redundant_detectors
 from qpunet.decoding.graph import WEIGHT_SCALE, build_matching_graph, remove_likely_faults
@@ -188,12 +188,8 @@ def _build_arrays(name: str, analysis: _Analysis, options: DecoderOptions) -> di
 
 
 def _build_correlated_arrays(name: str, analysis: _Analysis, is_strict: bool) -> dict[str, Array]:
-    circuit, is_herald = analysis.reduced_circuit, analysis.is_herald
-    if name == "pymatching-correlated":
-        return build_correlated_model(circuit, is_herald, is_strict=is_strict)
-    return build_weighted_model(
-        list_fault_edges(circuit, is_herald, is_strict=is_strict), is_herald
-    )
+    build = build_weighted_model if name == "matching-correlated" else build_correlated_model
+    return build(analysis.reduced_circuit, analysis.is_herald, is_strict=is_strict)
 
 
 def _count_defects(parts: ErrorModel, node_detectors: Array) -> Array:

@@ -13,6 +13,7 @@ from qpunet.decoding.correlated.propagation import (
 )
 from qpunet.decoding.correlated.rows import MAX_WEIGHT, build_rows
 from qpunet.decoding.correlated.shots import Shots, decode_shots
+from qpunet.decoding.ensemble.search import load_search_model, search_shots
 from qpunet.decoding.matching.fallback import build_pymatching
 from qpunet.decoding.matching.shots import UNSOLVED
 from qpunet.decoding.matching.state import allocate_state
@@ -42,11 +43,21 @@ class CorrelatedMatcher:
         self._tables, self._matched_count = tables, int(tables["node_ranges"][1])
         self._flips = SetTable(tables["flip_offsets"], tables["flip_bits"])
         self._propagation = allocate_propagation(tables)
+        self._search = load_search_model(tables) if "fault_nodes" in tables else None
         self._allocate_memory(0)
         self.fallback_count = 0
 
     def predict(self, syndromes: Array) -> Array:
-        """Implement `bundles.Predict`."""
+        """Implement `bundles.Predict`. A shot with few faults gets its likeliest error."""
+        if self._search is None:
+            return self._match_with_flips(syndromes)
+        flips = np.zeros((len(syndromes), self._search.observables.shape[1]), np.uint64)
+        is_pending = np.bitwise_or.reduce(syndromes, axis=1) != 0
+        search_shots(self._search, syndromes, is_pending, flips)
+        flips[is_pending] = self._match_with_flips(syndromes[is_pending])
+        return flips
+
+    def _match_with_flips(self, syndromes: Array) -> Array:
         if not len(self._flips.elements):
             return self.decode(syndromes)[0]
         offsets, defects = list_defects(syndromes)

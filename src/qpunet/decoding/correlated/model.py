@@ -15,6 +15,8 @@ the *conditions*, share faults with matched edges. Weights are integer multiples
     herald_weights: int8, by entry of that table: the edge's weight if the herald fires.
     flip_offsets, flip_bits: a `SetTable` of what each node more likely flips than not, if it is a
         herald that fires. The bits are those of a syndrome, followed by those of a prediction.
+
+A small model also has the arrays of `ensemble.search`.
 """
 
 from typing import Any, NamedTuple
@@ -23,11 +25,14 @@ import numpy as np
 import scipy
 
 from qpunet.arrays import Array
+from qpunet.circuit.model import Circuit
 from qpunet.decoding.correlated.propagation import BELIEF_MARGIN, MAX_PRIOR, MIN_DROP
 from qpunet.decoding.correlated.rows import MAX_WEIGHT
-from qpunet.decoding.correlations import FaultEdges
+from qpunet.decoding.correlations import FaultEdges, list_fault_edges
+from qpunet.decoding.ensemble.sectors import build_search_arrays, project_faults
 from qpunet.decoding.graph import MAX_WEIGHT as MAX_GRAPH_WEIGHT
-from qpunet.decoding.graph import WEIGHT_SCALE
+from qpunet.decoding.graph import WEIGHT_SCALE, remove_likely_faults
+from qpunet.error_model.detector_model import build_error_model
 from qpunet.error_model.graphs import label_nodes, list_edge_ends
 from qpunet.kernels.set_table import SetTable
 
@@ -36,6 +41,11 @@ _CONFIDENCE = 0.6
 """The probability that a condition has occurred, if belief propagation says so."""
 _MISS_RATE = 0.3
 """The share of joint faults whose condition it misses. See journal/correlated-matching.md."""
+_MAX_DROP_NATS = 5
+"""One condition lowers several edges, although only one of them can share its fault. Without a
+bound, two of them could cost less than one other edge at low noise, and shorten the code."""
+_MAX_SEARCHED_FAULT_COUNT = 1 << 17
+"""Shots with two or three faults decide the error rate of no larger model."""
 
 
 class _Pairs(NamedTuple):
@@ -54,101 +64,171 @@ class _Pairs(NamedTuple):
         return _Pairs(*(column[indices] for column in self))
 
 
-def build_weighted_model(faults: FaultEdges, is_herald: Array) -> dict[str, Array]:
-    """Return the arrays of the module's docstring, with `node_detectors` and `target_flips`."""
+class _Graph(NamedTuple):
+    """The distinct edges of all components, and what the faults say about them.
+
+    Attributes:
+        ends: detectors, or -1. What a herald flips without any other detector has two ends of -1.
+        probabilities: by edge, of the faults without a herald.
+        joints: the probability of those faults that flip two edges.
+        heralds: the probability of an edge, given that a herald has fired.
+        is_flipped: by edge, whether the faults that are likelier than not toggle it.
+    """
+
+    ends: Array
+    observables: Array
+    probabilities: Array
+    joints: _Pairs
+    heralds: _Pairs
+    is_flipped: Array
+
+
+class _Layout(NamedTuple):
+    """The model's numbers for the detectors and edges of a `_Graph`, with -1 for the unused."""
+
+    node_detectors: Array
+    node_ranges: Array
+    detector_nodes: Array  # with a last entry of -1, for the boundary
+    kept_edges: Array
+    edge_indices: Array
+    matched_edge_count: int
+
+
+def build_weighted_model(
+    circuit: Circuit, is_herald: Array, *, is_strict: bool
+) -> dict[str, Array]:
+    """Return the arrays of the module's docstring, with `node_detectors` and `target_flips`.
+
+    Raises:
+        HyperedgeError: as `list_fault_edges`.
+    """
+    faults = list_fault_edges(circuit, is_herald, is_strict=is_strict)
+    graph = _build_graph(faults, is_herald)
+    ends, observables = graph.ends, graph.observables
+    # An edge without a detector gets the last component.
+    components = label_nodes(ends[ends[:, 1] >= 0].T, len(is_herald) + 1)
+    is_matched = np.isin(components, components[ends[observables.any(axis=1), 0]])
+    is_matched[-1] = False
+    joints = _select_joints(graph, components, is_matched)
+    is_propagated = np.isin(components, components[ends[joints.causes, 0]])
+    is_used = (is_matched | is_propagated)[ends[:, 0]] | (ends[:, 0] < 0)
+    graph = graph._replace(
+        joints=joints, heralds=graph.heralds.select(is_used[graph.heralds.edges])
+    )
+    layout = _number_nodes(graph, is_matched, is_propagated)
+    flipped = np.flatnonzero(graph.is_flipped)
+    _, certain = _list_targets(ends[flipped], observables[flipped], len(is_herald))
+    flips = np.bincount(certain, minlength=len(is_herald) + len(circuit.observables))
+    arrays = {
+        "node_detectors": layout.node_detectors,
+        "target_flips": (flips & 1).astype(np.uint8),
+        "node_ranges": layout.node_ranges,
+        "edge_nodes": layout.detector_nodes[ends[layout.kept_edges]],
+        "edge_observables": observables[layout.kept_edges[: layout.matched_edge_count]],
+        **_build_weights(graph, layout),
+    }
+    if len(faults.probabilities) <= _MAX_SEARCHED_FAULT_COUNT:
+        arrays |= _build_searched_faults(circuit, arrays)
+    return arrays
+
+
+def _build_graph(faults: FaultEdges, is_herald: Array) -> _Graph:
     ends, observables, incidence, herald_incidence = _list_edges(faults, is_herald)
     is_heralded = np.diff(herald_incidence.indptr) > 0
     # As in `graph.remove_likely_faults`.
     is_certain = (faults.probabilities > 0.5) & ~is_heralded
-    is_flipped = incidence.T @ is_certain.astype(np.int64) % 2 == 1
-    is_flipped &= ends[:, 0] >= 0
+    is_flipped = (incidence.T @ is_certain % 2 == 1) & (ends[:, 0] >= 0)
     unheralded = np.minimum(faults.probabilities, 1 - faults.probabilities) * ~is_heralded
     # Independent flips multiply their biases 1 - 2 p, so the negated logarithms add.
     decays = -np.log1p(-np.minimum(2 * unheralded, 1 - 1e-15))
     products = incidence.T @ incidence.multiply(decays[:, None]).tocsr()
     products.data = -np.expm1(-products.data) / 2
-    probabilities = products.diagonal()
-    heralds = _Pairs.from_matrix(
-        incidence.T @ herald_incidence.multiply(faults.probabilities[:, None])
+    # The faults of one herald exclude each other.
+    cases = herald_incidence.multiply(faults.probabilities[:, None])
+    edges, heralds, sums = _Pairs.from_matrix(incidence.T @ cases)
+    conditionals = _Pairs(
+        edges, heralds, sums / (herald_incidence.T @ faults.probabilities)[heralds]
     )
-    herald_rates = herald_incidence.T @ faults.probabilities
-    heralds = heralds._replace(probabilities=heralds.probabilities / herald_rates[heralds.causes])
+    joints = _Pairs.from_matrix(products)
+    return _Graph(ends, observables, products.diagonal(), joints, conditionals, is_flipped)
 
-    components = label_nodes(ends[ends[:, 1] >= 0].T, len(is_herald) + 1)
-    edge_components = components[ends[:, 0]]  # An edge without a detector gets the last.
-    is_matched = np.isin(components, edge_components[observables.any(axis=1)])
-    is_matched[-1] = False
-    joints = _select_joints(
-        _Pairs.from_matrix(products), ends, components, is_matched, probabilities
-    )
-    is_propagated = np.isin(components, edge_components[joints.causes])
-    has_graph = (is_matched | is_propagated)[ends[:, 0]]
-    heralds = heralds.select(has_graph[heralds.edges] | (ends[heralds.edges, 0] < 0))
+
+def _number_nodes(graph: _Graph, is_matched: Array, is_propagated: Array) -> _Layout:
     groups = [is_matched & ~is_propagated, is_matched & is_propagated, is_propagated & ~is_matched]
-    detectors = [*map(np.flatnonzero, groups), np.unique(heralds.causes)]
+    detectors = [*map(np.flatnonzero, groups), np.unique(graph.heralds.causes)]
     node_detectors = np.concatenate(detectors).astype(np.int32)
-    nodes = np.full(len(is_herald) + 1, -1, np.int32)
+    nodes, indices = np.full(len(is_matched), -1, np.int32), np.full(len(graph.ends), -1)
     nodes[node_detectors] = np.arange(len(node_detectors))
-    kept = np.flatnonzero(has_graph)
-    kept = kept[np.argsort(nodes[ends[kept, 0]], stable=True)]
-    matched = kept[is_matched[ends[kept, 0]]]
+    first_nodes = nodes[graph.ends[:, 0]]
+    kept = np.argsort(first_nodes, stable=True)[np.count_nonzero(first_nodes < 0) :]
+    indices[kept] = np.arange(len(kept))
+    ranges = np.cumsum([*map(len, detectors[:3])])
+    matched_count = int(is_matched[graph.ends[:, 0]].sum())
+    return _Layout(node_detectors, ranges, nodes, kept, indices, matched_count)
 
-    explained = np.bincount(joints.edges, joints.probabilities, len(ends))
+
+def _build_weights(graph: _Graph, layout: _Layout) -> dict[str, Array]:
+    """Return `edge_weights`, `edge_priors`, and the tables of conditions and heralds."""
+    joints, probabilities, indices = graph.joints, graph.probabilities, layout.edge_indices
+    explained = np.bincount(joints.edges, joints.probabilities, len(probabilities))
     residuals = probabilities - (1 - _MISS_RATE) * np.minimum(explained, probabilities)
-    scale = _choose_scale(residuals[kept])
+    scale = _choose_scale(residuals[layout.kept_edges])
     weights = _compute_weights(residuals, scale, MAX_WEIGHT)
     priors = _compute_weights(probabilities, scale, MAX_PRIOR)
     conditionals = _CONFIDENCE * joints.probabilities / probabilities[joints.causes]
     floors = _compute_weights(conditionals + residuals[joints.edges], scale, MAX_WEIGHT)
+    floors = np.maximum(floors, weights[joints.edges] - round(_MAX_DROP_NATS * scale))
     joint_weights = floors + priors[joints.causes] - BELIEF_MARGIN
     is_useful = (floors < weights[joints.edges] - MIN_DROP) & (joint_weights < MAX_PRIOR)
-    is_inverted = _compute_log_odds(heralds.probabilities) * scale < -0.5
-    announced = np.where(is_inverted, 1 - heralds.probabilities, heralds.probabilities)
-    announced += probabilities[heralds.edges] * (1 - 2 * announced)
-
-    ranks = np.full(len(ends), -1)
-    ranks[kept] = np.arange(len(kept))
-    joint_table, joint_weights = _group_entries(
-        len(matched), ranks[joints.edges] | is_useful - 1, ranks[joints.causes], joint_weights
-    )
-    herald_table, herald_weights = _group_entries(
-        len(kept),
-        ranks[heralds.edges],
-        nodes[heralds.causes],
-        _compute_weights(announced, scale, MAX_PRIOR),
-    )
-    inverted = heralds.select(is_inverted)
-    entries, bits = _list_targets(
-        nodes[ends[inverted.edges]], observables[inverted.edges], 64 * -(-len(node_detectors) // 64)
-    )
-    flips, _ = _group_entries(len(node_detectors), nodes[inverted.causes[entries]], bits, bits)
-    target_count = len(is_herald) + faults.edges.observable_count
-    certain = _list_targets(ends[is_flipped], observables[is_flipped], len(is_herald))[1]
+    rows = np.where(is_useful, indices[joints.edges], -1)
+    table, order = _group_entries(layout.matched_edge_count, rows, indices[joints.causes])
     return {
-        "node_detectors": node_detectors,
-        "target_flips": (np.bincount(certain, minlength=target_count) & 1).astype(np.uint8),
-        "node_ranges": np.cumsum([*map(len, detectors[:3])]),
-        "edge_nodes": nodes[ends[kept]],
-        "edge_weights": weights[matched].astype(np.uint8),
-        "edge_observables": observables[matched],
-        "edge_priors": priors[kept].astype(np.int8),
-        "joint_offsets": joint_table.offsets,
-        "joint_conditions": joint_table.elements,
-        "joint_weights": joint_weights,
-        "herald_offsets": herald_table.offsets,
-        "herald_nodes": herald_table.elements,
-        "herald_weights": herald_weights,
+        "edge_weights": weights[layout.kept_edges[: layout.matched_edge_count]].astype(np.uint8),
+        "edge_priors": priors[layout.kept_edges].astype(np.int8),
+        "joint_offsets": table.offsets,
+        "joint_conditions": table.elements,
+        "joint_weights": joint_weights[order].astype(np.int8),
+        **_build_herald_tables(graph, layout, scale),
+    }
+
+
+def _build_herald_tables(graph: _Graph, layout: _Layout, scale: float) -> dict[str, Array]:
+    (edges, heralds, conditionals), nodes = graph.heralds, layout.detector_nodes
+    is_inverted = _compute_log_odds(conditionals) * scale < -0.5
+    announced = np.where(is_inverted, 1 - conditionals, conditionals)
+    announced += graph.probabilities[edges] * (1 - 2 * announced)
+    table, order = _group_entries(
+        len(layout.kept_edges), layout.edge_indices[edges], nodes[heralds]
+    )
+    inverted, node_count = graph.heralds.select(is_inverted), len(layout.node_detectors)
+    entries, bits = _list_targets(
+        nodes[graph.ends[inverted.edges]],
+        graph.observables[inverted.edges],
+        -(-node_count // 64) * 64,
+    )
+    flips, _ = _group_entries(node_count, nodes[inverted.causes[entries]], bits)
+    return {
+        "herald_offsets": table.offsets,
+        "herald_nodes": table.elements,
+        "herald_weights": _compute_weights(announced[order], scale, MAX_PRIOR).astype(np.int8),
         "flip_offsets": flips.offsets,
         "flip_bits": flips.elements,
     }
 
 
-def _list_edges(faults: FaultEdges, is_herald: Array) -> tuple[Array, Array, Any, Any]:
-    """Return the distinct edges' detectors (or -1) and observables, and two CSR matrices.
+def _build_searched_faults(circuit: Circuit, arrays: dict[str, Array]) -> dict[str, Array]:
+    """Return the arrays of `ensemble.search`, unless its faults assume other certain flips."""
+    faults, flips = remove_likely_faults(build_error_model(circuit, should_decompose=False))
+    is_kept = np.arange(len(flips)) >= faults.detector_count
+    is_kept[arrays["node_detectors"]] = True
+    faults, _ = project_faults(faults, is_kept, faults.probabilities)
+    if not faults.faults.set_count or (flips != arrays["target_flips"]).any():
+        return {}
+    return build_search_arrays(faults, arrays["node_detectors"])
 
-    They mark the edges and the heralds of each fault. What a herald flips without any other
-    detector is an edge with two ends of -1.
-    """
+
+def _list_edges(faults: FaultEdges, is_herald: Array) -> tuple[Array, Array, Any, Any]:
+    """Return `ends` and `observables`, and CSR matrices of each fault's edges and heralds."""
     ends, observables = (
         list_edge_ends(faults.edges.list_detectors()).T - 1,
         faults.edges.pack_observables(),
@@ -176,14 +256,13 @@ def _list_edges(faults: FaultEdges, is_herald: Array) -> tuple[Array, Array, Any
     )
 
 
-def _select_joints(
-    pairs: _Pairs, ends: Array, components: Array, is_matched: Array, probabilities: Array
-) -> _Pairs:
+def _select_joints(graph: _Graph, components: Array, is_matched: Array) -> _Pairs:
     """Return the pairs in which the cause makes a matched edge likelier.
 
     A component is its own cause only if most of its joint probability is, as where twists join the
     bases. Otherwise propagating it would double the time for little evidence.
     """
+    ends, probabilities, pairs = graph.ends, graph.probabilities, graph.joints
     edges, causes = pairs.edges, pairs.causes
     own, other = components[ends[edges, 0]], components[ends[causes, 0]]
     is_kept = is_matched[ends[edges, 0]] & (ends[causes, 0] >= 0) & (edges != causes)
@@ -217,13 +296,11 @@ def _choose_scale(probabilities: Array) -> float:
     return float(np.floor(4 * min(_MAX_UNITS_PER_NAT, *limits)) / 4)
 
 
-def _group_entries(
-    row_count: int, rows: Array, elements: Array, weights: Array
-) -> tuple[SetTable, Array]:
-    """Return the table of the entries whose row is not -1, and their int8 weights in its order."""
+def _group_entries(row_count: int, rows: Array, elements: Array) -> tuple[SetTable, Array]:
+    """Return the table of the entries whose row is not -1, and their indices in its order."""
     order = np.argsort(rows, stable=True)[np.count_nonzero(rows < 0) :]
-    table = SetTable.from_sizes(np.bincount(rows[order], minlength=row_count), elements[order])
-    return table, weights[order].astype(np.int8)
+    sizes = np.bincount(rows[order], minlength=row_count)
+    return SetTable.from_sizes(sizes, elements[order]), order
 
 
 def _list_targets(ends: Array, observables: Array, first_observable: int) -> tuple[Array, Array]:

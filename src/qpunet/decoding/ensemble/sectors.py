@@ -138,16 +138,18 @@ def build_sectors(model: ErrorModel, groups: list[Array], is_herald: Array) -> d
         sector = _build_sector(projections, index, model.probabilities)
         arrays |= {f"sector{index}_{key}": array for key, array in sector.items()}
     if 0 < len(model.faults.elements) <= _MAX_SEARCH_ENTRY_COUNT:
-        arrays |= _build_search_arrays(model, arrays["node_detectors"])
+        arrays |= build_search_arrays(model, arrays["node_detectors"])
     return arrays
 
 
-def _build_search_arrays(model: ErrorModel, node_detectors: Array) -> dict[str, Array]:
+def build_search_arrays(model: ErrorModel, node_detectors: Array) -> dict[str, Array]:
+    """Return the arrays of `search.load_search_model`. Faults flip only `node_detectors`."""
     model = model.select(np.argsort(-model.probabilities, stable=True))
-    detectors = model.list_detectors()
+    detectors, nodes = model.list_detectors(), np.zeros(model.detector_count, np.int32)
+    nodes[node_detectors] = np.arange(len(node_detectors))
     return {
         "fault_offsets": detectors.offsets,
-        "fault_nodes": np.searchsorted(node_detectors, detectors.elements).astype(np.int32),
+        "fault_nodes": nodes[detectors.elements],
         "fault_weights": _compute_weights(model.probabilities),
         "fault_observables": model.pack_observables(),
         # A failed search for three faults costs as much as decoding, so it must be rare.
