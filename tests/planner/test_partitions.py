@@ -8,6 +8,7 @@ import pytest
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.planner.network import compute_load_limits
+from qpunet.planner.placement.partitions import anneal_partition, build_gate_edges
 from tests.support.simulation import compile_text
 
 STRATEGIES = ["auto", "graph", "hypergraph", "contiguous", "random"]
@@ -25,6 +26,41 @@ def generate_chain(qubit_count, seed):
     layers = [order[: qubit_count // 2 * 2], order[1 : 1 + (qubit_count - 1) // 2 * 2]]
     qubits = " ".join(map(str, order))
     return "".join(f"CZ {' '.join(map(str, layer))}\nH {qubits}\n" for layer in layers * 3)
+
+
+def test_annealing_cuts_a_shuffled_grid_into_its_quadrants():
+    grid = np.arange(100).reshape(10, 10)
+    pairs = np.vstack([np.column_stack([x[1:].ravel(), x[:-1].ravel()]) for x in (grid, grid.T)])
+    start = np.random.default_rng(0).permutation(100).astype(np.int32) % 4
+    placement = anneal_partition(build_gate_edges(pairs.ravel()), start, np.full(4, 25), 3_000_000)
+    assert np.bincount(placement).tolist() == [25] * 4
+    assert np.count_nonzero(np.diff(placement[pairs])) == 20
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_annealing_finds_the_clusters_of_a_dense_hypergraph(seed):
+    """The lowest connectivity without the limits would have every qubit in one block."""
+    rng = np.random.default_rng(seed)
+    edges = {tuple(rng.choice(18, 3, False)): 1 for _ in range(40)}
+    edges |= {tuple(rng.choice(6, 3, False) * 3 + index % 3): 1 for index in range(90)}
+    start = np.arange(18, dtype=np.int32) // 6
+    placement = anneal_partition(edges, start, np.full(3, 6), 500_000)
+    assert sorted(map(set, placement.reshape(6, 3).T), key=min) == [{0}, {1}, {2}]
+
+
+def test_graph_cut_leaves_free_slots_on_every_qpu_for_moved_qubits():
+    text = generate_circuit_text("surface_code:rotated_memory_x", 15, 4, 0.001)
+    network, plan = {"qpu_count": 14, "data_qubits": 34}, {"partition": "graph", "effort": 0.2}
+    assert get_loads(text, network, remote_gate="gate", packing="none", **plan).max() == 34
+    assert get_loads(text, network, remote_gate="state", **plan).max() == 33
+
+
+def test_graph_cut_stays_uneven_where_even_loads_would_split_a_component():
+    text = "".join(f"CZ {qubit} {qubit + 1}\nH {qubit}\n" for qubit in range(19) if qubit != 10)
+    loads = get_loads(
+        text, {"qpu_count": 2, "data_qubits": 11}, partition="graph", remote_gate="state"
+    )
+    assert sorted(loads) == [9, 11]
 
 
 def test_load_limits_follow_each_qpu_share():

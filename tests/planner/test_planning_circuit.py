@@ -5,7 +5,7 @@ import functools
 import numpy as np
 import pytest
 
-from qpunet.circuit import codes
+from qpunet.circuit import codes, css_codes
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.compiler.cache import StageCache
@@ -33,9 +33,9 @@ def test_memories_give_one_circuit_with_both_classes_at_full_distance(name, roun
 @pytest.mark.parametrize(
     ("generate", "code", "logical_qubit_count"),
     [
-        (codes.generate_code_memory, codes.build_color_code(5), 1),
-        (codes.generate_code_memory, codes.build_bicycle_code(), 12),
-        (codes.generate_transversal_cnot, codes.build_surface_code(3), 2),
+        (codes.generate_code_memory, css_codes.build_color_code(5), 1),
+        (codes.generate_code_memory, css_codes.build_bicycle_code(), 12),
+        (codes.generate_transversal_cnot, css_codes.build_surface_code(3), 2),
     ],
 )
 def test_each_logical_qubit_has_two_classes(generate, code, logical_qubit_count):

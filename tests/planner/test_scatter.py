@@ -6,13 +6,16 @@ import numpy as np
 import pytest
 import stim
 
+from benchmarks.planning.planner_circuits import shuffle_qubits
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.circuit.products import sort_products
+from qpunet.compiler.export import format_circuit
 from qpunet.planner.candidates import _transfer_solution
 from qpunet.planner.generators import create_solution
 from qpunet.planner.interactions import extract_interactions
 from qpunet.planner.placement.phases import Phases
+from qpunet.planner.qubit_order import sort_operations
 from qpunet.planner.refinement.nets import TELEPORTED, UNSHARED
 from qpunet.planner.search import split_effort
 from tests.support.simulation import compile_text
@@ -41,6 +44,42 @@ def test_qubit_indices_do_not_change_the_plan(partition):
     assert plans[0] == plans[1]
 
 
+def test_order_of_targets_does_not_change_the_finalists():
+    sections = {"network": {"qpu_count": 5}, "plan": {"partition": "graph", "effort": 0.2}}
+    first, second = (
+        sorted(
+            (row["partition"], row["packing"], row["pair_count"])
+            for row in compile_text(shuffle_qubits(MEMORY, seed), sections).plan.alternatives
+        )
+        for seed in range(2)
+    )
+    assert first == second
+
+
+def test_order_of_measurements_and_detectors_does_not_change_the_sorted_circuit():
+    first, second = (
+        format_circuit(sort_operations(parse_circuit(text))[0])
+        for text in (
+            "CX 0 1 2 3\nM 1 3\nCX rec[-1] 0\nDETECTOR rec[-2]\nDETECTOR rec[-1] rec[-2]",
+            "CX 2 3 0 1\nM 3 1\nCX rec[-2] 0\nDETECTOR rec[-1] rec[-2]\nDETECTOR rec[-1]",
+        )
+    )
+    assert first == second
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_sorted_circuit_has_the_same_tableau(seed):
+    rng, lines = random.Random(seed), ["I 0 1 2 3 4 5"]
+    for name in rng.choices(["H", "S", "CX", "ISWAP", "SWAP", "SQRT_XX", "TICK"], k=30):
+        targets = [x for _ in range(3 * (name != "TICK")) for x in rng.sample(range(6), 2)]
+        lines.append(" ".join([name, *map(str, targets)]))
+    circuit = parse_circuit(text := "\n".join(lines))
+    result, indices = sort_operations(circuit)
+    assert (result.operations != circuit.operations).any()
+    assert (result.operations[indices] == circuit.operations).all()
+    assert stim.Circuit(format_circuit(result)).to_tableau() == stim.Circuit(text).to_tableau()
+
+
 def test_contiguous_partition_follows_the_input_s_indices():
     text = relabel_qubits(MEMORY, random.Random(0).sample(range(200), 200))
     plan = {"partition": "contiguous", "remote_gate": "gate", "packing": "none"}
@@ -61,6 +100,15 @@ def test_higher_effort_keeps_the_finalists_of_effort_1_and_adds_others():
         for effort in (1, 2)
     )
     assert default < thorough
+
+
+def test_automatic_purification_keeps_the_finalists_of_0_and_1_rounds():
+    def list_objectives(rounds):
+        link = {"fidelity": 0.95, "purification_rounds": rounds}
+        sections = {"network": {"qpu_count": 5}, "link": link, "plan": {"effort": 0.2}}
+        return {row["objective"] for row in compile_text(MEMORY, sections).plan.alternatives}
+
+    assert list_objectives(0) | list_objectives(1) <= list_objectives("auto")
 
 
 @pytest.mark.parametrize(("effort", "expected"), [(0.5, [0.5]), (1, [1]), (10, [1, 3, 3, 3])])

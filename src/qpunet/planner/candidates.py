@@ -5,7 +5,7 @@ import operator
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 import xxhash
@@ -19,11 +19,11 @@ from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import RefusalError
 from qpunet.planner.generators import MODES, PHASES, Generator, Placer, create_solution, list_modes
-from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
+from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions, extract_interactions
 from qpunet.planner.layers import describe_gates, mix_bits
 from qpunet.planner.network import PlanningNetwork, build_network
 from qpunet.planner.objective import COMPOUND_FAULT_WEIGHT, compute_objective
-from qpunet.planner.placement.partitions import enforce_load_limits
+from qpunet.planner.placement.partitions import enforce_load_limits, initialize_partitioner
 from qpunet.planner.placement.phases import Phases
 from qpunet.planner.refinement.costs import CostModel, Timing, tabulate_routes
 from qpunet.planner.refinement.levels import Solution
@@ -88,6 +88,8 @@ class Refinement(NamedTuple):
         is_final: whether it mixes gate and state teleportation. Where gates repeat, only a final
             one moves qubits within a phase, because the coarser levels cannot start from that.
         mixes_modes: whether choices may differ from the generator's mode.
+        keeps_placement: whether the initial placement is fixed. Qubits can then move to a QPU
+            that has reached its `max_imbalance`, as they can from an explicit partition.
     """
 
     temperature: float
@@ -95,6 +97,7 @@ class Refinement(NamedTuple):
     seed: int
     is_final: bool
     mixes_modes: bool
+    keeps_placement: bool = False
 
 
 class _Links(NamedTuple):
@@ -141,6 +144,8 @@ class CandidateBuilder:
     def prepare_generators(self, generators: list[Generator], pool: ThreadPool) -> None:
         """Build the fault model and the placements of `generators` concurrently."""
         names = dict.fromkeys(item.partition for item in generators if item.partition != PHASES)
+        if names.keys() & {"graph", "hypergraph"}:
+            initialize_partitioner(pool.thread_count)  # It holds the GIL, so cuts cannot overlap.
         tasks: list[Callable[[], object]] = (
             [] if self.problem.has_products else [lambda: self.problem.pin_nets]
         )
@@ -150,7 +155,7 @@ class CandidateBuilder:
         """Return the unrefined candidate of `generator`."""
         phases = self.placer.get_phases(generator.partition)
         placement = phases.placements[0]
-        if self._options.partition != "auto":
+        if self._options.partition != "auto" and generator.partition == PHASES:
             placement = self.placer.get_placement(self.placer.first_partition)
         interactions = self.problem.sort_products(placement).interactions
         rounds = generator.purification_rounds or 0
@@ -168,7 +173,15 @@ class CandidateBuilder:
         Another initial placement sorts Pauli products anew, which annealing cannot foresee. With
         products, it is therefore kept only if it pays after that, and then annealed as a fixed one.
         """
-        problem, is_fixed = self.problem, self._options.partition != "auto"
+        problem, is_fixed = (
+            self.problem,
+            self._options.partition != "auto" or refinement.keeps_placement,
+        )
+        if not is_fixed and not refinement.is_final and self._is_connectivity(candidate.generator):
+            candidate = min(
+                candidate, self._anneal_cut(candidate, refinement), key=self.estimate_objective
+            )
+            refinement = refinement._replace(work=refinement.work // 8)
         if (
             problem.has_products
             and problem.has_repetitions
@@ -180,10 +193,28 @@ class CandidateBuilder:
         candidate = self._anneal_levels(candidate, refinement, is_fixed or problem.has_products)
         return dataclasses.replace(candidate, refinement_count=candidate.refinement_count + 1)
 
+    def _is_connectivity(self, generator: Generator) -> bool:
+        """Return whether the objective of a static placement is the connectivity of its cut."""
+        is_static = self.problem.has_repetitions and generator.partition != PHASES
+        is_pair_count = self._options.objective == "ebits" and self.hardware.hop_count.max() == 1
+        return bool(is_static and is_pair_count and generator.mode == SHARED)
+
+    def _anneal_cut(self, candidate: Candidate, refinement: Refinement) -> Candidate:
+        """Refine with the faster annealer for connectivity, which visits three pins per entry."""
+        placement = self.placer.anneal_cut(
+            candidate.solution.placement, 3 * refinement.work, refinement.seed
+        )
+        phases = self.placer.get_phases(candidate.generator.partition)
+        interactions = self.problem.sort_products(placement).interactions
+        solution = create_solution(
+            interactions, phases._replace(placements=placement[None]), placement, SHARED
+        )
+        return dataclasses.replace(candidate, solution=solution)
+
     def _anneal_levels(
         self, candidate: Candidate, refinement: Refinement, is_fixed: bool
     ) -> Candidate:
-        temperature, work, seed, is_final, mixes_modes = refinement
+        temperature, work, seed, is_final, mixes_modes, _ = refinement
         options, solution, mode = self._options, candidate.solution, candidate.generator.mode
         phases = self.placer.get_phases(candidate.generator.partition)
         first_placement = solution.placement
@@ -194,7 +225,7 @@ class CandidateBuilder:
         may_move &= options.remote_gate != "gate"
         levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move, is_fine=is_fine)
         levels = [level for level in levels if level.encode_solution(solution) is not None]
-        costs = self._build_costs(problem, candidate, candidate.timing.round_values())
+        costs = self._build_costs(problem, candidate, candidate.timing)
         limits = self.placer.compute_limits(solution.placement, int(is_fine), mode)
         modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
         seed = xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode(), seed)
@@ -254,29 +285,48 @@ class CandidateBuilder:
         routing = route_assignment(interactions, assignment, network, policy)
         return dataclasses.replace(routing, purification=candidate.purification)
 
-    def evaluate_candidate(self, candidate: Candidate, options: ScheduleOptions) -> Evaluation:
-        """Route, schedule and pilot the candidate on the planning circuit."""
-        problem = self.problem.sort_products(candidate.solution.placement)
-        assignment = self.build_assignment(candidate)
-        routing = self.route_candidate(candidate, problem.interactions, assignment)
-        return evaluate_routing(problem.planning.circuit, routing, self.hardware, options)
+    def evaluate_candidate(
+        self, candidate: Candidate, options: ScheduleOptions, *, in_input_order: bool = False
+    ) -> Evaluation:
+        """Route, schedule and pilot the candidate on the planning circuit.
 
-    def run_trial(self, candidate: Candidate, options: list[ScheduleOptions]) -> Trial:
+        Args:
+            in_input_order: whether each layer's gates take their slots in the order of the input,
+                as in the final plan.
+        """
+        problem = self.problem.sort_products(candidate.solution.placement)
+        circuit, interactions = problem.planning.circuit, problem.interactions
+        assignment = self.build_assignment(candidate)
+        if in_input_order:
+            circuit, assignment = problem.planning.restore_order(assignment)
+            interactions = extract_interactions(circuit)
+        routing = self.route_candidate(candidate, interactions, assignment)
+        return evaluate_routing(circuit, routing, self.hardware, options)
+
+    def run_trial(
+        self,
+        candidate: Candidate,
+        options: list[ScheduleOptions],
+        pool: ThreadPool,
+        *,
+        in_input_order: bool = False,
+    ) -> Trial:
         """Pilot the candidate with each of `options`, and return the best trial.
 
         Raises:
             RefusalError: the network cannot run the candidate with any of them.
         """
-        trials, refusals = [], []
-        for each in options:
+
+        def try_options(item: ScheduleOptions) -> Trial | RefusalError:
             try:
-                evaluation = self.evaluate_candidate(candidate, each)
+                evaluation = self.evaluate_candidate(candidate, item, in_input_order=in_input_order)
             except RefusalError as error:  # Pairs may expire without end only if prefetched.
-                refusals.append(error)
-            else:
-                trials.append(self._create_trial(candidate, each, evaluation))
-        if not trials:
-            raise refusals[0]
+                return error
+            return self._create_trial(candidate, item, evaluation)
+
+        results = pool.map_items(try_options, options)
+        if not (trials := [item for item in results if isinstance(item, Trial)]):
+            raise cast(RefusalError, results[0])
         return min(trials, key=lambda trial: trial.rank)
 
     def _create_trial(
@@ -315,13 +365,13 @@ class CandidateBuilder:
 
     def _build_costs(self, problem: Problem, candidate: Candidate, timing: Timing) -> CostModel:
         hardware, _, routes = self._get_links(candidate.purification)
-        qubit_count, faults = problem.planning.circuit.qubit_count, problem.faults
+        placement, faults = candidate.solution.placement, problem.faults
         # A graph has the harmful compound faults as edges. With hyperedges only a trial shows their
         # harm, so the generator of shared copies ignores it, and the others avoid them.
         is_ignored = faults.has_graph or candidate.generator.mode == SHARED
         weight = 0 if is_ignored else COMPOUND_FAULT_WEIGHT
         return CostModel(
-            faults, hardware, routes, self._options.objective, timing, qubit_count, weight
+            faults, hardware, routes, self._options.objective, timing, placement, weight
         )
 
     def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, NetUsage]:

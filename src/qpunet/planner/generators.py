@@ -2,6 +2,8 @@
 
 import itertools
 import math
+import threading
+from collections.abc import Callable
 from functools import cached_property
 from typing import NamedTuple
 
@@ -39,6 +41,10 @@ MODES = {
 """The values of `plan.remote_gate` and `plan.packing` that each mode stands for."""
 PURIFICATION_ROUNDS = (0, 1, 2)
 
+_EVEN_PREFIX = "even "
+"""Before one of `_MULTILEVEL_PARTITIONS`: that cut with evenly spread free slots."""
+_MULTILEVEL_PARTITIONS = ("graph", "hypergraph")
+_CUT_WORK_PER_QUBIT = 6_000
 _GUEST_SLOT_COUNT = 6
 """With more free data slots than this, a QPU's guests hardly wait for one."""
 _WINDOW_COUNTS = (4, 16, 64)
@@ -66,16 +72,31 @@ def list_modes(options: PlanOptions) -> tuple[int, ...]:
     )
 
 
+def _needs_free_slots(options: PlanOptions, mode: int) -> bool:
+    """Moved qubits and shared copies wait for a full QPU's slots, in chains across the network."""
+    return mode != UNSHARED and options.objective != "ebits" and options.max_imbalance < math.inf
+
+
 def list_generators(configuration: Configuration) -> list[Generator]:
-    """Return every combination that `configuration` allows."""
+    """Return every combination that `configuration` allows.
+
+    Automatic purification takes its candidates with 0 rounds from the search without purification.
+    """
     options, is_auto = configuration.plan, configuration.link.purification_rounds == "auto"
     name = options.partition if isinstance(options.partition, str) else "file"
     names = [
         *(PARTITIONS if name == "auto" else [name]),
         *[PHASES] * (options.remote_gate != "gate"),
     ]
-    rows = itertools.product(PURIFICATION_ROUNDS if is_auto else [None], names, list_modes(options))
-    return [Generator(*row) for row in rows]
+    rows = itertools.product(
+        PURIFICATION_ROUNDS[1:] if is_auto else [None], names, list_modes(options)
+    )
+    generators = [Generator(*row) for row in rows]
+    return generators + [
+        item._replace(partition=_EVEN_PREFIX + item.partition)
+        for item in generators
+        if item.partition in _MULTILEVEL_PARTITIONS and _needs_free_slots(options, item.mode)
+    ]
 
 
 def create_solution(
@@ -112,6 +133,7 @@ class Placer:
         imbalance = configuration.plan.max_imbalance
         self._load_limits = compute_load_limits(network.data_slots, qubit_count, imbalance)
         self.first_partition = list_generators(configuration)[0].partition
+        self._cut_locks: dict[str, threading.Lock] = {}
         self._shape = (self._load_limits, qubit_count, not math.isinf(imbalance))
 
     def get_placement(self, partition: str) -> Array:
@@ -133,40 +155,12 @@ class Placer:
         if partition == "contiguous" or not len(interactions.qubits):
             return slot_qpus.take(indices)
 
-        def cut_circuit() -> dict[str, Array]:
-            edges = self._gate_edges if partition == "graph" else self._segment_edges
-            if partition not in ("tiles", "strips"):
-                return {"blocks": partitions.partition_hypergraph(edges, *self._shape)}
-            coordinates, count = self._problem.planning.coordinates, AXIS_COUNT
-            if coordinates is None:
-                coordinates, count = self._spectral_coordinates, DIRECTION_COUNT
-            as_strips = partition == "strips"
-            return {
-                "blocks": partition_into_tiles(
-                    coordinates, edges, slot_qpus, count, as_strips=as_strips
-                )
-            }
-
         def map_blocks() -> dict[str, Array]:
             return {"placement": map_onto_network(blocks, interactions.qubits, *network)}
 
-        blocks = self._cache.get_arrays((partition, *self._shape), cut_circuit)["blocks"]
+        blocks = self._get_blocks(partition, slot_qpus)
         network = self._network.pair_costs, self._load_limits
         return self._cache.get_arrays(("placement", blocks, *network), map_blocks)["placement"]
-
-    def needs_balanced_cut(self) -> bool:
-        """Return whether a named cut fills a QPU beyond its share, and only moves are allowed.
-
-        Moves wait for the slots of such a QPU, and refinement cannot change a named partition.
-        """
-        options, data_slots = self._configuration.plan, self._network.data_slots
-        _, qubit_count, is_spread = self._shape
-        is_named_cut = options.partition in ("graph", "hypergraph")
-        if not (is_named_cut and is_spread and options.remote_gate == "state"):
-            return False
-        loads = np.bincount(self.get_placement(self.first_partition), minlength=len(data_slots))
-        shares = compute_load_limits(data_slots, qubit_count, 0)
-        return bool(((loads == data_slots) & (loads > shares)).any())
 
     def get_phases(self, partition: str) -> Phases:
         """Return the phases of a generator's partition. A static one has a single phase."""
@@ -187,15 +181,19 @@ class Placer:
             )
         )
 
+    def anneal_cut(self, placement: Array, work: int, seed: int) -> Array:
+        """Return `placement` with fewer pairs under full packing, ignoring the topology."""
+        edges = self._segment_edges
+        return partitions.anneal_partition(edges, placement, self._load_limits, work, seed)
+
     def compute_limits(self, placement: Array, guest_count: int, mode: int) -> QubitLimits:
         """Return refinement's limits: guests may exceed the load limit, and no QPU is emptied.
 
-        Moved qubits and shared copies wait for the slots of a full QPU, in chains across the
-        network. Each QPU therefore keeps its share of the free slots, as estimates assume.
+        Where `mode` needs free slots, each QPU keeps its share of them, as estimates assume.
         """
         (load_limits, qubit_count, is_spread), data_slots = self._shape, self._network.data_slots
-        if mode != UNSHARED and is_spread and self._configuration.plan.objective != "ebits":
-            shares = compute_load_limits(data_slots, qubit_count, 0)
+        if _needs_free_slots(self._configuration.plan, mode):
+            shares = data_slots.astype(np.int64) * qubit_count // data_slots.sum()
             load_limits = np.minimum(
                 load_limits, np.maximum(shares, data_slots - _GUEST_SLOT_COUNT)
             )
@@ -205,6 +203,38 @@ class Placer:
         return QubitLimits(
             minimum, initial_maximum, np.minimum(data_slots, initial_maximum + guest_count)
         )
+
+    def _get_blocks(self, partition: str, slot_qpus: Array) -> Array:
+        """Return a cut before it is mapped onto the topology. `slot_qpus` has the even loads."""
+        name = partition.removeprefix(_EVEN_PREFIX)
+
+        def cut_circuit() -> Array:
+            edges = self._gate_edges if name == "graph" else self._segment_edges
+            if name in _MULTILEVEL_PARTITIONS:
+                blocks = get_cut(
+                    f"multilevel {name}",
+                    lambda: partitions.partition_hypergraph(edges, *self._shape),
+                )
+                limits = self._load_limits
+                if name != partition:
+                    limits = np.bincount(slot_qpus, minlength=len(limits))
+                work = _CUT_WORK_PER_QUBIT * min(len(blocks), 2 * len(edges))
+                return partitions.anneal_partition(edges, blocks, limits, work)
+            coordinates, count = self._problem.planning.coordinates, AXIS_COUNT
+            if coordinates is None:
+                coordinates, count = self._spectral_coordinates, DIRECTION_COUNT
+            return partition_into_tiles(
+                coordinates, edges, slot_qpus, count, as_strips=name == "strips"
+            )
+
+        def get_cut(key: str, build_cut: Callable[[], Array]) -> Array:
+            with self._cut_locks.setdefault(key, threading.Lock()):
+                arrays = self._cache.get_arrays(
+                    (key, *self._shape), lambda: {"blocks": build_cut()}
+                )
+            return arrays["blocks"]
+
+        return get_cut(partition, cut_circuit)
 
     @cached_property
     def _gate_edges(self) -> partitions.Hyperedges:

@@ -44,6 +44,7 @@ def _scan_gates(interactions: Interactions, last_gates: Array, layers: Layers) -
     """Fill in the depths, and set `layers.indices` to 1 at the first gate of each later layer."""
     layer_start = 0
     for gate, group in enumerate(interactions.groups):
+        layer_start = gate if layers.indices[gate] else layer_start
         for qubit in interactions.qubits[2 * gate : 2 * gate + 2]:
             previous = last_gates[qubit]
             if layer_start <= previous < group:
@@ -54,9 +55,11 @@ def _scan_gates(interactions: Interactions, last_gates: Array, layers: Layers) -
             last_gates[qubit] = gate
 
 
-def find_layers(interactions: Interactions) -> Layers:
-    """Return the layer and the depth of each gate."""
+def find_layers(interactions: Interactions, gate_runs: Array | None = None) -> Layers:
+    """Return the layer and the depth of each gate. A layer also ends where `gate_runs` changes."""
     layers = Layers(*np.zeros((2, len(interactions.positions)), np.int32))
+    if gate_runs is not None:
+        layers.indices[1:] = np.diff(gate_runs) != 0
     _scan_gates(interactions, np.full(len(interactions.first_pins), -1, np.int32), layers)
     return layers._replace(indices=np.cumsum(layers.indices, dtype=np.int32))
 

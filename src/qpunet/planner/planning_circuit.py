@@ -26,6 +26,7 @@ from qpunet.planner.logical_classes import (
     mark_window,
     propagate_to_inputs,
 )
+from qpunet.planner.qubit_order import sort_operations
 from qpunet.planner.routing.assignment import Assignment
 
 _ROUND_COUNT, _MIN_PERIOD_COUNT = 8, 4
@@ -37,11 +38,12 @@ _MAX_CLASS_COUNT = 256
 
 @dataclasses.dataclass(frozen=True)
 class PlanningCircuit:
-    """A circuit whose two-qubit gates are the last ones of the input.
+    """A circuit whose two-qubit gates are the last ones of the input, after `sort_operations`.
 
     Attributes:
         period: the number of gates after which they repeat, or 0.
         skipped_gate_count: how many gates of the input it lacks; a multiple of `period`.
+        operation_indices: the index of each operation, in the input's order.
         window: the rounds that refinement takes as typical; None for all.
         coordinates: shape (qubit_count, 2): the input's `QUBIT_COORDS`, if every qubit has them.
     """
@@ -49,6 +51,7 @@ class PlanningCircuit:
     circuit: Circuit
     period: int
     skipped_gate_count: int
+    operation_indices: Array
     window: Window | None = None
     coordinates: Array | None = None
 
@@ -61,17 +64,26 @@ class PlanningCircuit:
             *dataclasses.astuple(circuit.detectors),
             *dataclasses.astuple(circuit.observables),
             circuit.correlated_probabilities,
+            self.operation_indices,
             np.zeros(0) if self.coordinates is None else self.coordinates,
         ):
             digest.update(b"%d %b" % (array.nbytes, array.tobytes()))
         return f"{digest.hexdigest()} {self.period} {self.skipped_gate_count} {self.window}"
+
+    def restore_order(self, assignment: Assignment) -> tuple[Circuit, Assignment]:
+        """Return `circuit` and its `assignment` with the operations in the input's order."""
+        operations = self.circuit.operations.take(self.operation_indices)
+        unextended = dataclasses.replace(self, skipped_gate_count=0).extend_assignment(assignment)
+        return dataclasses.replace(self.circuit, operations=operations), unextended
 
     def extend_assignment(self, assignment: Assignment) -> Assignment:
         """Return the input's assignment, which repeats the middle period of `assignment`."""
         gate_count, period = len(assignment.sites), max(self.period, 1)
         middle = gate_count // period // 2 * period
         repeated = middle + np.arange(self.skipped_gate_count) % period
-        gates = np.insert(np.arange(gate_count), middle, repeated)
+        is_gate = self.circuit.operations["kind"] == model.GATE2
+        gates = np.cumsum(is_gate)[self.operation_indices[is_gate[self.operation_indices]]] - 1
+        gates = np.insert(gates, middle, gates[repeated])
         primary_qubits, keeps = (
             pins.reshape(-1, 2)[gates].ravel()
             for pins in (assignment.primary_qubits, assignment.keeps)
@@ -186,19 +198,19 @@ def _is_typical(circuit: Circuit, window: Window) -> bool:
     return bool(inner_counts[np.bincount(gates) > 1].all())
 
 
-def _remove_basis(circuit: Circuit, cache: StageCache) -> tuple[Circuit, Window | None]:
-    """Return `circuit` with an observable for every logical class, and its window.
+def _remove_basis(circuit: Circuit, cache: StageCache) -> tuple[Circuit, Array, Window | None]:
+    """Return `sort_operations` of `circuit` with an observable for every class, and its window.
 
-    Without any class that the detectors protect, it keeps its own observables.
+    Without any logical class that the detectors protect, it keeps its own observables.
     """
-    opened = _open_data_qubits(circuit, extract_interactions(circuit))
+    opened, indices = sort_operations(_open_data_qubits(circuit, extract_interactions(circuit)))
     window = find_window(opened)
     arrays = cache.get_arrays(("targets",), lambda: _find_targets(opened, window))
     detectors, observables = Parities(arrays["0"], arrays["1"]), Parities(arrays["2"], arrays["3"])
     if not len(observables):
-        return circuit, None
+        return *sort_operations(circuit), None
     opened = dataclasses.replace(opened, detectors=detectors, observables=observables)
-    return opened, window if _is_typical(opened, window) else None
+    return opened, indices, window if _is_typical(opened, window) else None
 
 
 def build_planning_circuit(circuit: Circuit, objective: str, cache: StageCache) -> PlanningCircuit:
@@ -213,15 +225,15 @@ def build_planning_circuit(circuit: Circuit, objective: str, cache: StageCache) 
         start = interactions.positions[skipped_count - 1] + 1
         start += np.argmin(circuit.operations["flags"][start:] & model.CONTINUES)
         circuit = _remove_operations(circuit, np.arange(len(circuit.operations)) < start)
-    if objective == "measured":
-        return PlanningCircuit(circuit, period, skipped_count)
     if objective == "accuracy" and len(circuit.detectors):
         try:
-            circuit, window = _remove_basis(circuit, cache)
+            circuit, indices, window = _remove_basis(circuit, cache)
         except RefusalError:
             pass  # Faults that flip this many detectors are all alike.
         else:
-            return PlanningCircuit(circuit, period, skipped_count, window)
-    nothing = create_parities([])
-    circuit = dataclasses.replace(circuit, detectors=nothing, observables=nothing)
-    return PlanningCircuit(circuit, period, skipped_count)
+            return PlanningCircuit(circuit, period, skipped_count, indices, window)
+    if objective != "measured":
+        nothing = create_parities([])
+        circuit = dataclasses.replace(circuit, detectors=nothing, observables=nothing)
+    circuit, indices = sort_operations(circuit)
+    return PlanningCircuit(circuit, period, skipped_count, indices)

@@ -42,19 +42,20 @@ class _Rung(NamedTuple):
 
 
 _RUNGS = (
-    _Rung(8, 2, 0.12, (0.2, 0.3)),
-    _Rung(3, 2, 0.5, (0.26, 0.45)),
-    _Rung(2, 0, 0.23, (0.14, 0.3), True),
+    _Rung(8, 2, 0.14, (0.2, 0.3)),
+    _Rung(2, 2, 0.54, (0.26, 0.45)),
+    _Rung(2, 0, 0.2, (0.14, 0.3), True),
 )
-_LAST_RUNG = _Rung(1, 1, 0.05, (0.08, 0.2), True)
+_LAST_RUNG = _Rung(1, 1, 0.04, (0.08, 0.2), True)
 """It runs once for each fidelity."""
 _WORK_PER_PIN = 32_000
-_MIN_WORK, _MAX_WORK = 20_000_000, 160_000_000
+_MIN_WORK, _MAX_WORK = 20_000_000, 140_000_000
 _MAX_WORK_PER_QUBIT = 50_000
 _MAX_WORK_PER_PIN = 200_000
-_REPLICA_WORK_PER_PIN = 4_000
+_REPLICA_WORK_PER_PIN = 2_000
 """Beyond this, independent refinements of one candidate gain more than a longer one."""
 _MAX_REPLICA_COUNT = 4
+_MAX_SIZE_FACTOR = 3
 _MIN_WORK_PER_PIN = 200
 """A rung has fewer candidates if each would get less, which cannot recover from the heating."""
 _RUNG_OPERATION_COUNT = 200_000
@@ -95,14 +96,16 @@ class Search:
         """Return every trial, from the best."""
         return sorted(self.trials.values(), key=lambda trial: trial.rank)
 
-    def run_trials(self, candidates: Sequence[Candidate]) -> None:
+    def run_trials(self, candidates: Sequence[Candidate], *, in_input_order: bool = False) -> None:
         """Pilot `candidates`. They prefetch if the best trial so far does; the first try all."""
         values = [trial.options for trial in self.list_trials()[:1]]
         values = values or list_prefetch_options(self.builder.configuration.plan.prefetch_depth)
 
         def run_trial(candidate: Candidate) -> Trial | str:
             try:
-                return self.builder.run_trial(candidate, values)
+                return self.builder.run_trial(
+                    candidate, values, self._pool, in_input_order=in_input_order
+                )
             except RefusalError as error:
                 return str(error)
 
@@ -114,14 +117,14 @@ class Search:
                 self.trials[candidate] = result
 
     def rank_candidates(self, candidates: list[Candidate], trial_count: int) -> list[Candidate]:
-        """Return the distinct ones that can run: by their trials, and then by their estimates.
+        """Return the distinct ones that can run: the best trial, then by trial or scaled estimate.
 
         The `trial_count` best estimates are piloted, and then the best of the other protocol,
         because estimates of gate and of state teleportation do not compare well.
         """
         distinct = _remove_duplicates(candidates)
         pending = [item for item in distinct if item not in self.trials]
-        pending.sort(key=self._estimate_objective)
+        pending = self._remove_equivalents(sorted(pending, key=self._estimate_objective))
         leaders = {MODES[item.generator.mode][0]: item for item in reversed(pending)}
         chosen = dict.fromkeys([*pending[:trial_count], *leaders.values()])
         pending = list(chosen | dict.fromkeys(pending))
@@ -130,7 +133,27 @@ class Search:
             self.run_trials(pending[:count])
             del pending[:count]
         piloted = [item for item in distinct if item in self.trials]
-        return sorted(piloted, key=lambda item: self.trials[item].rank) + pending
+        piloted.sort(key=lambda item: self.trials[item].rank)
+        factors = {MODES[x.generator.mode][0]: self._get_factor(x) for x in reversed(piloted)}
+
+        def predict_rank(candidate: Candidate) -> tuple[float, ...]:
+            if trial := self.trials.get(candidate):
+                return trial.rank
+            factor = factors.get(MODES[candidate.generator.mode][0], math.inf)
+            return self.trials[piloted[0]].rank[0], factor * self._estimate_objective(candidate)
+
+        return piloted[:1] + sorted(piloted[1:] + pending, key=predict_rank)
+
+    def _get_factor(self, candidate: Candidate) -> float:
+        """Return the objective of a piloted candidate, divided by its estimate."""
+        return self.trials[candidate].objective / (self._estimate_objective(candidate) or 1)
+
+    def _remove_equivalents(self, candidates: list[Candidate]) -> list[Candidate]:
+        """Keep the first of those with equal estimates, such as one cut on renamed QPUs."""
+        firsts: dict[str, Candidate] = {}
+        for candidate in candidates:
+            firsts.setdefault(f"{self._estimate_objective(candidate):.9g}", candidate)
+        return list(firsts.values())
 
     def start_candidates(self, generators: list[Generator]) -> list[Candidate]:
         """Return the unrefined candidates, ranked, or none if none can run.
@@ -147,6 +170,7 @@ class Search:
         for trial in self.list_trials():
             candidates = [dataclasses.replace(item, timing=trial.timing) for item in candidates]
         candidates = self._sort_by_estimate(candidates)
+        candidates = self._remove_equivalents(candidates)
         teleported = [item for item in candidates if item.generator.mode == TELEPORTED]
         self.run_trials(teleported := teleported[: self.max_trial_count // 3])
         return [trial.candidate for trial in self.list_trials()] + [
@@ -159,7 +183,12 @@ class Search:
         max_size = int(work * self._effort) // (_MIN_WORK_PER_PIN * self._pin_count)
         if max_size < rung.min_size:
             return []
-        survivors = ranked[: min(rung.size, max(max_size, 1))]
+        # Surplus work goes to more candidates. In a final rung, each has at least two replicas.
+        size = int(work) // (_REPLICA_WORK_PER_PIN * self._pin_count * (1 + rung.is_final))
+        size = min(max(size, rung.size), _MAX_SIZE_FACTOR * rung.size)
+        if rung is not _RUNGS[0]:  # Equal starts of different modes refine differently.
+            ranked = self._remove_equivalents(ranked)
+        survivors = ranked[: min(size, max(max_size, 1))]
         work /= len(survivors)
         replica_count = int(work) // (_REPLICA_WORK_PER_PIN * self._pin_count)
         replica_count = min(max(replica_count, 1), _MAX_REPLICA_COUNT)
@@ -179,6 +208,7 @@ class Search:
                 work=int(work * self._effort / replica_count),
                 seed=self._run_index * _MAX_REPLICA_COUNT + replica,
                 is_final=rung.is_final,
+                keeps_placement=rung is _LAST_RUNG or (rung.is_final and replica % 2 == 1),
                 mixes_modes=rung.is_final
                 or (may_mix and replica % 2 == 1 and candidate.refinement_count > 0),
             )
@@ -209,13 +239,13 @@ class Search:
         def run_last_rung(builder: CandidateBuilder) -> Candidate:
             if builder is self.builder:
                 refined = self.refine_candidates(ranked, _LAST_RUNG)
-                return self._choose_purification(self.rank_candidates(ranked[:1] + refined, 1)[0])
+                return self.rank_candidates(ranked[:1] + refined, 1)[0]
             best = min(factors, key=lambda item: builder.estimate_objective(item) * factors[item])
             search = Search(builder, self._pool, self._effort, self._run_index)
             return next(iter(search.refine_candidates([best], _LAST_RUNG)), best)
 
         factors = {
-            item: self.trials[item].objective / (self._estimate_objective(item) or 1)
+            item: self._get_factor(item)
             for item in _list_best_of_generators(ranked)
             if item in self.trials
         }
@@ -231,11 +261,19 @@ class Search:
         estimates = self._pool.map_items(self._estimate_objective, candidates)
         return [candidates[index] for index in np.argsort(estimates, kind="stable")]
 
-    def _choose_purification(self, candidate: Candidate) -> Candidate:
+    def vary_purification(self) -> list[Candidate]:
+        """Choose each link's rounds in the best trial of each generator's `purification_rounds`.
+
+        Return the candidates in which a link has changed.
+        """
+        leaders = {x.candidate.generator.purification_rounds: x for x in self.list_trials()[::-1]}
+        return list(filter(None, self._pool.map_items(self._choose_purification, leaders.values())))
+
+    def _choose_purification(self, trial: Trial) -> Candidate | None:
         """Change the rounds of one group of links at a time, wherever the estimate falls."""
-        used_links = self.trials[candidate].links
-        if candidate.generator.purification_rounds is None or not len(used_links):
-            return candidate
+        if not len(used_links := trial.links):
+            return None
+        candidate = dataclasses.replace(trial.candidate, timing=trial.timing)
         best, estimate = candidate, self._estimate_objective(candidate)
         group_count = min(len(used_links), math.ceil(_LINK_GROUP_COUNT * self._effort))
         groups = np.array_split(used_links, group_count)
@@ -247,7 +285,7 @@ class Search:
             changed = dataclasses.replace(best, purification=rows[rows[:, 2] > 0])
             if (value := self.builder.estimate_objective(changed)) < estimate:
                 best, estimate = changed, value
-        return self.rank_candidates([candidate, best], 1)[0]
+        return None if best is candidate else best
 
 
 def _list_best_of_generators(ranked: list[Candidate]) -> list[Candidate]:
@@ -310,8 +348,10 @@ def search_candidates(
         return search.find_finalists(starts[rounds], unrefined[rounds], others)
 
     unrefined = dict(zip(starts, pool.map_items(start_candidates, starts), strict=True))
-    # Purification changes which cut is best, so the two best values have runs of their own.
-    values = sorted(filter(unrefined.get, starts), key=lambda x: starts[x].list_trials()[0].rank)
-    runs = pool.map_items(find_finalists, itertools.product(range(len(efforts)), values[:2]))
+    # Purification changes which cut is best. More rounds get runs only if they start better.
+    values = list(filter(unrefined.get, starts))
+    ranked = sorted(values, key=lambda x: starts[x].list_trials()[0].rank)
+    tasks = itertools.product(range(len(efforts)), dict.fromkeys(values[:1] + ranked[:1]))
+    runs = pool.map_items(find_finalists, tasks)
     refusals = {key: text for start in starts.values() for key, text in start.refusals.items()}
     return _remove_duplicates(list(itertools.chain(*runs))), refusals

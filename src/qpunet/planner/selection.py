@@ -84,8 +84,8 @@ def _sample_trials(
     decoder_name = "matching" if builder.problem.faults.has_graph else "bp-ensemble"
 
     def sample_trial(trial: Trial) -> tuple[int, int]:
-        circuit = builder.evaluate_candidate(trial.candidate, trial.options).distributed.circuit
-        return sample_errors(circuit, effort, decoder_name)
+        evaluation = builder.evaluate_candidate(trial.candidate, trial.options, in_input_order=True)
+        return sample_errors(evaluation.distributed.circuit, effort, decoder_name)
 
     if not (competing_trials := [trial for trial in trials[1:] if not trial.violation]):
         return trials
@@ -132,6 +132,7 @@ class Planner:
         coordinates = find_qubit_coordinates(circuit_text, self._circuit.qubit_labels)
         self._coordinates = None if coordinates is None else np.array(coordinates, np.float64).T
         self._has_gates = bool((circuit.operations["kind"] == GATE2).any())
+        self._problems: dict[str, tuple[Problem, StageCache]] = {}
         self.search_results = SearchResults(search_result)
 
     def run_search(self, configuration: Configuration) -> None:
@@ -185,16 +186,35 @@ class Planner:
         operation_count = len(builder.problem.planning.circuit.operations)
         return self._pool if operation_count >= _MIN_THREADED_OPERATION_COUNT else ThreadPool()
 
-    def _create_builder(self, configuration: Configuration) -> CandidateBuilder:
-        planning = PlanningCircuit(self._circuit, 0, 0)
+    def _create_problem(self, objective: str) -> tuple[Problem, StageCache]:
+        planning = PlanningCircuit(self._circuit, 0, 0, np.arange(len(self._circuit.operations)))
         if self._has_gates:
-            objective = configuration.plan.objective
             planning = build_planning_circuit(self._circuit, objective, self._cache)
         planning = replace(planning, coordinates=self._coordinates)
-        cache = self._cache.select_circuit(planning.compute_digest())
-        return CandidateBuilder(Problem(planning), configuration, cache)
+        return Problem(planning), self._cache.select_circuit(planning.compute_digest())
+
+    def _create_builder(self, configuration: Configuration) -> CandidateBuilder:
+        if (objective := configuration.plan.objective) not in self._problems:
+            self._problems = {objective: self._create_problem(objective)}
+        problem, cache = self._problems[objective]
+        return CandidateBuilder(problem, configuration, cache)
 
     def _find_finalists(self, builder: CandidateBuilder) -> Ranking:
+        """Automatic purification includes the finalists of 0 rounds, so it cannot lose to them."""
+        if builder.configuration.link.purification_rounds != "auto":
+            return self._search_finalists(builder)
+        unpurified = update_section(builder.configuration, "link", purification_rounds=0)
+        builders = [CandidateBuilder(builder.problem, unpurified, builder.cache), builder]
+        (finalists, rows), purified = self._select_pool(builder).map_items(
+            self._search_finalists, builders
+        )
+        finalists = [
+            replace(x, generator=x.generator._replace(purification_rounds=0)) for x in finalists
+        ]
+        rows = [row | {"purification_rounds": 0} for row in rows]
+        return finalists + purified[0], rows + purified[1]
+
+    def _search_finalists(self, builder: CandidateBuilder) -> Ranking:
         configuration = builder.configuration
         inputs = describe_search_inputs(configuration.model_dump())
         variants = [configuration]
@@ -205,12 +225,7 @@ class Planner:
 
         def search_finalists() -> Ranking:
             builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in variants]
-            pool = self._select_pool(builder)
-            candidates, refusals = search_candidates(builders, pool)
-            if builders[0].placer.needs_balanced_cut():
-                balanced = [update_section(x, "plan", max_imbalance=0.0) for x in variants]
-                builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in balanced]
-                candidates += search_candidates(builders, pool)[0]
+            candidates, refusals = search_candidates(builders, self._select_pool(builder))
             return candidates, [_describe_outcome(*item) for item in refusals.items()]
 
         return self.search_results.get_ranking(builder.cache, inputs, search_finalists)
@@ -220,8 +235,10 @@ class Planner:
         finalists, refusal_rows = self._find_finalists(builder)
 
         def build_arrays() -> dict[str, Array]:
-            search = Search(builder, self._select_pool(builder))
-            search.run_trials(finalists)
+            search = Search(builder, self._select_pool(builder), builder.configuration.plan.effort)
+            search.run_trials(finalists, in_input_order=True)
+            if builder.configuration.link.purification_rounds == "auto":
+                search.run_trials(search.vary_purification(), in_input_order=True)
             trials = _race_trials(builder, search.list_trials(), self._pool)
             rows = [
                 _describe_outcome(x.candidate.generator, x.violation or "piloted", x)

@@ -1,11 +1,11 @@
 """The fixed partition strategies. Each returns a placement: int32, the QPU of each qubit."""
 
-import functools
 import itertools
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+import cachetools
 import mtkahypar
 import numpy as np
 
@@ -14,11 +14,13 @@ from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.kernels.set_table import SetTable
 from qpunet.planner.interactions import SAME_SEGMENT, Interactions, label_runs
 from qpunet.planner.layers import mix_bits, sort_distinct
+from qpunet.planner.placement.connectivity import reduce_connectivity
 from qpunet.planner.routing.assignment import select_sides
 
 Hyperedges = Mapping[tuple[int, ...], int]
 """The weight of each set of qubits."""
 
+_MAX_THREAD_COUNT = 8
 _BASE_PIN_COUNT, _PINS_PER_QUBIT = 16_000, 8
 """The most pins that a partitioner gets. The heaviest edges come first, then a random sample."""
 
@@ -113,9 +115,10 @@ def sample_edges(edges: Hyperedges, qubit_count: int) -> Hyperedges:
     return dict(itertools.compress(edges.items(), is_kept[np.argsort(order)]))
 
 
-@functools.cache
-def _initialize_partitioner() -> Any:
-    return mtkahypar.initialize(1, False)
+@cachetools.cached({}, key=lambda _: None)
+def initialize_partitioner(thread_count: int) -> Any:
+    """Return Mt-KaHyPar. The first call in a process sets its threads, which change no result."""
+    return mtkahypar.initialize(min(thread_count, _MAX_THREAD_COUNT), False)
 
 
 def _select_qpus(load_limits: Array, qubit_count: int, is_spread: bool) -> Array:
@@ -139,6 +142,18 @@ def enforce_load_limits(placement: Array, load_limits: Array) -> Array:
     return placement
 
 
+def anneal_partition(
+    edges: Hyperedges, placement: Array, load_limits: Array, work: int, seed: int = 0
+) -> Array:
+    """Return `placement` within `load_limits`, with a lower connectivity and the same QPUs."""
+    edges = sample_edges(edges, len(placement))
+    members = SetTable.from_sizes(np.array([*map(len, edges)]), np.concatenate(list(edges)))
+    minimum = np.minimum(np.bincount(placement, minlength=len(load_limits)), (load_limits + 1) // 2)
+    weights = np.array(list(edges.values()))
+    placement = reduce_connectivity(members, weights, placement, (minimum, load_limits), work, seed)
+    return enforce_load_limits(placement, load_limits)
+
+
 def partition_hypergraph(
     edges: Hyperedges, load_limits: Array, qubit_count: int, is_spread: bool
 ) -> Array:
@@ -146,13 +161,16 @@ def partition_hypergraph(
     qpus = _select_qpus(load_limits, qubit_count, is_spread)
     if not edges or len(qpus) < 2:
         return partition_contiguously(load_limits, qubit_count, is_spread)
-    partitioner = _initialize_partitioner()
+    partitioner = initialize_partitioner(1)
     context = partitioner.context_from_preset(mtkahypar.PresetType.DETERMINISTIC)
-    context.set_partitioning_parameters(len(qpus), 0.0, mtkahypar.Objective.KM1)
+    # The data structure for graphs is 30% faster, and there the two objectives are equal.
+    is_graph = max(map(len, edges)) == 2
+    objective = mtkahypar.Objective.CUT if is_graph else mtkahypar.Objective.KM1
+    context.set_partitioning_parameters(len(qpus), 0.0, objective)
     context.set_individual_target_block_weights(load_limits[qpus].tolist())
     context.logging = False
     edges = sample_edges(edges, qubit_count)
-    hypergraph = partitioner.create_hypergraph(
+    hypergraph = (partitioner.create_graph if is_graph else partitioner.create_hypergraph)(
         context, qubit_count, len(edges), list(edges), [1] * qubit_count, list(edges.values())
     )
     return enforce_load_limits(qpus[hypergraph.partition(context).get_partition()], load_limits)

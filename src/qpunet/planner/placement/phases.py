@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
-from scipy.optimize import linear_sum_assignment
+import scipy
 
 from qpunet.arrays import Array
 from qpunet.planner.interactions import UNRELATED, Interactions
@@ -31,7 +31,9 @@ def _align_placement(placement: Array, previous: Array, load_limits: Array) -> A
     overlaps = np.zeros((len(load_limits),) * 2, np.int64)
     np.add.at(overlaps, (placement, previous), 1)
     overlaps[overlaps.sum(axis=1)[:, None] > load_limits] = -len(placement)
-    return np.asarray(linear_sum_assignment(overlaps, maximize=True)[1][placement], np.int32)
+    return np.asarray(
+        scipy.optimize.linear_sum_assignment(overlaps, maximize=True)[1][placement], np.int32
+    )
 
 
 def _choose_sequence(cut_counts: Array, move_counts: Array, live_shares: Array) -> Array:

@@ -35,10 +35,6 @@ class Timing(NamedTuple):
     local_s: float = 0.0
     load_factor: float = 1.0
 
-    def round_values(self) -> "Timing":
-        """Keep three significant bits, so that a pilot's noise does not redirect annealing."""
-        return Timing(*(math.ldexp(round(8 * x) / 8, power) for x, power in map(math.frexp, self)))
-
 
 def tabulate_routes(hardware: Hardware, network: PlanningNetwork) -> Array:
     """Return the `ROUTE` between each two QPUs."""
@@ -62,6 +58,7 @@ class CostModel:
     """The objective of one circuit on one network.
 
     Args:
+        placement: the initial one, which decides how many free slots each QPU has.
         compound_weight: how many mean faults a compound one costs, besides its parts.
 
     Attributes:
@@ -75,7 +72,7 @@ class CostModel:
         routes: Array,
         objective: str,
         timing: Timing,
-        qubit_count: int,
+        placement: Array,
         compound_weight: float,
     ) -> None:
         self._faults, self._objective, self._timing, self.routes = faults, objective, timing, routes
@@ -84,7 +81,10 @@ class CostModel:
         self._waiting_rates = rates.min(axis=1)
         slots = hardware.data_qubits.astype(np.int64)
         self._qpus = qpus = np.zeros(len(slots), QPU)
-        qpus["scarcity"] = np.ldexp(1.0, -(slots * (slots.sum() - qubit_count) // slots.sum()))
+        # Refinement can fill a QPU up to its share, so none counts as emptier than that.
+        free_counts = slots - np.bincount(placement, minlength=len(slots))
+        free_shares = slots * free_counts.sum() // slots.sum()
+        qpus["scarcity"] = np.ldexp(1.0, -np.minimum(free_counts, free_shares))
         qpus["stall_count"] = hardware.comm_qubits.clip(1, hardware.link.max_parallel_attempts)
         hold_rates = rates[1] + qpus["scarcity"] * (0.5 / hardware.link.memory_t2 - rates[1])
         qpus["hold_phase"] = hold_rates * timing.duration_s

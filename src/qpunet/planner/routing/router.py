@@ -15,6 +15,7 @@ from qpunet.kernels.jit import int64_kernel
 from qpunet.planner.interactions import NO_PIN, UNRELATED, Interactions
 from qpunet.planner.network import PlanningNetwork
 from qpunet.planner.routing.assignment import Assignment
+from qpunet.planner.routing.layer_moves import LayerMoves, list_layer_moves, move_in_waves
 from qpunet.planner.routing.moves import (
     MAX_CHAIN_LENGTH,
     Lookahead,
@@ -76,11 +77,12 @@ def route_assignment(
     )
     reset_pins = last_pins[np.argsort(interactions.reset_positions[last_pins])]
     inputs = _Inputs(interactions, assignment, network, policy)
+    moves = list_layer_moves(interactions, assignment, len(network.data_slots))
     action_capacity = len(interactions.qubits)
     while True:
         slots = create_slots(network.data_slots, assignment.placement, action_capacity)
         lookahead = _create_lookahead(interactions, assignment)
-        gate = _route_gates(inputs, slots, lookahead, reset_pins)
+        gate = _route_gates(inputs, slots, lookahead, reset_pins, moves)
         if gate != _NO_GATE:
             qpus = slots.locations[interactions.qubits[2 * gate : 2 * gate + 2]]
             raise RefusalError(_describe_failure(network, *sorted(qpus.tolist())))
@@ -220,7 +222,9 @@ def _end_segment(
 
 
 @int64_kernel
-def _route_gates(inputs: _Inputs, slots: SlotState, lookahead: Lookahead, reset_pins: Array) -> int:
+def _route_gates(
+    inputs: _Inputs, slots: SlotState, lookahead: Lookahead, reset_pins: Array, moves: LayerMoves
+) -> int:
     """Append every action. Return the first gate that cannot run, or `_NO_GATE`.
 
     `reset_pins` are the pins that a reset and then another pin follow, in the order of the resets.
@@ -240,6 +244,7 @@ def _route_gates(inputs: _Inputs, slots: SlotState, lookahead: Lookahead, reset_
             _set_next_pin(lookahead, assignment, qubit, interactions.next_pins[pin])
             relocate_at_reset(slots, lookahead, network, qubit)
         slots.counters[POSITION] = position
+        move_in_waves(slots, lookahead, network, moves, gate)
         if not _make_local(inputs, slots, lookahead, gate):
             return gate
         slots.counters[POSITION] = position + 1
