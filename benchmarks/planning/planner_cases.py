@@ -14,6 +14,7 @@ from benchmarks.planning.planner_rates import DEFAULT, HIGH_EFFORT, OWN_PARTITIO
 from qpunet.circuit.alternation import alternate_rounds
 from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
+from qpunet.planner.generators import PARTITIONS
 from qpunet.spec.configuration import TopologyName
 
 BASELINE, STATIC = "graph/gate/none", "static"
@@ -103,6 +104,41 @@ def _draw_cases(options: argparse.Namespace, variants: dict[str, Sections]) -> I
 def list_random_cases(options: argparse.Namespace) -> Iterator[Case]:
     variants = {DEFAULT: {}, HIGH_EFFORT: {"plan": {"effort": 10}}, OWN_PARTITION: {}, **_OPTIONS}
     return _draw_cases(options, variants)
+
+
+def list_regime_cases(options: argparse.Namespace) -> Iterator[Case]:
+    """Yield fidelities from 0.75 to 0.999, fast and slow links, tight and roomy QPUs, 2 to 64."""
+    names = itertools.product(("auto", *PARTITIONS), ("auto", "gate", "state"))
+    variants = {DEFAULT: {}} | {
+        f"{partition}/{remote_gate}": {"plan": {"partition": partition, "remote_gate": remote_gate}}
+        for partition, remote_gate in itertools.islice(names, 1, None)
+    }
+    for index in range(options.case_count):
+        rng = random.Random(f"regime {options.seed} {index}")
+        family = FAMILIES[index // 2 % len(FAMILIES)] if index % 2 else "surface"
+        generate = _draw_generator(family, rng)
+        texts = [generate(basis=basis) for basis in "XZ"]
+        qubit_count = parse_circuit(texts[0]).qubit_count
+        qpu_count = round(2 * max(min(qubit_count / 8, 32), 1) ** (rng.random() ** 2))
+        # Above this infidelity, nearly every shot fails under every plan.
+        max_infidelity = min(0.04 * math.sqrt(qubit_count / qpu_count), 0.25)
+        max_infidelity /= 10 if family == "bicycle" else 1
+        infidelity = round(max_infidelity * (0.001 / max_infidelity) ** (rng.random() ** 2), 4)
+        is_fast, is_roomy = rng.random() < 0.5, rng.random() < 0.5
+        share = -(-qubit_count // qpu_count)
+        sections = _build_sections(
+            qpu_count,
+            1 - infidelity,
+            rng.choice([10, math.inf] if is_fast else [30, 100, 300]),
+            topology=rng.choice(get_args(TopologyName)[:1] * 4 + get_args(TopologyName)),
+            data_qubits=2 * share if is_roomy else share + rng.randint(0, 2),
+            comm_qubits=rng.choice([4, 8, 32] if is_roomy else [2, 4]),
+        )
+        if is_fast:
+            sections["link"] |= {"success_probability": 0.5, "attempt_time": "10 us"}
+        name = f"{family} of {qubit_count}, {sections['network']['topology']} of {qpu_count}"
+        name += f", {'roomy' if is_roomy else 'tight'}, {'fast' if is_fast else 'slow'}"
+        yield Case(f"{name}, F={1 - infidelity:g}", texts, sections, variants)
 
 
 def list_alternation_cases(_: argparse.Namespace) -> Iterator[Case]:

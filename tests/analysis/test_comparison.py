@@ -30,6 +30,17 @@ def test_ranking_ties_and_pareto_front():
     assert group["verdict"] == "#1 cannot be told apart from #0 at the shots taken."
 
 
+def test_verdict_names_the_cuts_that_lower_the_circuit_distance():
+    results = build_results(build_sweep(PARTITIONS), [(10, 20), (100, 30), (400, 10), (500, 25)])
+    for result, after in zip(results.configurations[1:], (6, 5, 6), strict=True):
+        result["plan"]["lowered_distance"] = {"before": 7, "after": after}
+    (group,) = results.compare()["groups"]
+    assert group["verdict"].endswith(
+        "sampling error. #2 lowers the circuit distance from 7 to 5. "
+        "#1 and #3 lower the circuit distance from 7 to 6."
+    )
+
+
 def compare_partitions(*outcomes):
     results = build_results(build_sweep(PARTITIONS), outcomes)
     (group,) = results.compare()["groups"]

@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+import stim
 
 from benchmarks.estimation.exact_rates import build_repetition_codes
 from qpunet.circuit.generators import generate_circuit_text
@@ -181,3 +182,15 @@ def test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_twenty(tm
     compiled = compile_text(text, sections)
     expected = create_estimator(compiled, tmp_path).execute_run(0, 0).rate
     assert compiled.summary["predicted_error_rate"] < 20 * expected
+
+
+@pytest.mark.parametrize("basis", "xz")
+@pytest.mark.parametrize("packing", ["none", "full"])
+def test_lowered_distance_is_that_of_stim(basis, packing):
+    text = generate_circuit_text(f"surface_code:rotated_memory_{basis}", 7, 3, 0.001)
+    plan = {"partition": "hypergraph", "remote_gate": "gate", "packing": packing}
+    compiled = compile_text(text, {"network": {"qpu_count": 6}, "plan": plan})
+    distance = len(stim.Circuit(compiled.export()).shortest_graphlike_error())
+    assert (distance < 7) == (packing == "full")
+    expected = {"before": 7, "after": distance} if distance < 7 else None
+    assert compiled.summary["lowered_distance"] == expected

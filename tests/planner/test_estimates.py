@@ -38,7 +38,7 @@ def run_modes(*arguments):
         if generator.mode not in trials:
             candidate = builder.start_candidate(generator)
             trials[generator.mode] = builder.run_trial(
-                candidate, [ScheduleOptions(prefetch_depth=0)]
+                candidate, [ScheduleOptions(prefetch_depth=0)], ThreadPool()
             )
             calibrated = dataclasses.replace(candidate, timing=next(iter(trials.values())).timing)
             estimates[generator.mode] = builder.estimate_objective(calibrated)
@@ -162,7 +162,9 @@ def test_each_purification_value_is_calibrated_by_its_own_pilot(monkeypatch):
     search_candidates([builder], ThreadPool())
     assert {item.generator.purification_rounds for item in finalists} == {0, 1}
     for item in finalists:
-        start = builder.run_trial(builder.start_candidate(item.generator), [ScheduleOptions()])
+        start = builder.run_trial(
+            builder.start_candidate(item.generator), [ScheduleOptions()], ThreadPool()
+        )
         assert item.timing.duration_s == pytest.approx(start.mean_duration_s, rel=0.3)
 
 

@@ -2,7 +2,7 @@
 
 import bisect
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from qpunet.analysis.estimate_advice import can_estimates_separate
 from qpunet.analysis.formatting import format_list
@@ -112,6 +112,18 @@ def _describe_excluded_rows(best: Row, excluded_rows: Iterable[Row]) -> str:
     return f"Outside this table, the {quantity} is lower for {_list_indices(better)}."
 
 
+def _describe_lowered_distances(rows: Sequence[Row]) -> Iterator[str]:
+    """Yield a sentence for each loss. A row of X plus Z counts with its lower distance."""
+    groups: dict[tuple[int, int], list[Row]] = {}
+    for row in rows:
+        losses = filter(None, ((x["plan"] or {}).get("lowered_distance") for x in row.results))
+        if loss := min(((x["after"], x["before"]) for x in losses), default=None):
+            groups.setdefault(loss, []).append(row)
+    for (after, before), members in sorted(groups.items()):
+        verb = "lower" if members[1:] else "lowers"
+        yield f"{_list_indices(members)} {verb} the circuit distance from {before} to {after}."
+
+
 def rank_group(
     rows: Sequence[Row], estimate_hint: str, excluded_rows: Iterable[Row] = ()
 ) -> Document:
@@ -146,6 +158,7 @@ def rank_group(
         ]
     if len(identical) > 1:
         sentences.append(f"{_list_indices(identical)} have the same plan.")
+    sentences += _describe_lowered_distances(cuts)
     metrics = dict.fromkeys(m for row in cuts for m in row.points if m not in COST_METRICS)
     fronts = {
         metric: _find_pareto_fronts(() if measured and metric == "predicted" else cuts, metric)

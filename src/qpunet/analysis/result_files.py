@@ -85,6 +85,11 @@ class _BatchSizes(TypedDict):
     stream_batch_size: NotRequired[_PositiveCount]
 
 
+class _Distances(TypedDict):
+    before: _Count
+    after: _Count
+
+
 class _Plan(_BatchSizes):
     ebits_per_shot: _Quantity
     expected_faults: dict[str, float]
@@ -93,6 +98,7 @@ class _Plan(_BatchSizes):
     used_observable_count: NotRequired[_Count]
     routing_digest: NotRequired[_Digest]
     noiseless_digest: NotRequired[_Digest]
+    lowered_distance: NotRequired[_Distances | None]
     logical_operators: NotRequired[list[str]]
     cpu_s_per_shot: NotRequired[dict[str, _Quantity | None]]
     partition: NotRequired[list[_Count | None] | None]

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping
+from typing import NamedTuple
 
 import numpy as np
 
@@ -72,6 +73,9 @@ class DetectorGraph:
         distances: by observable, from `measure_distances` on the uncut circuit. With equal
             distances, all cuts of a circuit are ranked by their walk sums alone.
         max_source_work: as in `build_logical_class`, for all observables together.
+
+    Attributes:
+        distances: by observable, in this graph itself.
     """
 
     def __init__(
@@ -83,8 +87,10 @@ class DetectorGraph:
     ) -> None:
         graphs = find_logical_graphs(ends, observables)
         self.classes: dict[int, LogicalClass] = {}
+        self.distances: dict[int, int] = {}
         for index, graph in graphs.items():
             if item := build_logical_class(graph, 1 + max_source_work // len(graphs)):
+                self.distances[index] = item.distance
                 self.classes[index] = item._replace(distance=distances.get(index, item.distance))
         self.is_undetectable = (ends == BOUNDARY).all(axis=0) & observables.any(axis=1)
 
@@ -122,8 +128,8 @@ def measure_distances(circuit: Circuit) -> dict[int, int]:
     model.probabilities[sensitivities.operation_sets[is_channel | ~is_channel.any()]] = 1
     model.probabilities[sensitivities.record_sets] = 1
     model = model.select(np.flatnonzero(model.probabilities * (model.count_detectors() <= 2)))
-    graph = DetectorGraph(list_edge_ends(model.list_detectors()), model.pack_observables(), {})
-    return {index: item.distance for index, item in graph.classes.items()}
+    ends = list_edge_ends(model.list_detectors())
+    return DetectorGraph(ends, model.pack_observables(), {}).distances
 
 
 def build_prediction_model(circuit: Circuit, sensitivities: Sensitivities) -> ErrorModel:
@@ -137,7 +143,7 @@ def _sum_class_errors(
     distances: Mapping[int, int],
     max_source_work: int,
     count_class_errors: Callable[[LogicalClass, Array], float],
-) -> float:
+) -> tuple[float, DetectorGraph]:
     model = split_hyperedges(model)
     ends = list_edge_ends(model.list_detectors())
     graph = DetectorGraph(ends, model.pack_observables(), distances, max_source_work)
@@ -147,7 +153,7 @@ def _sum_class_errors(
     for item in graph.classes.values():
         renumbered = item._replace(edges=np.arange(len(item.edges)))
         error_count += count_class_errors(renumbered, probabilities[item.edges])
-    return error_count + math.fsum(model.probabilities[graph.is_undetectable])
+    return error_count + math.fsum(model.probabilities[graph.is_undetectable]), graph
 
 
 def count_logical_errors(
@@ -158,29 +164,54 @@ def count_logical_errors(
     Raises:
         HyperedgeError: a fault of `model` does not split into edges.
     """
-    return _sum_class_errors(model, distances, max_source_work, _compute_class_objective)
+    return _sum_class_errors(model, distances, max_source_work, _compute_class_objective)[0]
 
 
-def predict_error_rate(
+class Prediction(NamedTuple):
+    """What the error model of a cut predicts.
+
+    Attributes:
+        error_rate: the probability that matching mispredicts an observable. None without a reliable
+            prediction: the circuit has no observable or no error model, has erasure heralds, or is
+            far from a graph.
+        lowered_distance: `before` and `after` the cut, of the observable that ends lowest among
+            those that lose distance. None if none does, or if `error_rate` is None.
+    """
+
+    error_rate: float | None = None
+    lowered_distance: dict[str, int] | None = None
+
+
+def predict_errors(
     distributed: Circuit,
     uncut: Circuit,
     get_distances: Callable[[Circuit], Mapping[int, int]] = measure_distances,
-) -> float | None:
-    """Return the probability that matching mispredicts an observable of a cut of `uncut`.
-
-    Returns None without a reliable prediction: the circuit has no observable or no error model, has
-    erasure heralds, or is far from a graph.
-    """
+) -> Prediction:
+    """Return the prediction for a cut of `uncut`."""
     if not len(uncut.observables) or (uncut.operations["kind"] == HERALD).any():
-        return None
+        return Prediction()
     try:
         model = build_prediction_model(distributed, propagate_deterministic(distributed))
         if not is_graphlike(model.count_detectors()):
-            return None
-        error_count = _sum_class_errors(
-            model, get_distances(uncut), _MAX_SOURCE_WORK, _predict_class_errors
+            return Prediction()
+        distances = get_distances(uncut)
+        error_count, graph = _sum_class_errors(
+            model, distances, _MAX_SOURCE_WORK, _predict_class_errors
         )
     except RefusalError:
-        return None
+        return Prediction()
     max_rate = 1 - 0.5**model.observable_count
-    return error_count / (1 + error_count / max_rate)
+    losses = sorted(
+        (distance, distances[index])
+        for index, distance in graph.distances.items()
+        if distance < distances.get(index, 0)
+    )
+    return Prediction(
+        error_count / (1 + error_count / max_rate),
+        next(({"before": before, "after": after} for after, before in losses), None),
+    )
+
+
+def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
+    """Return `Prediction.error_rate` for a cut of `uncut`."""
+    return predict_errors(distributed, uncut).error_rate

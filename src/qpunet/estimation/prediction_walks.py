@@ -13,7 +13,8 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.error_model.graphs import BOUNDARY, LogicalGraph
-from qpunet.kernels.jit import kernel, leaf_kernel
+from qpunet.kernels.jit import inline_kernel, kernel, leaf_kernel
+from qpunet.kernels.simd import Vector, create_constructors, get_lane, select, store, sum_lanes
 
 EXPONENT = 19 / 32
 """The union bound has 1/2, but counts an error once for each of the walks that it defeats."""
@@ -37,17 +38,34 @@ def compute_weight(probability: Any) -> Any:
     return _WEIGHT_FACTOR * raise_to_exponent(bounded * (1 - bounded))
 
 
+_load_pair, _broadcast_pair, _get_pair_lanes = create_constructors(2)
+
+
+@inline_kernel
+def _swap_if_odd(pair: Vector, state: int) -> Vector:
+    if state & 1:
+        swapped = _broadcast_pair(get_lane(pair, 1))
+        return select(_get_pair_lanes(np.int64) == 0, swapped, get_lane(pair, 0))
+    return pair
+
+
 @leaf_kernel
 def _extend_walks(
-    states: Array, weights: Array, source: int, max_length: int, messages: Array, sums: Array
+    states: Array,
+    weights: Array,
+    source: int,
+    max_length: int,
+    messages: Array,
+    sums: Array,
+    history: Array,
 ) -> float:
     """Return the sum over the walks from node `source` that return to it with odd parity.
 
     Args:
         messages: zeros of shape (edge_count, 4), for the walks that end with each edge, by
             direction and parity.
-        sums: zeros of shape (row_count, state_count). Row `length % row_count` receives the walks
-            of that length that end in each state.
+        sums: zeros of shape (2, state_count), for the walks that end in each state.
+        history: empty, or of shape (node_count, max_length, 2) to receive `sums` at each length.
     """
     sums[0, 2 * source], total = 1.0, 0.0
     floor = 0.0  # Without a negative weight, a negative difference is a rounding error.
@@ -55,18 +73,26 @@ def _extend_walks(
         if weight < 0:
             floor = -_MAX_SUM
     for length in range(1, max_length + 1):
-        previous, extended = sums[(length - 1) % len(sums)], sums[length % len(sums)]
+        previous, extended = sums[~length & 1], sums[length & 1]
         for state in range(len(extended)):
             previous[state], extended[state] = min(previous[state], _MAX_SUM), 0.0
+        for node in range(len(history)):
+            store(history, 2 * (node * max_length + length - 1), _load_pair(previous, 2 * node))
         for edge in range(len(weights)):
-            for parity in range(2):
-                first = states[edge, 0] ^ np.uint32(parity)
-                second = states[edge, 1] ^ np.uint32(parity)
-                forward = weights[edge] * max(previous[first] - messages[edge, 2 + parity], floor)
-                backward = weights[edge] * max(previous[second] - messages[edge, parity], floor)
-                messages[edge, parity], messages[edge, 2 + parity] = forward, backward
-                extended[second] += forward
-                extended[first] += backward
+            # A vector holds both parities.
+            first, state = states[edge, 0], states[edge, 1]
+            second = state & ~1
+            at_second = _swap_if_odd(_load_pair(previous, second), state)
+            forward = _load_pair(previous, first) - _load_pair(messages, 4 * edge + 2)
+            backward = at_second - _load_pair(messages, 4 * edge)
+            forward, backward = (
+                max(forward, floor) * weights[edge],
+                max(backward, floor) * weights[edge],
+            )
+            store(messages, 4 * edge, forward)
+            store(messages, 4 * edge + 2, backward)
+            store(extended, second, _load_pair(extended, second) + _swap_if_odd(forward, state))
+            store(extended, first, _load_pair(extended, first) + backward)
         total += extended[2 * source + 1]
         for node in (source, BOUNDARY):
             extended[2 * node] = extended[2 * node + 1] = 0.0
@@ -75,34 +101,36 @@ def _extend_walks(
 
 @leaf_kernel
 def _join_walks(
-    states: Array, weights: Array, source: int, sums: Array, walks: Array, gradient: Array
+    states: Array, weights: Array, source: int, history: Array, walks: Array, gradient: Array
 ) -> None:
     """Join the walks to the two ends of each edge, up to the longest total length that counts.
 
     Args:
-        sums: shape (state_count, max_length): the transposed result of `_extend_walks`.
-        walks: scratch of shape (max_length, 4), for the walks that may continue along one edge.
+        history: from `_extend_walks`.
+        walks: scratch of shape (max_length, 4), for the walks that may continue along one edge:
+            those of each length at its first end, and those up to that length at its second.
     """
-    ends = (source, np.int64(BOUNDARY))
+    ends, max_length = (source, np.int64(BOUNDARY)), len(walks)
     for edge, weight in enumerate(weights):
-        first, second, flip = states[edge, 0], states[edge, 1], np.uint32(1)
+        first, state = states[edge, 0], states[edge, 1]
+        second = state & ~1
         # No walk returns from a node at which walks end.
         forward, backward = weight * (second >> 1 not in ends), weight * (first >> 1 not in ends)
-        first_even = first_odd = second_even = second_odd = 0.0
-        for length in range(len(walks)):
-            first_even, first_odd, second_even, second_odd = (
-                sums[first, length] - backward * second_even,
-                sums[first ^ flip, length] - backward * second_odd,
-                sums[second, length] - forward * first_even,
-                sums[second ^ flip, length] - forward * first_odd,
+        at_first = at_second = cumulative = _broadcast_pair(0.0)
+        for length in range(max_length):
+            first_sums = _load_pair(history, first * max_length + 2 * length)
+            second_sums = _swap_if_odd(_load_pair(history, second * max_length + 2 * length), state)
+            at_first, at_second = (
+                first_sums - backward * at_second,
+                second_sums - forward * at_first,
             )
-            walks[length, 0], walks[length, 1] = first_even, first_odd
-            walks[length, 2], walks[length, 3] = second_even, second_odd
-        even = odd = total = 0.0
-        for length in range(len(walks)):
-            even, odd = even + walks[length, 2], odd + walks[length, 3]
-            remainder = np.uint32(len(walks) - 1 - length)
-            total += walks[remainder, 0] * odd + walks[remainder, 1] * even
+            cumulative += at_second
+            store(walks, 4 * length, at_first)
+            store(walks, 4 * length + 2, cumulative)
+        total = 0.0
+        for length in range(max_length):
+            at_first = _load_pair(walks, 4 * (max_length - 1 - length))
+            total += sum_lanes(at_first * _swap_if_odd(_load_pair(walks, 4 * length + 2), 1))
         gradient[edge] = max(total, 0.0)
 
 
@@ -111,7 +139,7 @@ class LogicalClass(NamedTuple):
 
     Attributes:
         edges: the indices of its edges in the whole graph.
-        states: uint32, shape (edge_count, 2): two states that each edge joins.
+        states: uint32, shape (edge_count, 2): two states that each edge joins. The first is even.
         sources: the nodes at which walks start and end, with the number that each one stands for.
         distance: the length of the shortest odd walk. Walks count up to twice this plus 2.
     """
@@ -131,17 +159,18 @@ class LogicalClass(NamedTuple):
         """
         total, weights, max_length = 0.0, weights[self.edges], 2 * self.distance + 2
         used = np.flatnonzero(weights)
+        states = self.states.take(used, axis=0)
+        history = np.empty((0 if gradient is None else self.state_count // 2, max_length, 2))
         for source, multiplicity in self.sources.items():
-            sums = np.zeros((2 if gradient is None else max_length + 1, self.state_count))
-            messages = np.zeros((len(used), 4))
+            sums, messages = np.zeros((2, self.state_count)), np.zeros((len(used), 4))
             both_directions = _extend_walks(
-                self.states.take(used, axis=0), weights[used], source, max_length, messages, sums
+                states, weights[used], source, max_length, messages, sums, history
             )
             total += both_directions * multiplicity / 2
             if gradient is not None:
                 derivatives = np.zeros(len(weights))
                 walks = np.zeros((max_length, 4))
-                _join_walks(self.states, weights, source, sums[:-1].T.copy(), walks, derivatives)
+                _join_walks(self.states, weights, source, history, walks, derivatives)
                 gradient[self.edges] += derivatives * multiplicity
         return total
 

@@ -46,7 +46,7 @@ from qpunet.decoding.matchability import is_matchable
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model, get_decoder_name
 from qpunet.decoding.readout import build_readout, resolve_postselection
 from qpunet.errors import RefusalError
-from qpunet.estimation.prediction import measure_distances, predict_error_rate
+from qpunet.estimation.prediction import Prediction, measure_distances, predict_errors
 from qpunet.planner.plan_files.reader import read_plan_file
 from qpunet.planner.plan_files.writer import write_plan_file
 from qpunet.planner.selection import Planner, SelectedPlan
@@ -91,7 +91,8 @@ class CompiledConfiguration:
         """The plan's cost and predictions, as JSON values."""
         evaluation, cost = self.plan.evaluation, self._decoder_cost
         return self._plan_summary | {
-            "predicted_error_rate": self._predicted_error_rate,
+            "predicted_error_rate": self._prediction.error_rate,
+            "lowered_distance": self._prediction.lowered_distance,
             "decoder_requested": self.configuration.decoder,
             "decoder": get_decoder_name(self.decoder_model) if cost else None,
             "cpu_s_per_shot": estimate_cpu_seconds(evaluation.distributed.circuit, cost),
@@ -124,7 +125,7 @@ class CompiledConfiguration:
 
     def build_outputs(self, *consumers: Callable[[], object]) -> None:
         """Build the programs, the decoder model and the summary, concurrently with `consumers`."""
-        names = ["program_digest", "_decoder_cost", "_predicted_error_rate", "_plan_summary"]
+        names = ["program_digest", "_decoder_cost", "_prediction", "_plan_summary"]
         names += ["serialized_plan", "timeline_digest"]
         steps: list[Callable[[], object]] = [
             *consumers,
@@ -201,9 +202,9 @@ class CompiledConfiguration:
         return summary | {"qubit_coordinates": coordinates}
 
     @locked_property
-    def _predicted_error_rate(self) -> float | None:
+    def _prediction(self) -> Prediction:
         distributed = self.plan.evaluation.distributed.circuit
-        return predict_error_rate(distributed, self.circuit, self._get_distances)
+        return predict_errors(distributed, self.circuit, self._get_distances)
 
     def _check_matchable(self, circuit: Circuit) -> bool:
         return bool(call_cached(self.call_cache_directory, _store_matchability, circuit)["value"])

@@ -221,8 +221,7 @@ def _build_graph(
         rows, detectors = firsts, ends
         scales = counts / np.sqrt(node_counts[ends[:, firsts]].prod(axis=0))
     natives = rows[is_native[rows]]
-    uncut = DetectorGraph(detectors[:, natives], observables[natives], {})
-    distances = {index: item.distance for index, item in uncut.classes.items()}
+    distances = DetectorGraph(detectors[:, natives], observables[natives], {}).distances
     graph = DetectorGraph(detectors[:, rows], observables[rows], distances, _MAX_SOURCE_WORK)
     work = sum(len(x.edges) * len(x.sources) * x.distance for x in graph.classes.values()) // 2
     return Predictor(graph, distances, classes[rows], scales, work), classes

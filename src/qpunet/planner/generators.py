@@ -11,6 +11,7 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.cache import StageCache
+from qpunet.errors import RefusalError
 from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions
 from qpunet.planner.network import PlanningNetwork, QubitLimits, compute_load_limits
 from qpunet.planner.placement import partitions
@@ -20,6 +21,7 @@ from qpunet.planner.placement.tiles import (
     AXIS_COUNT,
     DIRECTION_COUNT,
     compute_coordinates,
+    partition_between_lines,
     partition_into_tiles,
 )
 from qpunet.planner.qubit_order import get_input_indices
@@ -44,6 +46,7 @@ PURIFICATION_ROUNDS = (0, 1, 2)
 _EVEN_PREFIX = "even "
 """Before one of `_MULTILEVEL_PARTITIONS`: that cut with evenly spread free slots."""
 _MULTILEVEL_PARTITIONS = ("graph", "hypergraph")
+_LINE_AXES = {"columns": 0, "rows": 1}
 _CUT_WORK_PER_QUBIT = 6_000
 _GUEST_SLOT_COUNT = 6
 """With more free data slots than this, a QPU's guests hardly wait for one."""
@@ -141,6 +144,7 @@ class Placer:
 
         Raises:
             InvalidInputError: an explicit partition does not match the circuit.
+            RefusalError: `rows` or `columns` lack coordinates, or do not fit.
         """
         options, interactions = self._configuration.plan, self._problem.interactions
         if isinstance(options.partition, tuple):
@@ -152,6 +156,8 @@ class Placer:
                 indices
             )
         slot_qpus = partitions.partition_contiguously(*self._shape)
+        if partition in _LINE_AXES:
+            return self._cut_between_lines(partition, slot_qpus)
         if partition == "contiguous" or not len(interactions.qubits):
             return slot_qpus.take(indices)
 
@@ -203,6 +209,24 @@ class Placer:
         return QubitLimits(
             minimum, initial_maximum, np.minimum(data_slots, initial_maximum + guest_count)
         )
+
+    def _cut_between_lines(self, partition: str, slot_qpus: Array) -> Array:
+        """Return straight seams. Only the data slots limit them, so that no size gets a step."""
+        if (coordinates := self._problem.planning.coordinates) is None:
+            raise RefusalError(
+                f'plan.partition = "{partition}" needs QUBIT_COORDS for every qubit; '
+                'add them, or use "strips"'
+            )
+        positions, network = coordinates[:, _LINE_AXES[partition]], self._network
+        if (blocks := partition_between_lines(positions, slot_qpus, network.data_slots)) is None:
+            sizes = np.unique_counts(positions).counts
+            raise RefusalError(
+                f'plan.partition = "{partition}" cannot divide {len(sizes)} {partition} of up to '
+                f"{sizes.max()} qubits among {len(np.unique(slot_qpus))} QPUs; "
+                'raise network.data_qubits, change network.qpu_count, or use "strips"'
+            )
+        qubits = self._problem.interactions.qubits
+        return map_onto_network(blocks, qubits, network.pair_costs, network.data_slots)
 
     def _get_blocks(self, partition: str, slot_qpus: Array) -> Array:
         """Return a cut before it is mapped onto the topology. `slot_qpus` has the even loads."""

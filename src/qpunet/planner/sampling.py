@@ -10,8 +10,10 @@ from qpunet.circuit.model import NOISE1, OPERATION, PAULI_X, PROBE, Circuit, Par
 from qpunet.decoding.cost import estimate_decoder_cost
 from qpunet.decoding.decoders import load_decoder
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
+from qpunet.engine.streams import draw_bits
 from qpunet.error_model.detector_model import build_error_model
 from qpunet.error_model.sensitivities import propagate_sensitivities
+from qpunet.kernels.jit import leaf_kernel
 from qpunet.kernels.set_table import SetTable
 
 MAX_OPERATION_COUNT = 20_000
@@ -22,6 +24,7 @@ _SAMPLER_SHOT_S = 2e-6
 _CHUNK_COUNT = 16
 _ENOUGH_ERRORS = 600
 _SIGNIFICANCE = 2
+_MAX_SERIES_POWER = 31
 
 
 def _probe_inputs(circuit: Circuit) -> Circuit:
@@ -50,34 +53,69 @@ def _probe_inputs(circuit: Circuit) -> Circuit:
     )
 
 
-def sample_errors(
-    circuit: Circuit, effort: float, decoder_name: str = "bp-ensemble"
-) -> tuple[int, int]:
-    """Return the errors and the shots of a distributed planning circuit under its mean noise."""
-    circuit = _probe_inputs(circuit)
-    decoder = add_lookup_tables(build_decoder_model(decoder_name, circuit))
-    model = build_error_model(circuit, should_decompose=False)
-    if not (predict := load_decoder(decoder, model.observable_count)):
-        return 0, 1
-    target_count = model.detector_count + model.observable_count
-    bits = model.faults.to_matrix(target_count)[:, decoder["node_detectors"]].toarray()
-    bits = np.pad(bits, ((0, 0), (0, -bits.shape[1] % 64)))
-    syndromes = np.packbits(bits, axis=1, bitorder="little").view(np.uint64)
-    effects = np.hstack([syndromes, model.pack_observables()]).T
-    bounds = np.cumsum(model.probabilities)
-    shot_s = estimate_decoder_cost(decoder).shot_s + _SAMPLER_SHOT_S
-    chunk_size = math.ceil(_DECODER_SECONDS * effort / shot_s / _CHUNK_COUNT)
-    generator, error_count, shot_count = np.random.PCG64(0), 0, 0
-    while error_count < _ENOUGH_ERRORS * max(effort, 1) and shot_count < chunk_size * _CHUNK_COUNT:
-        draws = generator.random_raw((2, round(bounds[-1] * chunk_size)))
-        faults = np.searchsorted(bounds, draws[0] / 2.0**64 * bounds[-1])
-        totals: Array = np.zeros((len(effects), chunk_size), np.uint64)
-        for total, effect in zip(totals, effects, strict=True):
-            np.bitwise_xor.at(total, draws[1] % chunk_size, effect[faults])
-        observed, flips = np.split(totals.T, [syndromes.shape[1]], axis=1)
-        error_count += int((predict(observed.copy()) != flips).any(axis=1).sum())
-        shot_count += chunk_size
-    return error_count, shot_count
+@leaf_kernel
+def _add_faults(effects: Array, means: Array, key: int, totals: Array) -> None:
+    """XOR each row of `effects` into random rows of `totals`, `means` times a row on average."""
+    shot_count, draw_count = np.uint64(len(totals)), np.uint64(0)
+    for fault, mean in enumerate(means):
+        draw_count += np.uint64(1)
+        count = int(mean * len(totals) + draw_bits(np.uint64(key), draw_count) / 2.0**64)
+        for word, effect in enumerate(effects[fault]):
+            for index in range(count if effect else 0):
+                bits = draw_bits(np.uint64(key), draw_count + np.uint64(index + 1))
+                totals[(bits >> np.uint64(32)) * shot_count >> np.uint64(32), word] ^= effect
+        draw_count += np.uint64(count)
+
+
+def _compute_poisson_means(probabilities: Array) -> Array:
+    """Return the means at which a Poisson count is odd with `probabilities`, without libm."""
+    odds = np.minimum(probabilities, 0.5) / np.maximum(1 - probabilities, 0.5)
+    means = np.zeros(len(odds))
+    for power in range(_MAX_SERIES_POWER, 0, -2):
+        means = 1 / power + means * odds * odds
+    return np.asarray(means * odds)
+
+
+class ErrorSampler:
+    """Samples and decodes a distributed planning circuit under its mean noise.
+
+    Raises:
+        RefusalError: the decoder cannot represent the circuit's errors.
+    """
+
+    def __init__(self, circuit: Circuit, decoder_name: str) -> None:
+        circuit = _probe_inputs(circuit)
+        decoder = add_lookup_tables(build_decoder_model(decoder_name, circuit))
+        model = build_error_model(circuit, should_decompose=decoder_name == "matching")
+        self._predict = load_decoder(decoder, model.observable_count)
+        self._shot_s = estimate_decoder_cost(decoder).shot_s + _SAMPLER_SHOT_S
+        target_count = model.detector_count + model.observable_count
+        bits = model.faults.to_matrix(target_count)[:, decoder["node_detectors"]].toarray()
+        bits = np.pad(bits, ((0, 0), (0, -bits.shape[1] % 64)))
+        syndromes = np.packbits(bits, axis=1, bitorder="little").view(np.uint64)
+        self._effects = np.hstack([syndromes, model.pack_observables()])
+        self._means = _compute_poisson_means(model.probabilities)
+        self._word_count = syndromes.shape[1]
+        self.error_count = self.shot_count = 0
+
+    def sample_failures(self, shot_count: int) -> Array:
+        """Return the mispredicted observables of the next `shot_count` shots, as uint64 masks."""
+        totals = np.zeros((shot_count, self._effects.shape[1]), np.uint64)
+        _add_faults(self._effects, self._means, self.shot_count, totals)
+        syndromes, flips = np.split(totals, [self._word_count], axis=1)
+        failures = flips ^ self._predict(syndromes.copy()) if self._predict else flips
+        self.error_count += int(failures.any(axis=1).sum())
+        self.shot_count += shot_count
+        return np.asarray(failures)
+
+
+def sample_errors(circuit, effort, decoder_name="bp-ensemble"):
+    s = ErrorSampler(circuit, decoder_name)
+    while (
+        s.error_count < _ENOUGH_ERRORS * max(effort, 1) and s.shot_count * s._shot_s < 0.4 * effort
+    ):
+        s.sample_failures(math.ceil(0.025 * effort / s._shot_s))
+    return s.error_count, s.shot_count
 
 
 def find_best_sample(counts: list[tuple[int, int]]) -> int:

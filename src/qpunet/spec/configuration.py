@@ -59,7 +59,9 @@ GENERATOR_NAMES = (
 _PHASE_COUNTS = {"surface_code:lattice_surgery": 3, "surface_code:transversal_cnot": 2}
 NoiseModelName = Literal["standard", "si1000"]
 TopologyName = Literal["all_to_all", "grid", "ring", "line"]
-PartitionName = Literal["auto", "graph", "hypergraph", "contiguous", "strips", "tiles", "random"]
+PartitionName = Literal[
+    "auto", "graph", "hypergraph", "contiguous", "strips", "tiles", "rows", "columns", "random"
+]
 RemoteGateName = Literal["auto", "gate", "state"]
 PackingName = Literal["auto", "none", "full"]
 ObjectiveName = Literal["accuracy", "measured", "ebits", "duration"]

@@ -86,3 +86,28 @@ def partition_into_tiles(
     )
     tilings = itertools.starmap(cut_tiles, itertools.product(range(direction_count), row_counts))
     return min(tilings, key=compute_connectivity)
+
+
+def partition_between_lines(positions: Array, slot_qpus: Array, data_slots: Array) -> Array | None:
+    """Return the strips that split no line of equal `positions` and are nearest to even loads.
+
+    Returns None if no such strips fit `data_slots` and use every QPU of `slot_qpus`.
+
+    Args:
+        slot_qpus: a placement in ascending order, with the even loads.
+    """
+    _, _, lines, sizes = np.unique_all(positions)
+    qpus, _, _, loads = np.unique_all(slot_qpus)
+    totals = np.append(0, np.cumsum(sizes))
+    # Entry i is the first line from which the QPUs from i on can hold all further lines.
+    min_starts = [len(sizes)]
+    for qpu in qpus[::-1]:
+        min_starts.insert(0, int(np.searchsorted(totals, totals[min_starts[0]] - data_slots[qpu])))
+    stops = [0]
+    for index, (qpu, even_total) in enumerate(zip(qpus, np.cumsum(loads), strict=True), 1):
+        low = max(min_starts[index], stops[-1] + 1)
+        high = np.searchsorted(totals, totals[stops[-1]] + data_slots[qpu], "right") - 1
+        if low > (high := min(high, len(sizes) - len(qpus) + index)):
+            return None
+        stops.append(int(np.abs(totals - even_total).argmin().clip(low, high)))
+    return np.repeat(qpus, np.diff(stops))[lines]
