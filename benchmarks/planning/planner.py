@@ -86,7 +86,7 @@ def judge_alternation(outcome: Outcome) -> Verdict:
 
 
 def judge_shuffle(outcome: Outcome) -> Verdict:
-    """The rates of ten shuffles of the qubit indices lie within 1.3x of each other."""
+    """The rates of ten shuffles of the qubit indices lie within 1.2x of each other."""
     verdict = judge_sweep(outcome)
     return verdict._replace(cells=verdict.cells | {"X + Z": outcome.variants[DEFAULT].rate})
 
@@ -112,6 +112,16 @@ def judge_random(outcome: Outcome) -> Verdict:
         gains[_HIGH_EFFORT_GAIN] = rates[best].value / thorough.value
         is_met &= not thorough.exceeds_multiple(default, 1)
     return Verdict(is_met, cells, gains, is_close)
+
+
+def judge_regime(outcome: Outcome) -> Verdict:
+    """Against the best restricted option: 1.05x in geometric mean, never clearly above 1.3x."""
+    verdict, rates = judge_random(outcome), [item.rate for item in outcome.variants.values()]
+    if DEFAULT not in outcome.variants:
+        return verdict
+    default = outcome.variants[DEFAULT].rate
+    is_met = not any(default.exceeds_multiple(rate, 1.3) for rate in rates)
+    return verdict._replace(is_met=is_met, is_close=True)
 
 
 def judge_purification(outcome: Outcome) -> Verdict:
@@ -177,8 +187,14 @@ BENCHMARKS = {
         True,
         (("best other", 1 / 1.1), (_HIGH_EFFORT_GAIN, 1)),
     ),
+    "regimes": Benchmark(
+        planner_cases.list_regime_cases, judge_regime, True, (("best other", 1 / 1.05),)
+    ),
     "alternation": Benchmark(planner_cases.list_alternation_cases, judge_alternation),
-    "shuffle": Benchmark(planner_cases.list_shuffle_cases, judge_shuffle, max_rate_ratio=1.3),
+    "shuffle": Benchmark(planner_cases.list_shuffle_cases, judge_shuffle, max_rate_ratio=1.2),
+    "state-shuffle": Benchmark(
+        planner_cases.list_state_shuffle_cases, judge_shuffle, max_rate_ratio=1.2
+    ),
     "purification": Benchmark(planner_cases.list_purification_cases, judge_purification),
     "fidelity": Benchmark(planner_cases.list_fidelity_cases, judge_fidelity),
     "phased": Benchmark(planner_cases.list_phased_cases, judge_phased, has_rates=False),

@@ -103,7 +103,7 @@ def _draw_cases(options: argparse.Namespace, variants: dict[str, Sections]) -> I
 
 def list_random_cases(options: argparse.Namespace) -> Iterator[Case]:
     variants = {DEFAULT: {}, HIGH_EFFORT: {"plan": {"effort": 10}}, OWN_PARTITION: {}, **_OPTIONS}
-    return _draw_cases(options, variants)
+    return (case._replace(seeks_best=True) for case in _draw_cases(options, variants))
 
 
 def list_regime_cases(options: argparse.Namespace) -> Iterator[Case]:
@@ -138,7 +138,7 @@ def list_regime_cases(options: argparse.Namespace) -> Iterator[Case]:
             sections["link"] |= {"success_probability": 0.5, "attempt_time": "10 us"}
         name = f"{family} of {qubit_count}, {sections['network']['topology']} of {qpu_count}"
         name += f", {'roomy' if is_roomy else 'tight'}, {'fast' if is_fast else 'slow'}"
-        yield Case(f"{name}, F={1 - infidelity:g}", texts, sections, variants)
+        yield Case(f"{name}, F={1 - infidelity:g}", texts, sections, variants, seeks_best=True)
 
 
 def list_alternation_cases(_: argparse.Namespace) -> Iterator[Case]:
@@ -152,10 +152,18 @@ def list_alternation_cases(_: argparse.Namespace) -> Iterator[Case]:
         yield Case(f"{name}, {count} QPUs", alternated, sections, {DEFAULT: {}}, gain, texts)
 
 
+def list_state_shuffle_cases(options: argparse.Namespace) -> Iterator[Case]:
+    sections = _build_sections(40, 0.95, 60) | {
+        "plan": {"partition": "graph", "remote_gate": "state"}
+    }
+    return (case._replace(sections=sections) for case in list_shuffle_cases(options))
+
+
 def list_shuffle_cases(options: argparse.Namespace) -> Iterator[Case]:
+    sections = {"network": {"qpu_count": 48}}
     for seed in range(options.seed, options.seed + 10):
         texts = [circuits.shuffle_qubits(text, seed) for text in _list_memories()]
-        yield Case(f"shuffle {seed}", texts, {"network": {"qpu_count": 48}}, {DEFAULT: {}})
+        yield Case(f"shuffle {seed}", texts, sections, {DEFAULT: {}})
 
 
 def list_purification_cases(options: argparse.Namespace) -> Iterator[Case]:

@@ -47,6 +47,7 @@ class Case(NamedTuple):
 
     `target` is the number of pairs, the seconds or the gain that the benchmark judges the case by.
     The earlier release gets `earlier_texts` instead of `texts`, if there are any.
+    With `seeks_best`, a variant that is clearly worse than the default is not measured precisely.
     """
 
     name: str
@@ -55,6 +56,7 @@ class Case(NamedTuple):
     variants: dict[str, Sections]
     target: float = 0
     earlier_texts: Sequence[str] = ()
+    seeks_best: bool = False
 
 
 class Limits(NamedTuple):
@@ -227,7 +229,8 @@ def measure_case(case: Case, limits: Limits, thread_count: int = 1) -> dict[str,
             partitions[text] = {"plan": {"partition": summary["partition"]}}
         if limits.max_seconds:
             if digest not in rates_by_digest:
-                rival = results[DEFAULT].rate if partitions and DEFAULT in results else None
+                has_rival = case.seeks_best and DEFAULT in results
+                rival = results[DEFAULT].rate if has_rival else None
                 deviation = add_rates([item.rate for item in measured]).deviation / 2
                 basis_limits = limits._replace(rival=rival, negligible_deviation=deviation)
                 rates_by_digest[digest] = measure_rate(compiled, basis_limits)

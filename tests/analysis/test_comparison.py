@@ -37,7 +37,7 @@ def test_verdict_names_the_cuts_that_lower_the_circuit_distance():
     (group,) = results.compare()["groups"]
     assert group["verdict"].endswith(
         "sampling error. #2 lowers the circuit distance from 7 to 5. "
-        "#1 and #3 lower the circuit distance from 7 to 6."
+        "#1, #3 lower the circuit distance from 7 to 6."
     )
 
 

@@ -118,7 +118,6 @@ def test_prediction_of_a_cut_at_low_noise_is_within_a_factor_of_ten(tmp_path):
     assert expected / 10 < compiled.summary["predicted_error_rate"] < 10 * expected
 
 
-@pytest.mark.xfail(reason="a walk sum only approximates the rate", raises=AssertionError)
 def test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two(tmp_path_factory):
     text = generate_circuit_text("surface_code:rotated_memory_x", 15, 15, 0.0003)
     sections = {"network": {"qpu_count": 10}, "link": {"fidelity": 0.999}, "qpu": {"t2": 60}}
@@ -138,7 +137,12 @@ def test_prediction_orders_cuts_with_and_without_shared_copies():
     text = generate_circuit_text("surface_code:rotated_memory_x", 7, 3, 0.0001)
     sections = {"network": {"qpu_count": 5}, "link": {"fidelity": 0.99}, "qpu": {"t2": 60}}
     rows = []
-    for partition, packing in ("contiguous", "none"), ("graph", "full"):
+    graph_cut = (
+        "-000-222-222-2--0000022222222200000000222323--1110000033333311111104333333--1111444443333311"
+        "144444444434-----4---4---4"
+    )
+    placement = [None if qpu == "-" else int(qpu) for qpu in graph_cut]
+    for partition, packing in ("contiguous", "none"), (placement, "full"):
         plan = {"partition": partition, "remote_gate": "gate", "packing": packing, "effort": 0.1}
         compiled = compile_text(text, sections, {"plan": plan})
         rows.append(

@@ -160,7 +160,7 @@ def test_each_purification_value_is_calibrated_by_its_own_pilot(monkeypatch):
         MEMORY, "graph", sections, {"plan": {"objective": "duration", "effort": 0.1}}
     )
     search_candidates([builder], ThreadPool())
-    assert {item.generator.purification_rounds for item in finalists} == {0, 1}
+    assert {item.generator.purification_rounds for item in finalists} == {1}
     for item in finalists:
         start = builder.run_trial(
             builder.start_candidate(item.generator), [ScheduleOptions()], ThreadPool()

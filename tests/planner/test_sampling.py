@@ -1,34 +1,49 @@
 """Sampled finalists, against the exact failure rate of the best decoder."""
 
+import numpy as np
+import pymatching
 import pytest
+import stim
 
 from qpunet.circuit import codes
+from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
-from qpunet.planner import candidates
+from qpunet.planner import candidates, race
 from qpunet.planner.generators import Generator
+from qpunet.planner.race import estimate_rates
 from qpunet.planner.refinement.nets import UNSHARED
-from qpunet.planner.sampling import find_best_sample, sample_errors
+from qpunet.planner.sampling import ErrorSampler
 from tests.support.plans import compute_optimal_failure_rate
 from tests.support.simulation import compile_text
 
 
-def test_unprepared_repetition_code_fails_as_majority_voting_does():
+def reverse_objective(monkeypatch):
+    compute_objective = candidates.compute_objective
+    monkeypatch.setattr(candidates, "compute_objective", lambda *args: 1 / compute_objective(*args))
+
+
+@pytest.mark.parametrize("decoder_name", ["matching", "bp-ensemble"])
+@pytest.mark.parametrize("probability", [0.05, 0.3])
+def test_unprepared_repetition_code_fails_as_majority_voting_does(decoder_name, probability):
     circuit = parse_circuit(
-        "Z_ERROR(0.05) 0 1 2\nMX 0 1 2\nDETECTOR rec[-1] rec[-2]\nDETECTOR rec[-2] rec[-3]\n"
-        "OBSERVABLE_INCLUDE(0) rec[-1]"
+        f"Z_ERROR({probability}) 0 1 2\nMX 0 1 2\nDETECTOR rec[-1] rec[-2]\n"
+        "DETECTOR rec[-2] rec[-3]\nOBSERVABLE_INCLUDE(0) rec[-1]"
     )
-    error_count, shot_count = sample_errors(circuit, 1)
-    assert error_count / shot_count == pytest.approx(3 * 0.05**2 - 2 * 0.05**3, rel=0.2)
+    sampler = ErrorSampler(circuit, decoder_name)
+    for _ in range(100):
+        sampler.sample_failures(10_000)
+    expected = 3 * probability**2 - 2 * probability**3
+    assert sampler.error_count / sampler.shot_count == pytest.approx(expected, rel=0.05)
 
 
-@pytest.mark.parametrize(("error_count", "expected"), [(90, 0), (60, 2)])
-def test_only_a_significant_gain_overrules_the_objective(error_count, expected):
-    assert find_best_sample([(100, 1000), (100, 500), (error_count, 1000)]) == expected
+@pytest.mark.parametrize(("error_count", "expected"), [(98, 0), (60, 2)])
+def test_only_a_clear_gain_overrules_the_objective(error_count, expected):
+    counts = np.array([(100, 1000), (100, 500), (error_count, 1000)])
+    assert estimate_rates(np.array([1, 2, 1.5]), counts, 12)[0].argmin() == expected
 
 
 def test_sampling_overrules_an_objective_that_ranks_backwards(monkeypatch):
-    compute_objective = candidates.compute_objective
-    monkeypatch.setattr(candidates, "compute_objective", lambda *args: -compute_objective(*args))
+    reverse_objective(monkeypatch)
     texts = [codes.generate_code_memory(codes.build_color_code(3), 2, 1e-4, basis=b) for b in "XZ"]
     sections = {"network": {"qpu_count": 3}, "link": {"fidelity": 0.9}, "plan": {"effort": 0.3}}
 
@@ -36,21 +51,45 @@ def test_sampling_overrules_an_objective_that_ranks_backwards(monkeypatch):
         return sum(compute_optimal_failure_rate(compile_text(text, sections)) for text in texts)
 
     sampled_rate = compute_rate()
-    monkeypatch.setattr("qpunet.planner.selection.find_best_sample", lambda _: 0)
+    monkeypatch.setattr(race, "_can_race", lambda *_: False)
     assert 1.5 * sampled_rate < compute_rate()
 
 
-def test_further_effort_samples_the_finalists_of_a_graph(monkeypatch):
-    compute_objective = candidates.compute_objective
-    monkeypatch.setattr(candidates, "compute_objective", lambda *args: -compute_objective(*args))
+def test_race_orders_the_finalists_of_a_graph(monkeypatch):
+    reverse_objective(monkeypatch)
     generators = [Generator(None, name, UNSHARED) for name in ("graph", "random")]
     monkeypatch.setattr(
         "qpunet.planner.selection.search_candidates",
         lambda builders, _: (list(map(builders[0].start_candidate, generators)), {}),
     )
     text = codes.generate_code_memory(codes.build_surface_code(3), 4, 0.001)
-    plans = [
-        compile_text(text, {"network": {"qpu_count": 2}, "plan": {"effort": x}}).plan
-        for x in (1, 2)
-    ]
-    assert [plan.alternatives[0]["partition"] for plan in plans] == ["random", "graph"]
+    first, second = compile_text(text, {"network": {"qpu_count": 2}}).plan.alternatives
+    assert first["partition"] == "graph" and first["objective"] > second["objective"]
+
+
+def test_low_rates_are_not_raced(monkeypatch):
+    monkeypatch.delattr(race, "ErrorSampler")
+    text = generate_circuit_text("surface_code:rotated_memory_x", 7, 7, 0.0001)
+    sections = {"network": {"qpu_count": 3}, "link": {"fidelity": 0.999}, "qpu": {"t2": 1000}}
+    assert compile_text(text, sections).summary["predicted_error_rate"] < 1e-6
+
+
+def test_default_cut_with_noisy_links_and_spare_slots_beats_a_straight_seam():
+    sections = {
+        "network": {"qpu_count": 2, "data_qubits": 200, "comm_qubits": 32},
+        "link": {"success_probability": 1, "attempt_time": "10 us", "fidelity": 0.84},
+        "qpu": {"t2": "inf"},
+    }
+
+    def sample_rate(plan):
+        error_count = 0
+        for basis in "xz":
+            text = generate_circuit_text(f"surface_code:rotated_memory_{basis}", 7, 7, 0.001)
+            circuit = stim.Circuit(compile_text(text, sections, {"plan": plan}).export())
+            sampler = circuit.compile_detector_sampler(seed=0)
+            syndromes, flips = sampler.sample(30_000, separate_observables=True)
+            matching = pymatching.Matching(circuit.detector_error_model(decompose_errors=True))
+            error_count += int((matching.decode_batch(syndromes) != flips).sum())
+        return error_count / 30_000
+
+    assert 10 * sample_rate({}) < sample_rate({"partition": "strips", "remote_gate": "gate"})

@@ -150,7 +150,6 @@ def test_allowed_imbalance_does_not_make_state_teleportation_worse():
     assert predict_on_nearly_full_qpus(text, 26, plan) < 1.3 * balanced_rate
 
 
-@pytest.mark.xfail(reason="annealing does not see chains of waits", raises=AssertionError)
 def test_similar_efforts_give_similar_plans_with_state_teleportation():
     """Each effort gives the annealer another seed."""
     text = generate_circuit_text("surface_code:rotated_memory_x", 15, 8, 0.001)

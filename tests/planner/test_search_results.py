@@ -37,6 +37,7 @@ def search_result():
         ({"seed": 3, "shots": 9, "decoder": "none", "label": "other"}, True, True),
         ({"link": {"fidelity": 0.91}}, True, False),
         ({"circuit": {"generator": "surface_code:rotated_memory_z"}}, True, False),
+        ({"link": {"fidelity": 0.89}}, False, False),
         ({"circuit": {"distance": 3}}, False, False),
         ({"qpu": {"t2": 1}}, False, False),
         ({"plan": {"remote_gate": "state"}}, False, False),

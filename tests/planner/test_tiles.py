@@ -48,7 +48,7 @@ def test_seam_is_straight_and_central_at_every_distance(distance, partition, axi
     network = {"qpu_count": 2, "data_qubits": 100}
     summary = compile_text(text, {"network": network, "plan": plan}).summary
     for qubit, point in stim.Circuit(text).get_final_qubit_coordinates().items():
-        assert summary["partition"][qubit] == (point[axis] >= distance)
+        assert summary["partition"][qubit] == (point[axis] > distance)
     assert summary["ebits_per_shot"] == 2 * (2 * distance - 1)
 
 

@@ -18,6 +18,7 @@ from qpunet.estimation.prediction_walks import (
     EXPONENT,
     LogicalClass,
     build_logical_class,
+    compute_linear_weight,
     compute_weight,
     raise_to_exponent,
 )
@@ -29,6 +30,8 @@ _RATE_FACTOR, _DISTANCE_FACTOR = 0.028, 1.36
 """They convert a walk sum to a rate, and were fitted to samples: see journal/prediction.md."""
 _LOW_RATE_FACTOR, _LOW_DISTANCE_FACTOR = 0.034, 1.74
 """The same for the walk sum's power 7/8, fitted to estimates down to 1e-40."""
+_LINEAR_RATE_FACTOR, _LINEAR_DISTANCE_FACTOR = 0.06, 1.2
+"""The same for linear weights and the power 3/8, fitted to rates above 1e-4."""
 _MAX_SOURCE_WORK = 2_000_000
 
 
@@ -51,9 +54,35 @@ def _convert_walk_sum_at_any_rate(walk_sum: float, distance: int) -> float:
     return min(low_count, convert_walk_sum(walk_sum, distance))
 
 
-def _compute_class_objective(item: LogicalClass, probabilities: Array) -> float:
-    walk_sum = item.sum_walks(compute_weight(probabilities))
-    return walk_sum and convert_walk_sum(walk_sum, item.distance)
+def _convert_linear_walk_sum(walk_sum: float, distance: int) -> float:
+    power = math.sqrt(math.sqrt(walk_sum)) * math.sqrt(math.sqrt(math.sqrt(walk_sum)))
+    return math.prod([_LINEAR_DISTANCE_FACTOR] * distance, start=_LINEAR_RATE_FACTOR * power)
+
+
+class WalkModel(NamedTuple):
+    """How walks stand for logical errors.
+
+    Attributes:
+        length_factor: as in `LogicalClass`.
+        exponent: the power of the walk sum in `convert_sum`.
+    """
+
+    compute_weight: Callable[[Array], Array]
+    length_factor: int
+    convert_sum: Callable[[float, int], float]
+    exponent: float
+
+    def count_class_errors(self, item: LogicalClass, probabilities: Array) -> float:
+        """Return the mean number of errors in a shot, for one probability per edge."""
+        item = item._replace(length_factor=self.length_factor)
+        walk_sum = item.sum_walks(self.compute_weight(probabilities))
+        return walk_sum and self.convert_sum(walk_sum, item.distance)
+
+
+DEFAULT_WALKS = WalkModel(compute_weight, 2, convert_walk_sum, EXPONENT)
+NOISY_WALKS = WalkModel(compute_linear_weight, 3, _convert_linear_walk_sum, 3 / 8)
+"""For very noisy pairs. A chain of their edges is nearly free at any length, but `DEFAULT_WALKS`
+charges for each edge and omits long chains: see journal/planner-noisy-links.md."""
 
 
 def _predict_class_errors(item: LogicalClass, probabilities: Array) -> float:
@@ -94,23 +123,26 @@ class DetectorGraph:
                 self.classes[index] = item._replace(distance=distances.get(index, item.distance))
         self.is_undetectable = (ends == BOUNDARY).all(axis=0) & observables.any(axis=1)
 
-    def count_errors(self, weights: Array, gradient: Array | None = None) -> float:
+    def count_errors(
+        self, weights: Array, gradient: Array | None = None, walks: WalkModel = DEFAULT_WALKS
+    ) -> float:
         """Return the predicted mean number of mispredicted observables in a shot.
 
         Edges without a detector do not count.
 
         Args:
-            weights: from `compute_weight`, one per edge.
+            weights: from `walks.compute_weight`, one per edge.
             gradient: if given, the derivative of the result by each weight is added to it.
         """
         error_count = 0.0
         for item in self.classes.values():
             derivatives = None if gradient is None else np.zeros(len(weights))
-            if walk_sum := item.sum_walks(weights, derivatives):
-                class_count = convert_walk_sum(walk_sum, item.distance)
+            limited = item._replace(length_factor=walks.length_factor)
+            if walk_sum := limited.sum_walks(weights, derivatives):
+                class_count = walks.convert_sum(walk_sum, item.distance)
                 error_count += class_count
                 if gradient is not None and derivatives is not None:
-                    gradient += derivatives / walk_sum * (EXPONENT * class_count)
+                    gradient += derivatives / walk_sum * (walks.exponent * class_count)
         return error_count
 
 
@@ -157,14 +189,14 @@ def _sum_class_errors(
 
 
 def count_logical_errors(
-    model: ErrorModel, distances: Mapping[int, int], max_source_work: int
+    model: ErrorModel, distances: Mapping[int, int], max_source_work: int, walks: WalkModel
 ) -> float:
     """Return the planner's objective: `DetectorGraph.count_errors` and the undetectable faults.
 
     Raises:
         HyperedgeError: a fault of `model` does not split into edges.
     """
-    return _sum_class_errors(model, distances, max_source_work, _compute_class_objective)[0]
+    return _sum_class_errors(model, distances, max_source_work, walks.count_class_errors)[0]
 
 
 class Prediction(NamedTuple):

@@ -38,6 +38,13 @@ def compute_weight(probability: Any) -> Any:
     return _WEIGHT_FACTOR * raise_to_exponent(bounded * (1 - bounded))
 
 
+@kernel
+def compute_linear_weight(probability: Any) -> Any:
+    """Return a weight that reaches 1 where an edge is free, at `probability` 1/2."""
+    bounded = np.minimum(np.maximum(probability, 0.0), 0.5)
+    return 4 * bounded * (1 - bounded)
+
+
 _load_pair, _broadcast_pair, _get_pair_lanes = create_constructors(2)
 
 
@@ -141,7 +148,8 @@ class LogicalClass(NamedTuple):
         edges: the indices of its edges in the whole graph.
         states: uint32, shape (edge_count, 2): two states that each edge joins. The first is even.
         sources: the nodes at which walks start and end, with the number that each one stands for.
-        distance: the length of the shortest odd walk. Walks count up to twice this plus 2.
+        distance: the length of the shortest odd walk.
+        length_factor: walks count up to this multiple of `distance`, plus 2.
     """
 
     edges: Array
@@ -149,6 +157,7 @@ class LogicalClass(NamedTuple):
     state_count: int
     sources: dict[int, float]
     distance: int
+    length_factor: int = 2
 
     def sum_walks(self, weights: Array, gradient: Array | None = None) -> float:
         """Return the sum over the walks.
@@ -157,7 +166,8 @@ class LogicalClass(NamedTuple):
             weights: one for each edge of the whole graph.
             gradient: if given, the derivative of the total by each weight is added to it.
         """
-        total, weights, max_length = 0.0, weights[self.edges], 2 * self.distance + 2
+        total, weights = 0.0, weights[self.edges]
+        max_length = self.length_factor * self.distance + 2
         used = np.flatnonzero(weights)
         states = self.states.take(used, axis=0)
         history = np.empty((0 if gradient is None else self.state_count // 2, max_length, 2))

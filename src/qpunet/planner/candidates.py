@@ -11,6 +11,7 @@ import numpy as np
 import xxhash
 
 from qpunet.arrays import Array
+from qpunet.circuit.model import Circuit
 from qpunet.compiler.budget import check_budget
 from qpunet.compiler.cache import StageCache
 from qpunet.compiler.evaluation import Evaluation, evaluate_routing
@@ -38,13 +39,20 @@ from qpunet.threads import ThreadPool
 
 @dataclass(frozen=True, eq=False)
 class Candidate:
-    """A solution, its `Routing.purification`, its origin, and the calibration of its estimate."""
+    """A solution, its `Routing.purification`, its origin, and the calibration of its estimate.
+
+    Attributes:
+        is_reserve: whether it is a finalist only for a race, or if no other one is feasible.
+        prefetches: for a finalist that is piloted only once: whether it does. None tries both.
+    """
 
     generator: Generator
     solution: Solution
     purification: Array
     refinement_count: int = 0
     timing: Timing = dataclasses.field(default_factory=Timing)
+    is_reserve: bool = False
+    prefetches: bool | None = None
 
     def compute_digest(self) -> bytes:
         """Return a hash that ignores the origin and the choices of local gates."""
@@ -61,6 +69,7 @@ class Trial:
         links: shape (n, 2): the QPUs of each link that it uses.
         violation: why the trial exceeds the budget, or None.
         timing: the calibration for the candidate's refinements.
+        circuit: the distributed planning circuit, if it is small enough for a race.
     """
 
     candidate: Candidate
@@ -73,6 +82,7 @@ class Trial:
     links: Array
     violation: str | None
     timing: Timing
+    circuit: Circuit | None
 
     @property
     def rank(self) -> tuple[float, ...]:
@@ -346,6 +356,7 @@ class CandidateBuilder:
             evaluation.routes.links,
             check_budget(ebits, duration_s, self.configuration.budget),
             self._measure_timing(candidate, evaluation),
+            evaluation.distributed.circuit if self.problem.can_sample else None,
         )
 
     def _measure_timing(self, candidate: Candidate, evaluation: Evaluation) -> Timing:

@@ -15,14 +15,18 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
+from qpunet.compiler.hardware import Hardware
 from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
 from qpunet.error_model.detector_model import ErrorModel
 from qpunet.error_model.graphs import BOUNDARY, list_edge_ends
 from qpunet.error_model.sensitivities import propagate_sensitivities
 from qpunet.errors import RefusalError
 from qpunet.estimation.prediction import (
+    DEFAULT_WALKS,
     MAX_HYPEREDGE_SHARE,
+    NOISY_WALKS,
     DetectorGraph,
+    WalkModel,
     build_prediction_model,
     is_graphlike,
 )
@@ -33,6 +37,7 @@ from qpunet.planner.layers import Layers, describe_gates, mix_bits, number_disti
 from qpunet.planner.logical_classes import mark_window, propagate_window
 from qpunet.planner.logical_errors import LogicalErrors
 from qpunet.planner.planning_circuit import PlanningCircuit
+from qpunet.spec.search_keys import NOISY_FIDELITY
 
 # Fault classes. Class `FIRST_EDGE + i` is an edge or hyperedge with its repetitions.
 HARMLESS_FAULT, COMPOUND_FAULT, OTHER_FAULT, FIRST_EDGE = range(4)
@@ -103,6 +108,11 @@ class PairFaultModel:
     @property
     def has_graph(self) -> bool:
         return self.edges is not None and isinstance(self.edges.predictor.errors, DetectorGraph)
+
+    def select_walks(self, hardware: Hardware) -> WalkModel:
+        """Return the model that ranks plans best on the noisiest link of `hardware`."""
+        is_noisy = (hardware.link_table["fidelity"] < NOISY_FIDELITY).any()
+        return NOISY_WALKS if self.has_graph and is_noisy else DEFAULT_WALKS
 
 
 @inline_kernel

@@ -45,6 +45,8 @@ PURIFICATION_ROUNDS = (0, 1, 2)
 
 _EVEN_PREFIX = "even "
 """Before one of `_MULTILEVEL_PARTITIONS`: that cut with evenly spread free slots."""
+_BALANCED_PREFIX = "balanced "
+"""Likewise: that cut for `max_imbalance = 0`. It can be even too."""
 _MULTILEVEL_PARTITIONS = ("graph", "hypergraph")
 _LINE_AXES = {"columns": 0, "rows": 1}
 _CUT_WORK_PER_QUBIT = 6_000
@@ -95,8 +97,13 @@ def list_generators(configuration: Configuration) -> list[Generator]:
         PURIFICATION_ROUNDS[1:] if is_auto else [None], names, list_modes(options)
     )
     generators = [Generator(*row) for row in rows]
+    prefixes = [_EVEN_PREFIX]
+    if name != "auto" and options.remote_gate == "state":
+        # Only a pilot run shows how long a cut's moves wait, and refinement cannot change the cut.
+        prefixes += [_BALANCED_PREFIX, _EVEN_PREFIX + _BALANCED_PREFIX]
     return generators + [
-        item._replace(partition=_EVEN_PREFIX + item.partition)
+        item._replace(partition=prefix + item.partition)
+        for prefix in prefixes
         for item in generators
         if item.partition in _MULTILEVEL_PARTITIONS and _needs_free_slots(options, item.mode)
     ]
@@ -195,10 +202,11 @@ class Placer:
     def compute_limits(self, placement: Array, guest_count: int, mode: int) -> QubitLimits:
         """Return refinement's limits: guests may exceed the load limit, and no QPU is emptied.
 
-        Where `mode` needs free slots, each QPU keeps its share of them, as estimates assume.
+        Where `mode` needs free slots, each QPU keeps its share of them, as estimates assume,
+        and no move takes its last one.
         """
         (load_limits, qubit_count, is_spread), data_slots = self._shape, self._network.data_slots
-        if _needs_free_slots(self._configuration.plan, mode):
+        if needs_free_slots := _needs_free_slots(self._configuration.plan, mode):
             shares = data_slots.astype(np.int64) * qubit_count // data_slots.sum()
             load_limits = np.minimum(
                 load_limits, np.maximum(shares, data_slots - _GUEST_SLOT_COUNT)
@@ -206,9 +214,8 @@ class Placer:
         loads = np.bincount(placement, minlength=len(data_slots))
         initial_maximum = np.maximum(load_limits, loads)
         minimum = np.minimum(loads, (load_limits + 1) // 2) * is_spread
-        return QubitLimits(
-            minimum, initial_maximum, np.minimum(data_slots, initial_maximum + guest_count)
-        )
+        maximum = np.minimum(data_slots - needs_free_slots, initial_maximum + guest_count)
+        return QubitLimits(minimum, initial_maximum, np.maximum(initial_maximum, maximum))
 
     def _cut_between_lines(self, partition: str, slot_qpus: Array) -> Array:
         """Return straight seams. Only the data slots limit them, so that no size gets a step."""
@@ -230,17 +237,19 @@ class Placer:
 
     def _get_blocks(self, partition: str, slot_qpus: Array) -> Array:
         """Return a cut before it is mapped onto the topology. `slot_qpus` has the even loads."""
-        name = partition.removeprefix(_EVEN_PREFIX)
+        name, shape = partition.rpartition(" ")[2], self._shape
+        if _BALANCED_PREFIX in partition:
+            shape = (compute_load_limits(self._network.data_slots, len(slot_qpus), 0), *shape[1:])
 
         def cut_circuit() -> Array:
             edges = self._gate_edges if name == "graph" else self._segment_edges
             if name in _MULTILEVEL_PARTITIONS:
                 blocks = get_cut(
                     f"multilevel {name}",
-                    lambda: partitions.partition_hypergraph(edges, *self._shape),
+                    lambda: partitions.partition_hypergraph(edges, *shape),
                 )
-                limits = self._load_limits
-                if name != partition:
+                limits = shape[0]
+                if partition.startswith(_EVEN_PREFIX):
                     limits = np.bincount(slot_qpus, minlength=len(limits))
                 work = _CUT_WORK_PER_QUBIT * min(len(blocks), 2 * len(edges))
                 return partitions.anneal_partition(edges, blocks, limits, work)
@@ -253,12 +262,10 @@ class Placer:
 
         def get_cut(key: str, build_cut: Callable[[], Array]) -> Array:
             with self._cut_locks.setdefault(key, threading.Lock()):
-                arrays = self._cache.get_arrays(
-                    (key, *self._shape), lambda: {"blocks": build_cut()}
-                )
+                arrays = self._cache.get_arrays((key, *shape), lambda: {"blocks": build_cut()})
             return arrays["blocks"]
 
-        return get_cut(partition, cut_circuit)
+        return get_cut(partition.replace(_BALANCED_PREFIX, ""), cut_circuit)
 
     @cached_property
     def _gate_edges(self) -> partitions.Hyperedges:

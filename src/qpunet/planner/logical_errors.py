@@ -6,8 +6,7 @@ from qpunet.arrays import Array
 from qpunet.error_model.detector_model import ErrorModel
 from qpunet.error_model.graphs import label_components
 from qpunet.error_model.information_sets import Hypergraph, InformationSet
-from qpunet.estimation.prediction import convert_walk_sum
-from qpunet.estimation.prediction_walks import EXPONENT
+from qpunet.estimation.prediction import DEFAULT_WALKS, WalkModel
 from qpunet.kernels.jit import leaf_kernel
 from qpunet.planner.layers import mix_bits
 
@@ -74,14 +73,16 @@ class LogicalErrors:
                 self.coverage += coverage / len(logical_parts)
                 self.classes.append(np.append(faults, -1).astype(np.int32)[errors])
 
-    def count_errors(self, weights: Array, gradient: Array | None = None) -> float:
+    def count_errors(
+        self, weights: Array, gradient: Array | None = None, walks: WalkModel = DEFAULT_WALKS
+    ) -> float:
         """Like `DetectorGraph.count_errors`, without the factor for the distance."""
         error_count = 0.0
         for errors in self.classes:
             products, derivatives = np.empty(len(errors)), np.zeros(len(weights))
             _multiply_weights(errors, weights, products, derivatives)
             if total := products.sum():
-                error_count += (class_count := convert_walk_sum(total, 0))
+                error_count += (class_count := walks.convert_sum(total, 0))
                 if gradient is not None:
-                    gradient += derivatives / total * (EXPONENT * class_count)
+                    gradient += derivatives / total * (walks.exponent * class_count)
         return error_count

@@ -33,7 +33,11 @@ def compute_objective(objective: str, evaluation: Evaluation, faults: PairFaultM
     try:
         model = build_prediction_model(circuit, propagate_sensitivities(circuit))
         if faults.edges and faults.has_graph:
-            return count_logical_errors(model, faults.edges.predictor.distances, _MAX_SOURCE_WORK)
+            distances, walks = (
+                faults.edges.predictor.distances,
+                faults.select_walks(evaluation.hardware),
+            )
+            return count_logical_errors(model, distances, _MAX_SOURCE_WORK, walks)
     except RefusalError:
         return math.inf  # The plan alone makes the error model too large, or no graph.
     if faults.edges:

@@ -1,4 +1,4 @@
-"""Settles finalists by fixed-seed sampling, where walks predict no errors or the effort is high."""
+"""Samples a finalist's logical errors from its error model, with a fixed seed."""
 
 import dataclasses
 import math
@@ -16,14 +16,9 @@ from qpunet.error_model.sensitivities import propagate_sensitivities
 from qpunet.kernels.jit import leaf_kernel
 from qpunet.kernels.set_table import SetTable
 
-MAX_OPERATION_COUNT = 20_000
-"""In a larger planning circuit, building the decoders would take longer than sampling may."""
-_DECODER_SECONDS = 0.4
-"""For one finalist at `plan.effort = 1`, by the decoder's cost formula and not by a clock."""
-_SAMPLER_SHOT_S = 2e-6
-_CHUNK_COUNT = 16
-_ENOUGH_ERRORS = 600
-_SIGNIFICANCE = 2
+_SAMPLER_SHOT_S = 5e-7
+_MIN_CHUNK_SIZE, _MAX_CHUNK_SIZE = 256, 8192
+_MAX_ERRORS_PER_SECOND = 4_000
 _MAX_SERIES_POWER = 31
 
 
@@ -108,21 +103,10 @@ class ErrorSampler:
         self.shot_count += shot_count
         return np.asarray(failures)
 
-
-def sample_errors(circuit, effort, decoder_name="bp-ensemble"):
-    s = ErrorSampler(circuit, decoder_name)
-    while (
-        s.error_count < _ENOUGH_ERRORS * max(effort, 1) and s.shot_count * s._shot_s < 0.4 * effort
-    ):
-        s.sample_failures(math.ceil(0.025 * effort / s._shot_s))
-    return s.error_count, s.shot_count
-
-
-def find_best_sample(counts: list[tuple[int, int]]) -> int:
-    """Return the index of the lowest rate if that is significantly below the first, or else 0."""
-    errors, shots = np.transpose(counts)
-    best = int(np.argmin(errors / shots))
-    deviation = math.sqrt((errors / shots**2)[[0, best]].sum())
-    return best * bool(
-        errors[0] / shots[0] - errors[best] / shots[best] > _SIGNIFICANCE * deviation
-    )
+    def add_shots(self, seconds: float) -> None:
+        """Sample for `seconds` by the decoder's cost formula, or until the rate is precise."""
+        stop_count = self.shot_count + math.ceil(seconds / self._shot_s)
+        max_error_count = self.error_count + _MAX_ERRORS_PER_SECOND * seconds
+        while self.shot_count < stop_count and self.error_count < max_error_count:
+            chunk_size = min(max(self.shot_count, _MIN_CHUNK_SIZE), _MAX_CHUNK_SIZE)
+            self.sample_failures(min(chunk_size, stop_count - self.shot_count))

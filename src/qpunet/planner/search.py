@@ -18,6 +18,7 @@ from qpunet.errors import RefusalError
 from qpunet.planner.candidates import Candidate, CandidateBuilder, Refinement, Trial
 from qpunet.planner.generators import (
     MODES,
+    PHASES,
     PURIFICATION_ROUNDS,
     Generator,
     list_generators,
@@ -60,6 +61,9 @@ _MIN_WORK_PER_PIN = 200
 """A rung has fewer candidates if each would get less, which cannot recover from the heating."""
 _RUNG_OPERATION_COUNT = 200_000
 """The operations that one rung pilots. Candidates with better estimates come first."""
+_MIN_STATE_TRIAL_COUNT = 3
+"""The further starts that are piloted if state teleportation is the only protocol."""
+_RESERVE_COUNT = 6
 _LINK_GROUP_COUNT = 32
 
 
@@ -91,6 +95,7 @@ class Search:
         self._estimate_objective = functools.cache(builder.estimate_objective)
         operation_count = len(planning.circuit.operations)
         self.max_trial_count = math.ceil(_RUNG_OPERATION_COUNT * effort / operation_count)
+        self._saves_trials = 2 * operation_count > _RUNG_OPERATION_COUNT * max(effort, 1)
 
     def list_trials(self) -> list[Trial]:
         """Return every trial, from the best."""
@@ -98,10 +103,13 @@ class Search:
 
     def run_trials(self, candidates: Sequence[Candidate], *, in_input_order: bool = False) -> None:
         """Pilot `candidates`. They prefetch if the best trial so far does; the first try all."""
-        values = [trial.options for trial in self.list_trials()[:1]]
-        values = values or list_prefetch_options(self.builder.configuration.plan.prefetch_depth)
+        choices = list_prefetch_options(self.builder.configuration.plan.prefetch_depth)
+        inherited = [trial.options for trial in self.list_trials()[:1]]
 
         def run_trial(candidate: Candidate) -> Trial | str:
+            values = inherited or choices
+            if candidate.prefetches is not None:
+                values = [choices[-1 if candidate.prefetches else 0]]
             try:
                 return self.builder.run_trial(
                     candidate, values, self._pool, in_input_order=in_input_order
@@ -116,11 +124,16 @@ class Search:
             else:
                 self.trials[candidate] = result
 
-    def rank_candidates(self, candidates: list[Candidate], trial_count: int) -> list[Candidate]:
-        """Return the distinct ones that can run: the best trial, then by trial or scaled estimate.
+    def rank_candidates(
+        self, candidates: list[Candidate], trial_count: int, *, is_static: bool = False
+    ) -> list[Candidate]:
+        """Return the distinct ones that can run, by their trials or their scaled estimates.
 
         The `trial_count` best estimates are piloted, and then the best of the other protocol,
         because estimates of gate and of state teleportation do not compare well.
+
+        Args:
+            is_static: whether the last refinement cannot have added waits for data slots.
         """
         distinct = _remove_duplicates(candidates)
         pending = [item for item in distinct if item not in self.trials]
@@ -128,7 +141,10 @@ class Search:
         leaders = {MODES[item.generator.mode][0]: item for item in reversed(pending)}
         chosen = dict.fromkeys([*pending[:trial_count], *leaders.values()])
         pending = list(chosen | dict.fromkeys(pending))
-        stop_count = len(self.trials) + min(len(chosen), self.max_trial_count)
+        trial_count = min(len(chosen), self.max_trial_count)
+        if is_static and self._can_skip_trials(pending[:trial_count]):
+            trial_count = 0
+        stop_count = len(self.trials) + trial_count
         while pending and (count := stop_count - len(self.trials)):
             self.run_trials(pending[:count])
             del pending[:count]
@@ -142,7 +158,15 @@ class Search:
             factor = factors.get(MODES[candidate.generator.mode][0], math.inf)
             return self.trials[piloted[0]].rank[0], factor * self._estimate_objective(candidate)
 
-        return piloted[:1] + sorted(piloted[1:] + pending, key=predict_rank)
+        ranked = sorted(piloted + pending, key=predict_rank)
+        return list(dict.fromkeys(piloted[:1] + ranked)) if trial_count else ranked
+
+    def _can_skip_trials(self, candidates: list[Candidate]) -> bool:
+        """Return whether trials are expensive, and only confirm estimates of gate teleportation."""
+        return self._saves_trials and not any(
+            item.generator.mode == TELEPORTED or item.generator.partition == PHASES
+            for item in [*candidates, self.list_trials()[0].candidate]
+        )
 
     def _get_factor(self, candidate: Candidate) -> float:
         """Return the objective of a piloted candidate, divided by its estimate."""
@@ -172,7 +196,8 @@ class Search:
         candidates = self._sort_by_estimate(candidates)
         candidates = self._remove_equivalents(candidates)
         teleported = [item for item in candidates if item.generator.mode == TELEPORTED]
-        self.run_trials(teleported := teleported[: self.max_trial_count // 3])
+        min_count = _MIN_STATE_TRIAL_COUNT if teleported == candidates else 0
+        self.run_trials(teleported := teleported[: max(self.max_trial_count // 3, min_count)])
         return [trial.candidate for trial in self.list_trials()] + [
             x for x in candidates if x not in teleported
         ]
@@ -234,12 +259,13 @@ class Search:
                 continue
             if not rung.is_final:
                 refined = _list_best_of_generators(refined)
-            ranked = self.rank_candidates([*self.trials, *refined], 3)
+            is_static = not rung.is_final and self.builder.problem.has_repetitions
+            ranked = self.rank_candidates([*self.trials, *refined], 3, is_static=is_static)
 
         def run_last_rung(builder: CandidateBuilder) -> Candidate:
             if builder is self.builder:
                 refined = self.refine_candidates(ranked, _LAST_RUNG)
-                return self.rank_candidates(ranked[:1] + refined, 1)[0]
+                return self.rank_candidates(ranked[:1] + refined, 1, is_static=True)[0]
             best = min(factors, key=lambda item: builder.estimate_objective(item) * factors[item])
             search = Search(builder, self._pool, self._effort, self._run_index)
             return next(iter(search.refine_candidates([best], _LAST_RUNG)), best)
@@ -252,10 +278,21 @@ class Search:
         finalists = self._pool.map_items(
             run_last_rung, [self.builder, *others[: self.max_trial_count - 1]]
         )
-        if needs_sampling:
-            # Without a reliable objective, refinement may have made a plan worse.
-            finalists += _alternate_modes(unmixed)[: len(MODES)] + _alternate_modes(unrefined)[:2]
-        return finalists
+        if (trials := self.list_trials())[0].candidate.generator.mode == TELEPORTED:
+            # The input's order of gates changes how long moves wait, and can reverse these two.
+            finalists += [trial.candidate for trial in trials[:2]]
+        if self._saves_trials:
+            prefetches = trials[0].options.prefetch_depth != 0
+            finalists = [dataclasses.replace(item, prefetches=prefetches) for item in finalists]
+        reserves = [trials[0].candidate]
+        if self.builder.problem.can_sample:
+            # The objective may be wrong about a mode, a partition or a refinement.
+            reserves += _alternate_modes(unmixed)[: len(MODES)] if needs_sampling else []
+            reserves += _alternate_modes(unrefined)[:2] if needs_sampling else []
+            reserves += _alternate_modes(_list_best_of_generators(ranked))[
+                : min(_RESERVE_COUNT, self.max_trial_count) * (not needs_sampling)
+            ]
+        return finalists + [dataclasses.replace(item, is_reserve=True) for item in reserves]
 
     def _sort_by_estimate(self, candidates: list[Candidate]) -> list[Candidate]:
         estimates = self._pool.map_items(self._estimate_objective, candidates)
@@ -354,4 +391,5 @@ def search_candidates(
     tasks = itertools.product(range(len(efforts)), dict.fromkeys(values[:1] + ranked[:1]))
     runs = pool.map_items(find_finalists, tasks)
     refusals = {key: text for start in starts.values() for key, text in start.refusals.items()}
-    return _remove_duplicates(list(itertools.chain(*runs))), refusals
+    finalists = sorted(itertools.chain(*runs), key=lambda item: item.is_reserve)
+    return _remove_duplicates(finalists), refusals

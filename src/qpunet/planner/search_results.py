@@ -10,6 +10,7 @@ from qpunet.arrays import Array, pack_arrays, unpack_arrays
 from qpunet.compiler.cache import StageCache
 from qpunet.planner.candidates import Candidate
 from qpunet.planner.generators import Generator
+from qpunet.planner.refinement.costs import Timing
 from qpunet.planner.refinement.levels import Solution
 from qpunet.spec.aliases import Document
 
@@ -20,7 +21,7 @@ Ranking = tuple[list[Candidate], list[Document]]
 def encode_ranking(ranking: Ranking) -> dict[str, Array]:
     """Return `ranking` as an array bundle."""
     candidates, rows = ranking
-    origins = [(item.generator, item.refinement_count) for item in candidates]
+    origins = [(x.generator, x.refinement_count, x.is_reserve, x.prefetches) for x in candidates]
     return {"document": np.frombuffer(json.dumps([origins, rows]).encode(), np.uint8)} | {
         f"{index}.{column}": array
         for index, item in enumerate(candidates)
@@ -31,10 +32,18 @@ def encode_ranking(ranking: Ranking) -> dict[str, Array]:
 def decode_ranking(arrays: dict[str, Array]) -> Ranking:
     """Invert `encode_ranking`."""
     (origins, rows), candidates = json.loads(arrays["document"].tobytes()), []
-    for index, (generator, count) in enumerate(origins):
+    for index, (generator, count, is_reserve, prefetches) in enumerate(origins):
         *solution, purification = (arrays[f"{index}.{column}"] for column in range(4))
         candidates.append(
-            Candidate(Generator(*generator), Solution(*solution), purification, count)
+            Candidate(
+                Generator(*generator),
+                Solution(*solution),
+                purification,
+                count,
+                Timing(),
+                is_reserve,
+                prefetches,
+            )
         )
     return candidates, rows
 

@@ -23,8 +23,8 @@ from qpunet.planner.interactions import extract_interactions
 from qpunet.planner.network import find_connected_qpus
 from qpunet.planner.planning_circuit import PlanningCircuit, build_planning_circuit
 from qpunet.planner.qubit_order import renumber_qubits, restore_routing
+from qpunet.planner.race import race_finalists
 from qpunet.planner.refinement.problem import Problem
-from qpunet.planner.sampling import find_best_sample, sample_errors
 from qpunet.planner.search import Search, search_candidates
 from qpunet.planner.search_results import Ranking, SearchResults, decode_ranking, encode_ranking
 from qpunet.spec.aliases import Document
@@ -32,11 +32,6 @@ from qpunet.spec.configuration import Configuration
 from qpunet.spec.search_keys import describe_plan_inputs, describe_search_inputs
 from qpunet.threads import ThreadPool
 
-_SEARCH_FIDELITIES = (0.97, 0.995, 0.9)
-"""Every `link.fidelity` chooses among the finalists of these. A sweep therefore searches once, and
-the objective cannot rise as its fidelity improves. See journal/planner-search.md."""
-_MIN_SAMPLED_ERRORS = 8
-_RACE_SIZE = 4
 _MIN_THREADED_OPERATION_COUNT = 20_000
 """In a smaller planning circuit, kernel calls are so short that threads mostly wait for the GIL."""
 
@@ -72,42 +67,6 @@ def update_section(configuration: Configuration, name: str, **values: object) ->
     """Return `configuration` with other `values` in its section `name`."""
     section = getattr(configuration, name).model_copy(update=values)
     return configuration.model_copy(update={name: section})
-
-
-def _sample_trials(
-    builder: CandidateBuilder, trials: list[Trial], effort: float, pool: ThreadPool
-) -> list[Trial]:
-    """Return the trial to select, and then the others by their sampled rates.
-
-    If the first has few errors, none can beat it.
-    """
-    decoder_name = "matching" if builder.problem.faults.has_graph else "bp-ensemble"
-
-    def sample_trial(trial: Trial) -> tuple[int, int]:
-        evaluation = builder.evaluate_candidate(trial.candidate, trial.options, in_input_order=True)
-        return sample_errors(evaluation.distributed.circuit, effort, decoder_name)
-
-    if not (competing_trials := [trial for trial in trials[1:] if not trial.violation]):
-        return trials
-    try:
-        if (first := sample_trial(trials[0]))[0] < _MIN_SAMPLED_ERRORS:
-            return trials
-        counts = [first, *pool.map_items(sample_trial, competing_trials)]
-    except RefusalError:
-        return trials  # No decoder takes the circuit, which can still be planned and sampled.
-    best = find_best_sample(counts)
-    order = sorted(range(len(counts)), key=lambda i: (i != best, counts[i][0] / counts[i][1]))
-    return [trials[index] for index in order] + trials[len(order) :]
-
-
-def _race_trials(builder: CandidateBuilder, trials: list[Trial], pool: ThreadPool) -> list[Trial]:
-    """Sample all `trials` if the objective is unreliable, and the best with any further effort."""
-    effort = builder.configuration.plan.effort
-    if builder.problem.needs_sampling:
-        trials = _sample_trials(builder, trials, min(effort, 1), pool)
-    if builder.problem.can_sample and effort > 1:
-        trials = _sample_trials(builder, trials[:_RACE_SIZE], effort, pool) + trials[_RACE_SIZE:]
-    return trials
 
 
 class Planner:
@@ -217,11 +176,9 @@ class Planner:
     def _search_finalists(self, builder: CandidateBuilder) -> Ranking:
         configuration = builder.configuration
         inputs = describe_search_inputs(configuration.model_dump())
-        variants = [configuration]
-        if inputs["link"]["fidelity"] is None:
-            count = None if configuration.plan.objective in ("accuracy", "measured") else 1
-            fidelities = _SEARCH_FIDELITIES[:count]
-            variants = [update_section(configuration, "link", fidelity=x) for x in fidelities]
+        count = None if configuration.plan.objective in ("accuracy", "measured") else 1
+        fidelities = inputs["link"]["fidelity"][:count]
+        variants = [update_section(configuration, "link", fidelity=x) for x in fidelities]
 
         def search_finalists() -> Ranking:
             builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in variants]
@@ -236,10 +193,7 @@ class Planner:
 
         def build_arrays() -> dict[str, Array]:
             search = Search(builder, self._select_pool(builder), builder.configuration.plan.effort)
-            search.run_trials(finalists, in_input_order=True)
-            if builder.configuration.link.purification_rounds == "auto":
-                search.run_trials(search.vary_purification(), in_input_order=True)
-            trials = _race_trials(builder, search.list_trials(), self._pool)
+            trials = race_finalists(search, finalists, self._pool)
             rows = [
                 _describe_outcome(x.candidate.generator, x.violation or "piloted", x)
                 for x in trials

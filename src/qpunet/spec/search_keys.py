@@ -10,6 +10,11 @@ import msgspec
 from qpunet.spec.aliases import Document
 
 _PLANNED_SECTIONS = ("network", "link", "qpu", "budget")
+NOISY_FIDELITY = 0.9
+"""Below this `link.fidelity`, the best cuts have other shapes, so they have their own search."""
+_SEARCH_FIDELITIES, _NOISY_SEARCH_FIDELITIES = (0.97, 0.995, 0.9), (0.84, 0.76, 0.89)
+"""A `link.fidelity` chooses among the finalists of these. A sweep therefore searches at most twice,
+and within a range the objective cannot rise with the fidelity. See journal/planner-search.md."""
 
 
 def describe_plan_inputs(configuration: Document) -> Document:
@@ -20,9 +25,9 @@ def describe_plan_inputs(configuration: Document) -> Document:
 
 
 def describe_search_inputs(configuration: Document) -> Document:
-    """Return `describe_plan_inputs`, with None for a `link.fidelity` that the search ignores.
+    """Return `describe_plan_inputs`, with the tuple of fidelities to search as `link.fidelity`.
 
-    It counts if purification, a budget or the fidelity of another link is weighed against it.
+    That is the real one if purification, a budget or another link's is weighed against it.
     """
     values, link = describe_plan_inputs(configuration), configuration["link"]
     uses_fidelity = (
@@ -30,7 +35,12 @@ def describe_search_inputs(configuration: Document) -> Document:
         or configuration["budget"]["min_pair_fidelity"]
         or any(entry["fidelity"] for entry in link["override"])
     )
-    return values if uses_fidelity else values | {"link": link | {"fidelity": None}}
+    fidelities = (
+        _NOISY_SEARCH_FIDELITIES if link["fidelity"] < NOISY_FIDELITY else _SEARCH_FIDELITIES
+    )
+    return values | {
+        "link": link | {"fidelity": (link["fidelity"],) if uses_fidelity else fidelities}
+    }
 
 
 def _hash_inputs(circuit: Document, inputs: Document) -> str:

@@ -12,7 +12,7 @@ import numpy as np
 
 from qpunet.arrays import Array, Row
 from qpunet.engine.streams import draw_bits
-from qpunet.estimation.prediction_walks import compute_weight
+from qpunet.estimation.prediction_walks import compute_linear_weight, compute_weight
 from qpunet.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.kernels.set_table import SetTable
 from qpunet.planner.refinement.nets import NetUsage, charge_net
@@ -20,7 +20,7 @@ from qpunet.planner.refinement.nets import NetUsage, charge_net
 THRESHOLD_COUNT = 256
 
 # Values of `RESOURCE.curve`: the function of `offset + scale * amount` that `price` multiplies.
-LINEAR, EDGE_WEIGHT, EIGHTH_POWER = range(3)
+LINEAR, EDGE_WEIGHT, LINEAR_EDGE_WEIGHT, EIGHTH_POWER = range(4)
 
 PROPOSAL = np.dtype(
     [(name, "i4") for name in ("qubit", "size", "entry", "net", "bin", "first_bin", "last_bin")]
@@ -182,6 +182,8 @@ def _compute_cost(row: Row) -> float:
     value: float = row.offset + row.scale * (row.amount + row.change)
     if row.curve == EDGE_WEIGHT:
         value = compute_weight(value)
+    elif row.curve == LINEAR_EDGE_WEIGHT:
+        value = compute_linear_weight(value)
     elif row.curve == EIGHTH_POWER:
         for _ in range(3):
             value *= value

@@ -11,10 +11,15 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.compiler.hardware import Hardware
-from qpunet.estimation.prediction_walks import compute_weight
+from qpunet.estimation.prediction import NOISY_WALKS
 from qpunet.planner.faults import COMPOUND_FAULT, FIRST_EDGE, OTHER_FAULT, PairFaultModel
 from qpunet.planner.network import PAIR_COST, UNREACHABLE_COST, PlanningNetwork
-from qpunet.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER, LINEAR
+from qpunet.planner.refinement.annealing import (
+    EDGE_WEIGHT,
+    EIGHTH_POWER,
+    LINEAR,
+    LINEAR_EDGE_WEIGHT,
+)
 from qpunet.planner.refinement.nets import QPU, RESOURCE, ROUTE, NetUsage, charge_nets
 
 _PROBABILITY_STEP = 1e-6
@@ -90,13 +95,14 @@ class CostModel:
         qpus["hold_phase"] = hold_rates * timing.duration_s
         qpus["x_excess"], qpus["z_excess"] = (rates.T - self._waiting_rates).T * timing.duration_s
 
-        edges = faults.edges
+        edges, self._walks = faults.edges, faults.select_walks(hardware)
         self.walk_work = edges.predictor.work if edges else 0
         self._edges = slice(FIRST_EDGE, FIRST_EDGE + (len(edges.shares) if edges else 0))
         self._loads = slice(self._edges.stop, -1)
         self._resources = np.zeros(self._edges.stop + len(slots) + 1, RESOURCE)
         scales, curves = self._resources["scale"], self._resources["curve"]
-        scales[:], curves[self._edges], curves[self._loads] = 1, EDGE_WEIGHT, EIGHTH_POWER
+        scales[:], curves[self._loads] = 1, EIGHTH_POWER
+        curves[self._edges] = LINEAR_EDGE_WEIGHT if self._walks is NOISY_WALKS else EDGE_WEIGHT
         scales[self._edges] = edges.shares if edges else 0
         scales[self._loads] = 1 / qpus["stall_count"]
 
@@ -159,9 +165,10 @@ class CostModel:
         resources["offset"][self._edges] = offsets = edges.probabilities + rates * duration_s
         probabilities = offsets + amounts[self._edges] * edges.shares
         errors, _, classes, scales, _ = edges.predictor
+        compute_weight = self._walks.compute_weight
         weights = compute_weight(probabilities)
         gradient: Array = np.zeros(len(classes))
-        value = errors.count_errors(weights[classes] * scales, gradient)
+        value = errors.count_errors(weights[classes] * scales, gradient, self._walks)
         gradient = np.bincount(classes, gradient * scales)
         slopes = (compute_weight(probabilities + _PROBABILITY_STEP) - weights) / _PROBABILITY_STEP
         increases = weights - compute_weight(offsets)

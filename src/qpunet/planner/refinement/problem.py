@@ -22,12 +22,13 @@ from qpunet.planner.layers import (
 from qpunet.planner.placement.phases import Phases
 from qpunet.planner.planning_circuit import PlanningCircuit
 from qpunet.planner.refinement.levels import Level, Nets, Solution, list_nets
-from qpunet.planner.sampling import MAX_OPERATION_COUNT
 
 _MAX_TABLE_SIZE = 4_000_000
 """The most bins times qubits of a level."""
 _WINDOW_GATES_PER_QUBIT = (16, 4, 1)
 _MAX_CACHED_OPERATION_COUNT = 2_000_000
+_MAX_SAMPLED_OPERATION_COUNT, _MAX_MATCHED_OPERATION_COUNT = 20_000, 60_000
+"""In a larger planning circuit, building the decoders would take longer than sampling may."""
 
 
 class Problem:
@@ -60,11 +61,13 @@ class Problem:
         """Whether the circuit has logical errors, and is small enough to sample finalists."""
         circuit = self.planning.circuit
         is_decodable = min(len(circuit.detectors), len(circuit.observables)) > 0
-        return is_decodable and len(circuit.operations) <= MAX_OPERATION_COUNT
+        return is_decodable and len(circuit.operations) <= (
+            _MAX_MATCHED_OPERATION_COUNT if self.faults.has_graph else _MAX_SAMPLED_OPERATION_COUNT
+        )
 
     @property
     def needs_sampling(self) -> bool:
-        """Whether the finalists are sampled at any effort, because the errors are no graph."""
+        """Whether the finalists are sampled at any rate, because the errors are no graph."""
         return self.can_sample and not self.faults.has_graph
 
     @cached_property
