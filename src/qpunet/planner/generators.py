@@ -97,13 +97,8 @@ def list_generators(configuration: Configuration) -> list[Generator]:
         PURIFICATION_ROUNDS[1:] if is_auto else [None], names, list_modes(options)
     )
     generators = [Generator(*row) for row in rows]
-    prefixes = [_EVEN_PREFIX]
-    if name != "auto" and options.remote_gate == "state":
-        # Only a pilot run shows how long a cut's moves wait, and refinement cannot change the cut.
-        prefixes += [_BALANCED_PREFIX, _EVEN_PREFIX + _BALANCED_PREFIX]
     return generators + [
-        item._replace(partition=prefix + item.partition)
-        for prefix in prefixes
+        item._replace(partition=_EVEN_PREFIX + item.partition)
         for item in generators
         if item.partition in _MULTILEVEL_PARTITIONS and _needs_free_slots(options, item.mode)
     ]
@@ -174,6 +169,24 @@ class Placer:
         blocks = self._get_blocks(partition, slot_qpus)
         network = self._network.pair_costs, self._load_limits
         return self._cache.get_arrays(("placement", blocks, *network), map_blocks)["placement"]
+
+    def list_balanced_generators(self, generators: list[Generator]) -> list[Generator]:
+        """Return further starts if a named cut fills a QPU beyond its share, and moves are forced.
+
+        Only a pilot run shows how long a cut's moves wait, and refinement cannot change the cut.
+        """
+        options, data_slots = self._configuration.plan, self._network.data_slots
+        name, is_forced = self.first_partition, options.remote_gate == "state"
+        is_named_cut = options.partition in _MULTILEVEL_PARTITIONS
+        if not (is_named_cut and is_forced and _needs_free_slots(options, TELEPORTED)):
+            return []
+        loads = np.bincount(self.get_placement(name), minlength=len(data_slots))
+        shares = compute_load_limits(data_slots, int(loads.sum()), 0)
+        return [
+            item._replace(partition=item.partition.replace(name, _BALANCED_PREFIX + name))
+            for item in generators
+            if name in item.partition and ((loads == data_slots) & (loads > shares)).any()
+        ]
 
     def get_phases(self, partition: str) -> Phases:
         """Return the phases of a generator's partition. A static one has a single phase."""

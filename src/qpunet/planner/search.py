@@ -372,6 +372,7 @@ def search_candidates(
         split_effort(builder.configuration.plan.effort),
     )
     builder.prepare_generators(generators, pool)
+    generators += builder.placer.list_balanced_generators(generators)
     starts = {item.purification_rounds: Search(builder, pool) for item in generators}
 
     def start_candidates(rounds: int | None) -> list[Candidate]:
