@@ -12,7 +12,7 @@ from qpunet.errors import RefusalError
 from qpunet.planner.candidates import Candidate, CandidateBuilder, Trial
 from qpunet.planner.sampling import ErrorSampler
 from qpunet.planner.search import Search
-from qpunet.planner.threads import ThreadPool
+from qpunet.threads import ThreadPool
 
 _ROUND_SECONDS = (0.02, 0.04, 0.08, 0.16)
 """For each finalist that is still in the race, at `plan.effort = 1`."""
