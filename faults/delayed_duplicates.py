@@ -8,6 +8,7 @@ from dataclasses import replace
 import httpx
 
 from faults.deployment import Host
+from faults.history import Call
 from faults.scenario_steps import Run, create_fault
 from faults.session import open_http_client
 from faults.workload import wait_until
@@ -53,12 +54,21 @@ def _delay_changes(run: Run, paused_host: Host) -> None:
             changes = [("POST", f"/v1/sweeps/{sweep_id}/cancel"), ("DELETE", f"/v1/users/{name}")]
             return all(_send_change(run, hosts, *change) for change in changes)
 
+        def request_estimate() -> None:
+            """Only a request in the history lets the cancelled sweep run again."""
+            start_s = run.history.get_time()
+            client.estimate(sweep_id, precision=1.01)
+            times_s = start_s, run.history.get_time()
+            run.history.add_event(
+                Call(name, others[0].endpoint, "estimate", name, None, *times_s, 200, None)
+            )
+
         add_user()
         sweep_id = client.submit(Sweep(_ENDLESS_SWEEP | {"name": name}))
         wait_until(lambda: client.get_progress(sweep_id)["state"] == "running", "no plan commits")
         with create_fault(run, "pause", "agent", [paused_host]):
             wait_until(lambda: send_changes([paused_host, *others]), "no host takes a change")
-            client.estimate(sweep_id, precision=1.01)
+            request_estimate()
             add_user()
         # The copies in the host's sockets may be dropped, so it gets further ones.
         wait_until(lambda: send_changes([paused_host]), f"{paused_host.name} does not resume")

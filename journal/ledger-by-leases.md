@@ -86,6 +86,9 @@ The size of plans does not explain why release 0.4 committed only 12 a second. A
 
 A reply with a row for each configuration still takes time in proportion to them: 1.5 ms for the progress of 300.
 
+With 12,000 configurations queued, a process with the ledger and the views, but no scheduler or workers, grew from 123 MiB to 255 MiB while its caches filled. It then took
+279 MiB after 42,000 completed configurations, all of which were read. Row checksums, at 16 bytes a row, are never released, so it is not quite flat.
+
 ## A long history
 
 A start verifies every row before the host votes. With 100,000 configurations (940,000 rows, 1.07 GB, in the page cache) that took 10.5 s. Building the table of checksums with
