@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from qpunet.scheduler.machines import ActiveLease, MachineTable
 from qpunet.scheduler.protocol import PLAN_INDEX, Capability, Fingerprint, HoldId, ResultsHeld
+from qpunet.scheduler.sweep_audits import SweepAudits
 from qpunet.scheduler.user_queue import SweepQueue
 from qpunet.scheduler.work import Work, add_count
 from qpunet.scheduler.work_queue import WorkQueue
@@ -23,6 +24,9 @@ _PROGRESS_INTERVAL_S, _MIN_PROGRESS_SIZE = 2.0, 8
 
 Before its first result, any size will do.
 """
+
+_MAX_PROGRESS_CORES = 0.2
+"""The interval grows so that the audits of such windows take at most this for each sweep."""
 
 _SCAN_INTERVAL_S, _SCAN_SIZE = 0.25, 512
 
@@ -94,6 +98,14 @@ class Window:
     def get_claim(self) -> tuple[Fingerprint, ...]:
         """Return the worker's own results for the first of `rounds`."""
         return tuple(self.fingerprints[index] for index in self.rounds[0])
+
+
+def _find_progress_window(audits: SweepAudits, now: float) -> Window | None:
+    min_size, elapsed_s = _MIN_PROGRESS_SIZE if audits.has_result else 1, now - audits.closed_at
+    for window in audits.open_windows if elapsed_s >= _PROGRESS_INTERVAL_S else ():
+        if len(window.fingerprints) >= min_size:
+            return window if window.work.batch_seconds <= _MAX_PROGRESS_CORES * elapsed_s else None
+    return None
 
 
 class _Hold(NamedTuple):
@@ -195,13 +207,9 @@ class WindowTable:
         for window in windows:
             if window not in self.closed and self._is_due(window, now):
                 self._close_window(window, now)
-        for audits in (sweep.audits for sweep in sweeps):
-            if now >= audits.closed_at + _PROGRESS_INTERVAL_S:
-                min_size = _MIN_PROGRESS_SIZE if audits.has_result else 1
-                for window in audits.open_windows:
-                    if len(window.fingerprints) >= min_size:
-                        self._close_window(window, now)
-                        break
+        for sweep in sweeps:
+            if window := _find_progress_window(sweep.audits, now):
+                self._close_window(window, now)
 
     def audit_all_results(self, worker_id: str, decoder: str | None) -> None:
         """Stop sampling the worker's results: those with the optional `decoder`, or all of them."""
