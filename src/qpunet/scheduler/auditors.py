@@ -18,7 +18,7 @@ _MAX_SIZE_RATIO = 4
 """A worker prefers auditors with at least its own cores divided by this."""
 
 _PREFERENCE_TIMEOUT_S = 15.0
-"""How long a window waits for its preferred worker. Any other would have to compile."""
+"""How long a window waits for its preferred worker. Others may have to compile."""
 
 _SLOTS_PER_AUDIT = 4
 """A full host still takes one audit for this many compile slots, since results wait for it."""
@@ -131,8 +131,7 @@ class Auditors:
     ) -> Executor | None:
         """Return the first of `candidates` that has room for the audit now."""
         work = window.work
-        needs_host = bool(window.votes) or _is_first_sample(window)
-        needs_host = needs_host or not any(x.machine.is_worker for x in candidates)
+        needs_host = bool(window.votes) or not any(x.machine.is_worker for x in candidates)
         for executor in candidates:
             machine = executor.machine
             allows_extra = machine.is_worker or needs_host
@@ -177,7 +176,7 @@ class Auditors:
         if window.is_urgent:
             workers = trusted + workers
         elif now < window.started_at + _PREFERENCE_TIMEOUT_S:
-            del workers[1:]
+            workers[1:] = [x for x in workers[1:] if window.work in x.prepared]
         return first_hosts + workers + computing_hosts or self._list_last_candidates(window, now)
 
     def _list_last_candidates(self, window: Window, now: float) -> list[Executor] | None:

@@ -208,8 +208,8 @@ class WindowTable:
             if window not in self.closed and self._is_due(window, now):
                 self._close_window(window, now)
         for sweep in sweeps:
-            if window := _find_progress_window(sweep.audits, now):
-                self._close_window(window, now)
+            if progress_window := _find_progress_window(sweep.audits, now):
+                self._close_window(progress_window, now)
 
     def audit_all_results(self, worker_id: str, decoder: str | None) -> None:
         """Stop sampling the worker's results: those with the optional `decoder`, or all of them."""
