@@ -46,8 +46,8 @@ _HOST_FAULTS = [f"{x}-{role}" for x in ("kill", "pause") for role in ("leader", 
 def start_hosts(directory: Path) -> Iterator[Client]:
     """Yield the administrator's client of three hosts that only audit, with simulated executors."""
     address = f"127.78.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"
-    paths = Path(__file__).with_name("preload"), Path(__file__).parents[2]
-    os.environ["PYTHONPATH"] = os.pathsep.join(map(str, paths))
+    paths = Path(__file__).with_name("preload"), Path(__file__).parents[2], os.getenv("PYTHONPATH")
+    os.environ["PYTHONPATH"] = os.pathsep.join(map(str, filter(None, paths)))
     os.environ["SIMULATION_DIRECTORY"] = str(directory)
     with contextlib.ExitStack() as cleanup:
         peers = [f"--peer=h{index}={address}:{22420 + 10 * index}" for index in (1, 2)]

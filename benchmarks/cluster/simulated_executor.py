@@ -262,7 +262,10 @@ class SimulatedExecutor:
         if key not in self._prepared and self._cache_times.pop(key, None) is None:
             await self._channel.fetch_file(programs.serialized_plan_digest)
             await self._cores.compute(account, self._simulation.costs.rebuild)
-        self._prepared[key] = reports.Prepared(key, "sample", _TARGET_BATCH_COUNT)
+        is_for_audit = account.kind == "audit" and (
+            key not in self._prepared or self._prepared[key].is_for_audit
+        )
+        self._prepared[key] = reports.Prepared(key, "sample", _TARGET_BATCH_COUNT, 0, is_for_audit)
         self._queue_report(self._prepared[key])
 
     async def _run_batches(self, order: orders.RunLease, lease: _Lease) -> None:

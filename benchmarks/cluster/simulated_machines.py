@@ -90,4 +90,5 @@ async def run_workers(directory: Path, count: int) -> None:
 
 if __name__ == "__main__":
     logging.getLogger("qpunet").setLevel(logging.ERROR)
+    logging.getLogger("asyncio").addFilter(lambda record: "SSL protocol" not in record.getMessage())
     uvloop.run(run_workers(Path(sys.argv[1]), int(sys.argv[2])))

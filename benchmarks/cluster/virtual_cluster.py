@@ -1,7 +1,8 @@
 """Runs the policy of `many_workers` in one process on a virtual clock, without replication.
 
 The real dispatcher, gateway and ledger take no time here, so the figures show what placement and
-audits allow, on a busy machine too. The users keep 12 configurations queued for each worker.
+audits allow, on a busy machine too. The users keep 12 configurations queued for each worker, and
+leases are as long as with 1,000 workers.
 
     python -m benchmarks.cluster.virtual_cluster --workers 100
     python -m benchmarks.cluster.virtual_cluster --workers 100 --lose-workers-at 200
@@ -31,6 +32,7 @@ from qpunet.ledger.database import Database
 from qpunet.ledger.entries import SubmitSweep
 from qpunet.ledger.model import ConfigurationSpec
 from qpunet.network.compression import compress_blob
+from qpunet.scheduler import batch_policy
 from qpunet.scheduler.dispatcher import Dispatcher
 from qpunet.scheduler.gateway import Gateway
 from qpunet.scheduler.protocol import Assignment
@@ -193,6 +195,8 @@ def main():
         database = cleanup.enter_context(contextlib.closing(Database(directory / "ledger")))
         cleanup.enter_context(patch("time.monotonic", lambda: selector.now))
         cleanup.enter_context(patch("time.thread_time", lambda: 0.0))
+        rate = batch_policy._MEMBERS_PER_SECOND * options.workers / 1000
+        cleanup.enter_context(patch.object(batch_policy, "_MEMBERS_PER_SECOND", rate))
         cleanup.enter_context(patch("asyncio.to_thread", run_inline))
         cleanup.enter_context(contextlib.suppress(asyncio.CancelledError))
         loop = asyncio.SelectorEventLoop(selector)

@@ -76,7 +76,7 @@ async def test_a_host_without_a_session_may_still_bring_a_machine(
         await host.call_leader(UPDATE, HostUpdate(host.name, 1, 0, events))
         term = dispatcher._get_term()
         term.reviewed_at = float("-inf")
-        dispatcher._review_term(term)
+        dispatcher._review_term(term, time.monotonic())
     finally:
         await host.stop()
     review_restrictions.assert_called_with(expected, -1)
@@ -104,7 +104,9 @@ async def test_a_host_that_answers_no_heartbeat_loses_its_leases_sooner(tmp_path
         host.list_silent_hosts = lambda: ["other"] * is_silent
         term = dispatcher._get_term()
         term.streams["other"].updated_at = time.monotonic() - 1.6
-        dispatcher._review_term(term)
+        dispatcher._review_term(term, time.monotonic() - 1)  # The leader itself has paused.
+        assert "other" in term.streams
+        dispatcher._review_term(term, time.monotonic())
         assert ("other" in term.streams) != is_silent
 
 
@@ -120,7 +122,7 @@ def list_verdicts_after_failure(dispatcher, key, host_name, decoder=None):
     failure = MemberFailed(lease.lease_id, key, "unsupported", "cause", 0 if decoder else 1 << 31)
     scheduler.handle_event(host_name, 0, failure, 0)
     scheduler.queue.works[key].restriction.decoder = decoder
-    dispatcher._review_term(term)
+    dispatcher._review_term(term, time.monotonic())
     return [verdict.state for verdict in scheduler.verdicts.values()]
 
 

@@ -266,7 +266,22 @@ def test_a_smaller_sweep_finishes_between_larger_older_and_newer_ones():
     sweeps = [simulation.submit("ada", 1, count, 1, 1) for count in [10**5, 100, *[10**5] * 20]]
     simulation.run(70)
     assert_each_batch_ran_once(sweeps[1])
-    assert min(len(sweeps[index][0].committed) for index in (0, -1)) > 100
+    assert len(sweeps[0][0].committed) > 300
+    assert sweeps[-1][0].committed
+
+
+@pytest.mark.parametrize("machine_count", [1, 4])
+def test_sweeps_of_about_equal_size_finish_in_the_order_of_their_submission(machine_count):
+    simulation = Simulation(machine_count)
+    jobs = [
+        job
+        for seconds in (1.0, 0.9, 1.1, 0.8, 0.7)
+        for job in simulation.submit("ada", 1, 400 * machine_count, seconds, 1)
+    ]
+    simulation.run_until_idle(timeout=300)
+    times = [job.finished_at for job in jobs]
+    assert times == sorted(times)
+    assert times[0] < 0.3 * times[-1]
 
 
 def test_equal_sweeps_finish_one_after_another():
@@ -395,3 +410,26 @@ def test_a_started_sweep_says_that_it_waits_for_its_users_other_sweeps():
         key for key, job in simulation.jobs.items() if len(job.committed) == batch_counts[key]
     }
     assert waiting and {key.sweep_id for key in waiting} == status.waiting_sweep_ids
+
+
+def test_programs_that_only_audits_have_opened_get_no_batches():
+    scheduler, key = Scheduler(), ConfigurationKey("ada", 0)
+    add_planned_work(scheduler, key, 20)
+    exchange_events(scheduler, *list_opening_events("owner"), Prepared(key, "sample", 16), host="a")
+    opened = Prepared(key, "sample", 4, is_for_audit=True)
+    assert not exchange_events(scheduler, *list_opening_events("auditor"), opened, host="b")
+
+
+def test_idle_machines_share_a_few_scans_of_the_queue():
+    def count_calls(user_count):
+        simulation = Simulation(200, hosts_per_machine=1)
+        for index in range(user_count):
+            simulation.submit(f"user-{index}", 1, 1, batch_seconds=1, compile_seconds=1000)
+        simulation.run(1)
+        with cProfile.Profile() as profile:
+            for name in simulation.machines:
+                simulation.scheduler.handle_event(f"{name}-0", 0, Availability(True, True), 1)
+            simulation.run(0.1)
+        return sum(entry.callcount for entry in profile.getstats())
+
+    assert count_calls(40) - count_calls(1) < 40 * 200 * 10

@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 
+from qpunet.leases.reports import Availability
 from qpunet.scheduler.work import WorkTraits
 from tests.support.scheduling import Job, Simulation, create_reference_jobs
 
@@ -127,3 +128,24 @@ def test_small_machines_do_not_trade_whole_families_to_even_out_small_lags():
     simulation.run(400)
     assert simulation.compile_counts.total() < 2 * 10 * 20  # Two families of ten on each machine.
     assert max(simulation.cpu_seconds.values()) < 1.4 * min(simulation.cpu_seconds.values())
+
+
+def test_a_machine_leaves_further_families_to_later_machines_while_it_searches():
+    simulation = Simulation(machine_count=2, hosts_per_machine=1)
+    simulation.submit_jobs(create_reference_jobs("ada", family_count=8))
+    simulation.run(1)
+    assert simulation.search_count == 2
+
+
+def test_leases_of_a_large_cluster_have_a_range_of_batches():
+    simulation = Simulation(machine_count=1, hosts_per_machine=1)
+    for _ in range(8):
+        drained = simulation.add_machine(1000)
+        simulation.scheduler.handle_event(drained.info.name, 0, Availability(False, False), 0)
+    jobs = simulation.submit_jobs(create_family([60] * 5, batch_core_count=4))
+    [executor], leases = simulation.machines["0"], set()
+    while simulation.scheduler.queue.works and simulation.now < 200:
+        simulation.run(0.1)
+        leases.update(x.assignment for x in executor.leases.values() if x.assignment.indices)
+    assert all(job.committed == Counter(range(60)) for job in jobs)
+    assert len(leases) < 20

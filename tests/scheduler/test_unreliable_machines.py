@@ -184,6 +184,17 @@ def test_lost_batches_run_first(job_count):
     assert lost_batches and all(job.committed[index] for job, index in lost_batches)
 
 
+def test_a_full_machine_starts_lost_batches_beside_its_long_leases():
+    simulation, workers = create_cluster(0, 2)
+    jobs = simulation.submit("ada", 2, 10**4, batch_seconds=15, compile_seconds=0.5)
+    simulation.run(18)
+    lost = {(x.assignment.keys, x.assignment.indices) for x in workers[1].leases.values()}
+    simulation.disconnect(workers[1])
+    simulation.run(4)
+    assert all(job.has_plan for job in jobs)
+    assert lost & {(x.assignment.keys, x.assignment.indices) for x in workers[0].leases.values()}
+
+
 def test_a_configuration_waits_for_a_worker_with_its_decoder():
     simulation, _ = create_cluster(0, 2)
     [job] = simulation.submit("ada", 1, 4, 0.5, 0.5, traits=WorkTraits(decoder="tesseract"))
@@ -382,3 +393,16 @@ def test_a_configuration_that_only_a_drained_host_may_run_has_a_reason():
     simulation.run(10)
     [reason] = get_wait_reasons(simulation)
     assert "it needs 200 B; a drained or starting host" in reason
+
+
+def test_running_work_has_a_reason_while_every_machine_is_drained():
+    simulation = Simulation(0)
+    host = simulation.add_machine(2)
+    simulation.submit("ada", 1, 100, 1, 0.1)
+    simulation.run(3)
+    [key] = simulation.jobs
+    for accepts_leases, expected in ((False, "drained"), (True, None)):
+        event = Availability(accepts_leases, accepts_leases)
+        simulation.scheduler.handle_event(host.info.name, 0, event, simulation.now)
+        reason = simulation.scheduler.get_status(simulation.now).get_wait_reason(key, False)
+        assert reason is expected or expected in reason

@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 from http import HTTPStatus
 from typing import NoReturn
 
@@ -37,7 +38,7 @@ _HANDSHAKE_TIMEOUT_S = 20.0
 _MAX_UNREADY_S = 5.0
 """A host without a leader for this long sends its workers to the others. Elections end sooner."""
 
-_MESSAGES_PER_ITERATION = 16
+_FILE_REQUESTS_PER_ITERATION = 16
 """More would delay the heartbeats between hosts, each of which takes several iterations."""
 
 _MAX_NAME_LENGTH = 128
@@ -96,7 +97,7 @@ class WorkerEndpoint:
         """By session secret."""
         self._streams: set[MessageStream] = set()
         self._tasks = TaskSet()
-        self._limiter = IterationLimiter(_MESSAGES_PER_ITERATION)
+        self._limiter = IterationLimiter(_FILE_REQUESTS_PER_ITERATION)
 
     def list_workers(self) -> list[WorkerStatus]:
         """Return the workers that are connected to this host."""
@@ -282,9 +283,8 @@ class WorkerEndpoint:
     async def _forward_reports(self, worker: _Worker) -> NoReturn:
         while True:
             reports = await worker.messages.receive(_REPORTS)
-            await self._limiter.wait_for_turn()
             self._require_credential(worker.credential.token_hash)
-            worker.session.send_reports(reports)
+            await self._gateway.slices.run(partial(worker.session.send_reports, reports))
 
     async def _forward_orders(self, worker: _Worker) -> NoReturn:
         while True:

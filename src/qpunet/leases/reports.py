@@ -58,12 +58,14 @@ class Prepared(_Report, frozen=True):
     Attributes:
         target_count: how many of their batches or runs in flight fill this executor.
         memory_bytes: what one of those holds.
+        is_for_audit: only audits have used them, so other machines have their remaining work.
     """
 
     key: ConfigurationKey
     phase: Phase
     target_count: _PositiveCount
     memory_bytes: _Count = 0
+    is_for_audit: bool = False
 
 
 class Released(_Report, frozen=True):

@@ -8,13 +8,18 @@ from qpunet.scheduler.machines import Machine, Task
 from qpunet.scheduler.work import Work
 from qpunet.spec.plans import ConfigurationKey
 
-_MIN_LEASE_SECONDS, _MAX_LEASE_SECONDS = 1.0, 4.0
-"""The CPU time to which a lease of short batches is filled, in a small and in a large cluster."""
+_MIN_LEASE_SECONDS = 1.0
+"""The CPU time to which a lease of short batches is filled in a small cluster."""
 
-_LEASES_PER_SECOND = 400
-"""Leases grow so that the whole cluster needs about this many."""
+_MEMBERS_PER_SECOND = 400
+"""Leases grow with the cluster, so that about this many members end in a second."""
 
-_MAX_LEASE_BATCH_COUNT = 64
+_MAX_LEASE_WALL_SECONDS = 15.0
+"""A longer lease would keep its batches from idle machines, and its cores from other users."""
+
+_MAX_LEASE_BATCH_COUNT, _MIN_MEMBER_BATCH_COUNT = 64, 16
+"""Members divide the former, but each may have the latter. An audit's window has at most 64."""
+
 _MAX_LEASE_RESULT_BYTES = 1 << 20
 _MAX_MEMBER_COUNT = 16
 _MAX_SKIPPED_BATCH_COUNT = 128
@@ -65,23 +70,28 @@ def _choose_batch(members: dict[Work, int]) -> tuple[int, list[Work]]:
 
 
 def _choose_batch_count(machine: Machine, works: list[Work], core_count: int) -> int:
-    """A lease's batches run in sequence, so leases shrink until each core can have several.
+    """A lease's batches run in sequence, so it leaves enough for the leases that run beside it.
 
-    A worker's lease grows with the cores that it uses, so that it outlasts a round trip.
+    A worker's lease grows with the cores that it uses, so that it outlasts a round trip. Members
+    that run before the rest of their family take one batch, since their timeline runs again. So
+    does a machine's first lease, for an early commit.
     """
+    family = works[0].family
+    if not machine.has_run or any(x.works[0].family is family for x in machine.compilations):
+        return 1
     seconds = sum(work.batch_seconds if work.is_measured else math.inf for work in works)
+    lease_core_count = machine.core_count * min(len(works) * machine.get_batch_load(works[0]), 1)
+    min_seconds = _MIN_LEASE_SECONDS * (max(2 * lease_core_count, 1) if machine.is_worker else 1)
     lease_seconds = min(
-        max(core_count / _LEASES_PER_SECOND, _MIN_LEASE_SECONDS), _MAX_LEASE_SECONDS
-    )
-    lease_seconds *= (
-        max(2 * machine.core_count * machine.get_batch_load(works[0]), 1)
-        if machine.is_worker
-        else 1
+        max(len(works) * core_count / _MEMBERS_PER_SECOND, min_seconds),
+        _MAX_LEASE_WALL_SECONDS * max(lease_core_count, 1),
     )
     by_duration = int(lease_seconds / max(seconds, 1e-6))
-    by_remainder = works[0].count_pending_batches() // (4 * works[0].family.core_count)
+    concurrency = family.core_count / lease_core_count
+    by_remainder = int(works[0].count_pending_batches() / (2 * concurrency - 1))
     by_size = _MAX_LEASE_RESULT_BYTES // max(sum(work.result_bytes for work in works), 1)
-    return max(1, min(by_duration, by_remainder, by_size, _MAX_LEASE_BATCH_COUNT // len(works)))
+    by_count = max(_MAX_LEASE_BATCH_COUNT // len(works), _MIN_MEMBER_BATCH_COUNT)
+    return max(1, min(by_duration, by_remainder, by_size, by_count))
 
 
 def build_batch_task(

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections import defaultdict, deque
+from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
@@ -29,8 +29,8 @@ from qpunet.spec.plans import ConfigurationKey
 _logger = logging.getLogger(__name__)
 
 _RETRY_DELAY_S = 0.1
-_CONCURRENT_PLAN_COUNT = 16
-"""Of each kind: urgent or not, and with a decoder model or without. It bounds those in memory."""
+_CONCURRENT_PLAN_COUNT, _CONCURRENT_MODEL_COUNT = 128, 16
+"""Of ordinary plans, and as many of urgent ones: without a decoder model, and with one."""
 
 _SHARED_BYTES_PER_S, _SHARED_BURST_S = 128 << 10, 60.0
 """A batch that is stored for reuse shares no sums, and faster commits would soon evict it."""
@@ -105,9 +105,11 @@ class Committer:
         self._tasks = TaskSet()
         self._entry_count = 0
         self._shared_until = 0.0
-        self._plan_limits = defaultdict[tuple[bool, bool], asyncio.Semaphore](
-            lambda: asyncio.Semaphore(_CONCURRENT_PLAN_COUNT)
-        )
+        self._plan_limits = {
+            (is_urgent, has_model): asyncio.Semaphore(count)
+            for is_urgent in (False, True)
+            for has_model, count in enumerate((_CONCURRENT_PLAN_COUNT, _CONCURRENT_MODEL_COUNT))
+        }
 
     def add_result(self, entry: ResultEntry, handle_commit: _HandleCommit) -> None:
         """Queue a confirmed result. `handle_commit` later gets its key and any rejection."""

@@ -16,6 +16,7 @@ from qpunet.network.concurrency import TaskSet
 from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.estimate_publisher import EstimatePublisher
 from qpunet.scheduler.failures import Verdict
+from qpunet.scheduler.grant_credit import GrantCredit
 from qpunet.scheduler.ledger_feed import LedgerFeed
 from qpunet.scheduler.protocol import (
     HOST_TIMEOUT_S,
@@ -30,6 +31,7 @@ from qpunet.scheduler.protocol import (
 from qpunet.scheduler.repetitions import Repetitions
 from qpunet.scheduler.scheduler import Scheduler
 from qpunet.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
+from qpunet.scheduler.time_slices import SLICE_S
 from qpunet.spec.plans import ConfigurationKey, Phase
 
 _logger = logging.getLogger(__name__)
@@ -50,15 +52,13 @@ _SILENT_HOST_TIMEOUT_S = 1.5
 _MAX_STREAM_COUNT = 1 << 32
 """Of one process. Its stream IDs count up from a random number."""
 
-_TIME_SLICE_S = 0.005
-"""After this long, background work lets the event loop serve heartbeats and requests."""
-
 
 @dataclass
 class _Stream:
     stream_id: int
     updated_at: float
     next_number: int = 0
+    is_applying: bool = False
 
 
 @dataclass
@@ -82,6 +82,7 @@ class Dispatcher:
         self._term: _Term | None = None
         self._changed = asyncio.Event()
         self._tasks = TaskSet()
+        self._credit = GrantCredit()
         host.register(UPDATE, self._handle_update)
         host.register(GET_SCHEDULER_STATUS, self._get_status)
         host.subscribe(self._handle_ledger_change)
@@ -92,6 +93,7 @@ class Dispatcher:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._publisher.serve())
                 while True:
+                    waited_at = time.monotonic()
                     has_work = self._term and self._term.scheduler.queue.users
                     with contextlib.suppress(TimeoutError):
                         async with asyncio.timeout(_TICK_S if has_work else _IDLE_TICK_S):
@@ -100,14 +102,14 @@ class Dispatcher:
                     self._load_slice()
                     started_at = time.thread_time()
                     if self._term:
-                        self._advance_term(self._term)
+                        self._advance_term(self._term, waited_at)
                     await asyncio.sleep((time.thread_time() - started_at) / _OFFER_DUTY_CYCLE)
         finally:
             await self._tasks.cancel()
 
     def _load_slice(self) -> None:
         """Load deferred configurations for one time slice."""
-        deadline = time.monotonic() + _TIME_SLICE_S
+        deadline = time.monotonic() + SLICE_S
         try:
             while self._term and self._term.feed.update_next():
                 if time.monotonic() > deadline:
@@ -116,20 +118,21 @@ class Dispatcher:
         except UnavailableError:  # The replica is damaged. The next update starts a new queue.
             self._term = None
 
-    def _advance_term(self, term: _Term) -> None:
+    def _advance_term(self, term: _Term, waited_at: float) -> None:
         try:
-            self._review_term(term)
+            self._review_term(term, waited_at)
             self._grant_leases(term)
         except Exception:  # The state may be inconsistent, and the next update builds it again.
             _logger.exception("the scheduler has failed")
             self._term = None
 
-    def _review_term(self, term: _Term) -> None:
+    def _review_term(self, term: _Term, waited_at: float) -> None:
+        """Only silence before `waited_at` counts, so the leader's own pause expires no host."""
         now, state = time.monotonic(), self._host.state
         silent_names = self._host.list_silent_hosts()
         for name, stream in list(term.streams.items()):
             timeout_s = _SILENT_HOST_TIMEOUT_S if name in silent_names else HOST_TIMEOUT_S
-            if now > stream.updated_at + timeout_s:
+            if waited_at > stream.updated_at + timeout_s and not stream.is_applying:
                 del term.streams[name]
                 term.scheduler.remove_host(name)
         if now < term.reviewed_at + _REVIEW_INTERVAL_S:
@@ -152,12 +155,15 @@ class Dispatcher:
     def _grant_leases(self, term: _Term, caller: str | None = None) -> None:
         """Decide, and wake the hosts with a grant. `caller` gets its own in a reply."""
         scheduler, now = term.scheduler, time.monotonic()
-        if now > term.started_at + _ADOPTION_TIMEOUT_S or not (
+        has_all_hosts = now > term.started_at + _ADOPTION_TIMEOUT_S or not (
             self._host.state.members.keys()
             - term.streams.keys()
             - {*self._host.list_silent_hosts()}
-        ):
-            scheduler.grant_leases(now)
+        )
+        is_adopting = any(x.is_applying and x.next_number == 1 for x in term.streams.values())
+        if has_all_hosts and not is_adopting and self._credit.begin_slice():
+            scheduler.grant_leases(now, self._credit.has_time)
+            self._credit.end_slice()
         for name in scheduler.grants:
             if name != caller:
                 call = partial(self._host.call, name, WAKE, Empty())
@@ -201,21 +207,25 @@ class Dispatcher:
             if scheduler.has_changes or len(scheduler.queue.works) != work_count:
                 self._changed.set()
 
-    async def _load_named_works(self, update: HostUpdate) -> None:
-        """Load the configurations that `update` names, if the feed has not reached them yet."""
-        deadline = time.monotonic() + _TIME_SLICE_S
-        for _, event in update.events:
+    async def _apply_events(self, term: _Term, stream: _Stream, update: HostUpdate) -> None:
+        """Work in slices, since a new stream may have tens of thousands of events.
+
+        The feed may not have reached the configurations that they name.
+        """
+        scheduler, now = term.scheduler, time.monotonic()
+        for session_id, event in update.events:
             if isinstance(event, Prepared | Assignment | ResultsHeld):
-                term = self._get_term()
                 for key in event.keys if isinstance(event, Assignment) else (event.key,):
-                    if key not in term.scheduler.queue.works:
+                    if key not in scheduler.queue.works:
                         term.feed.update_key(key)
-                if time.monotonic() > deadline:
-                    await asyncio.sleep(0)
-                    deadline = time.monotonic() + _TIME_SLICE_S
+            scheduler.handle_event(update.host, session_id, event, now)
+            if time.monotonic() > now + SLICE_S:
+                await asyncio.sleep(0)
+                if self._term is not term or term.streams.get(update.host) is not stream:
+                    return
+                now = time.monotonic()
 
     async def _handle_update(self, update: HostUpdate) -> Grant:
-        await self._load_named_works(update)
         term, host, now = self._get_term(), update.host, time.monotonic()
         scheduler = term.scheduler
         stream = term.streams.get(host)
@@ -227,16 +237,22 @@ class Dispatcher:
         position = update.stream_id, update.sequence_number
         if stream is None or position != (stream.stream_id, stream.next_number):
             raise UnavailableError(f"the leader does not have the previous update of {host}")
-        stream.next_number, stream.updated_at = stream.next_number + 1, now
+        stream.next_number, stream.is_applying = stream.next_number + 1, True
         for search_key, content in update.search_results.items():
             scheduler.add_search_result(search_key, content, host)
         try:
-            for session_id, event in update.events:
-                scheduler.handle_event(host, session_id, event, now)
-            self._grant_leases(term, host)
+            try:
+                await self._apply_events(term, stream, update)
+            finally:  # After a cancellation, the host starts a new stream or expires.
+                stream.updated_at, stream.is_applying = time.monotonic(), False
+            is_current = self._term is term and term.streams.get(host) is stream
+            if is_current:
+                self._grant_leases(term, host)
         except Exception:  # The state may be inconsistent, and the next update builds it again.
             self._term = None
             raise
+        if not is_current:
+            raise UnavailableError(f"the stream of {host} has ended during its update")
         grant = scheduler.grants.pop(host, None) or Grant()
         grant.position = self._host.state.position
         return grant

@@ -65,7 +65,7 @@ def has_portable_model(plan: Plan) -> bool:
 
 def compute_plan_fingerprint(plan: Plan) -> Fingerprint:
     """Cover everything that an executor states in a checked `plan`. This blocks."""
-    summary = msgspec.json.decode(plan.summary_json)
+    summary = msgspec.json.decode(plan.summary_json, type=dict[str, msgspec.Raw])
     predictions = msgspec.json.encode([summary.pop(key, None) for key in _PREDICTION_KEYS])
     rounded = msgspec.json.Decoder(float_hook=lambda text: f"{float(text):.6g}").decode(predictions)
     exact_digest = _hash_values(

@@ -26,6 +26,7 @@ from qpunet.scheduler.result_checks import list_expected_lengths
 from qpunet.scheduler.searches import create_search_cache
 from qpunet.scheduler.session import Session
 from qpunet.scheduler.session_lease import SessionLease
+from qpunet.scheduler.time_slices import TimeSlices
 from qpunet.spec.plans import ConfigurationKey, Phase
 
 _logger = logging.getLogger(__name__)
@@ -61,6 +62,7 @@ class Gateway:
 
     Attributes:
         tasks, committer: they belong to one replica's history, and are replaced with it.
+        slices: for the work that workers' messages cause.
         exclusions: by worker ID, why that worker may not compute any more.
         changed_leases: those whose usage the next update must carry.
         is_in_service: whether the host is a member and is not draining.
@@ -70,6 +72,7 @@ class Gateway:
         self.host = host
         self.tasks, self.committer = TaskSet(), Committer(host)
         self.held_results = HeldResults(self)
+        self.slices = TimeSlices()
         self.exclusions: dict[str, str] = {}
         self.search_results = create_search_cache()
         self.changed_leases: set[SessionLease] = set()

@@ -1,7 +1,9 @@
 """Offers work to the machines that may have room for it, and turns the tasks into leases."""
 
 import itertools
+import math
 from collections import defaultdict
+from collections.abc import Callable
 
 from qpunet.scheduler.lease_table import PRIORITY_SECONDS, LeaseTable
 from qpunet.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
@@ -20,6 +22,7 @@ _PRIORITY_MEMORY_FACTOR = 1.25
 _SAMPLE_SIZE = 4
 """How many machines or families a choice compares, and how many refusals end a round of offers."""
 
+_SCAN_INTERVAL_S = 0.05
 _MAX_GRANT_COUNT = 256
 """Of one offer."""
 
@@ -56,9 +59,13 @@ class Granter:
         self._leases = leases
         self._placement = placement
         self._lease_ids = itertools.count(first_lease_id)
+        self._next_scan_time = -math.inf
 
-    def grant_leases(self) -> None:
-        """Serve the priority sweeps, the changed machines, and then others in turn."""
+    def grant_leases(self, has_time: Callable[[], bool]) -> None:
+        """Serve the priority sweeps, the changed machines, and then others in turn.
+
+        Machines keep their turns for the next call once `has_time` returns False.
+        """
         machines, placement = self._machines, self._placement
         placement.core_count, placement.machine_count = machines.core_count, len(machines.by_name)
         placement.invalidate_order()
@@ -68,14 +75,27 @@ class Granter:
             for sweep in user.priority_sweeps[:]:
                 if not sweep.run_count and not self._run_priority(sweep) and not sweep.lease_count:
                     self._compile_priority(sweep)
+        is_scan_due = placement.now >= self._next_scan_time
+        placement.refusal_count = 0 if is_scan_due else _SAMPLE_SIZE
         while machines.changed:
-            self._fill_machine(machines.changed.popitem()[0])
+            self._fill_machine(machines.changed.popitem(last=False)[0])
+            if not has_time():
+                break
+        self._fill_waiting_machines(has_time)
+
+    def _fill_waiting_machines(self, has_time: Callable[[], bool]) -> None:
+        """Many machines without work share a few scans of the queue in each `_SCAN_INTERVAL_S`."""
+        machines, placement = self._machines, self._placement
+        if placement.now < self._next_scan_time:
+            return
         for waiting in (machines.idle, machines.underloaded):
-            refusal_count = 0
-            for _ in range(_MAX_OFFER_COUNT):
-                if refusal_count >= min(_SAMPLE_SIZE, len(waiting)):
+            placement.refusal_count = refusal_count = 0
+            for index in range(_MAX_OFFER_COUNT):
+                if refusal_count >= min(_SAMPLE_SIZE, len(waiting)) or (index and not has_time()):
                     break
                 refusal_count += not self._fill_machine(next(iter(waiting)))
+            if placement.refusal_count >= _SAMPLE_SIZE:
+                self._next_scan_time = placement.now + _SCAN_INTERVAL_S
 
     def add_lease(self, executor: Executor, task: Task, is_urgent: bool = False) -> ActiveLease:
         """Lease `task` to `executor`, whatever its load."""
@@ -136,11 +156,12 @@ class Granter:
         placement, now, has_lease = self._placement, self._placement.now, False
         for _ in range(_MAX_GRANT_COUNT):
             if not machine.is_full:
-                if (task := placement.choose_task(machine)) is None:
+                scans_users = placement.refusal_count < _SAMPLE_SIZE
+                if (task := placement.choose_task(machine, scans_users)) is None:
                     break
                 if task.indices:
                     self._queue.limit_credit(task.works[0].sweep, placement.max_credit)
-            elif now < machine.next_overload_time:
+            elif now < machine.next_overload_time and not self._queue.lost_works:
                 break
             elif (task := placement.choose_overload_task(machine)) and self._free_memory(
                 machine, task

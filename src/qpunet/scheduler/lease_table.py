@@ -22,7 +22,10 @@ _OVERRUN_FACTOR = 4
 """A first batch that exceeds its prediction by this factor is expected to do so again."""
 
 _OVERLAP_SECONDS_PER_CORE = 8.0
-"""A shorter lease of several members leaves room for another, which covers its start and end."""
+"""A shorter batch of several members leaves room for a lease that covers its start and end."""
+
+_UNKNOWN_BATCH_LOAD = 0.25
+"""Of an audit's batch, whose programs the machine does not hold."""
 
 _MIN_PROJECTION_S = 3.0
 """A rate of decoding is measured for at least this long, since nodes report it in steps."""
@@ -44,7 +47,8 @@ def _project_end(lease: ActiveLease, usage: LeaseUsage, now: float) -> None:
 
 
 def _get_member_load(machine: Machine, works: tuple[Work, ...], seconds: float) -> float:
-    loads = [machine.get_batch_load(work) for work in works if work in machine.held] or [1.0]
+    loads = [machine.get_batch_load(work) for work in works if work in machine.held]
+    loads = loads or [_UNKNOWN_BATCH_LOAD]
     if seconds < _OVERLAP_SECONDS_PER_CORE * machine.core_count:
         return max(min(sum(loads), 0.5), *loads) / len(loads)
     return sum(loads) / len(loads)
@@ -80,8 +84,8 @@ class LeaseTable:
             seconds = works[0].link_seconds
             for work in works:
                 seconds += work.batch_seconds - work.link_seconds
-            seconds *= len(assignment.indices)
             load = _get_member_load(machine, works, seconds)
+            seconds *= len(assignment.indices)
             if assignment.is_audit:  # Its machine may first have to build the programs.
                 missing_count = sum(work not in executor.prepared for work in works)
                 seconds += missing_count * sweep.estimate_compile_seconds()

@@ -45,7 +45,8 @@ class Executor:
     """An open session.
 
     Attributes:
-        prepared: its open programs. Its machine holds them only while it `accepts_runs`.
+        prepared: its open programs. Its machine holds them only while it `accepts_runs`, and
+            unless they are only for audits.
         next_audit_time: when a host next takes an audit that a worker could run.
     """
 
@@ -137,7 +138,7 @@ class Machine:
     Attributes:
         load: its running leases, as a fraction of what keeps its cores busy.
         uncommitted_counts: by user, its leases whose batches have ended, and await their commits.
-        held: the works whose programs it has open.
+        held: the works whose programs it has open for their remaining batches.
         families: those of which it holds or compiles any work, the oldest first.
         program_counts: the number of those works.
         compilations: its plan and prepare leases.
@@ -209,6 +210,10 @@ class Machine:
         held_count = work.held_counts.get(self.worker_id or "", 0)
         return work in self.held and held_count < _MAX_HELD_BATCH_COUNT
 
+    def has_programs(self, work: Work) -> bool:
+        """Return whether it has the programs of `work` open, if only for audits."""
+        return any(work in executor.prepared for executor in self.executors)
+
     def get_batch_load(self, work: Work) -> float:
         """Return what one batch of the held `work` adds to `load`."""
         return 1 / (self.held[work].target_count * self.runner_count)
@@ -229,10 +234,11 @@ class Machine:
         """Make `held` agree with the executors about `work`."""
         was_held = self.held.pop(work, None) is not None
         for executor in self.executors:
+            prepared = executor.prepared.get(work)
             if work.has_ended:
                 executor.prepared.pop(work, None)
-            elif executor.accepts_runs and work in executor.prepared:
-                self.held[work] = executor.prepared[work]
+            elif executor.accepts_runs and prepared and not prepared.is_for_audit:
+                self.held[work] = prepared
         if change := (work in self.held) - was_held:
             self.attach_work(work, change)
 
@@ -279,7 +285,7 @@ class MachineTable:
         self.hosts: dict[Machine, None] = {}
         self.standby_hosts: dict[Machine, None] = {}
         self.core_count = 0
-        self.changed: dict[Machine, None] = {}
+        self.changed: OrderedDict[Machine, None] = OrderedDict()
         self.idle: OrderedDict[Machine, None] = OrderedDict()
         self.underloaded: OrderedDict[Machine, None] = OrderedDict()
         self._worker_sessions = defaultdict[str, list[Machine]](list)

@@ -40,6 +40,9 @@ _MAX_SKIPPED_FAMILY_COUNT = 8
 _MIN_COPY_RATIO = 4
 """A busy machine joins a family if each core has this many times a compilation's work left."""
 
+_CHEAP_COPY_RATIO = 40
+"""From this ratio on, joining a user's older sweep comes before starting the next one."""
+
 _MIN_SHARING_GAIN = 0.5
 """A machine copies a further member of a timeline if that saves this fraction of its cost.
 
@@ -58,8 +61,17 @@ _SHORT_LIFETIME_S = 300.0
 _MIN_RESUME_RATIO = 10
 """A worker takes a family for its lost batches if it should outlive this many of its builds."""
 
+_RECONNECTION_S = 1.0
+"""For this long, lost batches wait for their worker, which may only have changed hosts."""
+
+_MAX_RESUME_LOAD = 1.7
+"""A full machine starts lost work beside its leases, up to this load."""
+
 _LONG_COMPILE_SECONDS = 5.0
 """A compilation is long after this CPU time, and its user is ahead after this much more."""
+
+_JOINABLE_AGE_S, _JOINABLE_AGE_S_PER_MACHINE = 0.5, 0.002
+"""Listing a sweep's joinable families visits all its active ones, so the list is kept this long."""
 
 _START_RETRY_S = 0.1
 _OVERLOAD_AGE_S = 1.0
@@ -82,11 +94,12 @@ class Placement:
 
     Attributes:
         now, core_count, machine_count, lifetime: the owner keeps them current.
+        refusal_count: the scans of all users that have found no task. The owner resets it.
     """
 
     def __init__(self, queue: WorkQueue, searches: SearchTable, is_reusable: IsReusable) -> None:
         self.now = 0.0
-        self.core_count = self.machine_count = 0
+        self.core_count = self.machine_count = self.refusal_count = 0
         self.lifetime = LifetimeEstimate()
         self._queue = queue
         self._searches = searches
@@ -126,8 +139,13 @@ class Placement:
         lag = self._get_switch_lag(user.family_compile_seconds) if has_share else 0.0
         return self._queue.get_virtual_time(user) + lag
 
-    def choose_task(self, machine: Machine) -> Task | None:
-        """Return the next task of a machine whose load is below 1."""
+    def choose_task(self, machine: Machine, scans_users: bool = True) -> Task | None:
+        """Return the next task of a machine whose load is below 1.
+
+        Args:
+            scans_users: whether to inspect every user if the machine's own families and the users
+                who are due have no task. Such a scan that fails counts in `refusal_count`.
+        """
         if task := self._resume_lost_work(machine):
             return task
         users = sorted(machine.families, key=self._queue.get_virtual_time)
@@ -135,18 +153,33 @@ class Placement:
             task = self._start_due_user(machine, self._queue.get_virtual_time(user))
             if task := task or self._continue_user(machine, user):
                 return task
+        if scans_users and machine.has_free_slot and not self._awaits_searches(machine):
+            if task := self._scan_users(machine):
+                return task
+            self.refusal_count += 1
         if users and _has_idle_cores(machine):
             for user in users:
                 for family in machine.families[user]:
                     if task := self.choose_batches(machine, family.works):
                         return task
-        if machine.has_free_slot:
-            users = sorted(self._queue.users.values(), key=self._get_start_time)
-            for copy_ratio in (_MIN_COPY_RATIO, 1):
-                for user in users:
-                    if task := self._start_user(machine, user, copy_ratio):
-                        return task
         return None
+
+    def _scan_users(self, machine: Machine) -> Task | None:
+        users = sorted(self._queue.users.values(), key=self._get_start_time)
+        for copy_ratio in (_MIN_COPY_RATIO, 1):
+            for user in users:
+                if task := self._start_user(machine, user, copy_ratio):
+                    return task
+        return None
+
+    def _awaits_searches(self, machine: Machine) -> bool:
+        """Whether its searches will soon fill its slots. A further family would then only wait."""
+        return self.machine_count > 1 and machine.slot_count <= sum(
+            len(lease.works[0].family.works) - 1
+            for lease in machine.compilations
+            if lease.has_search and lease.is_claiming and lease.running_count
+            if self.now < lease.started_at + _SEARCH_PERIOD_S
+        )
 
     def choose_overload_task(self, machine: Machine) -> Task | None:
         """Return a task for a user whom the old leases of a full machine keep from a share.
@@ -154,6 +187,8 @@ class Placement:
         Such a user may fill the machine a second time, since its processes share the cores. That
         needs no lag beside one other user, or for short tasks beside long ones.
         """
+        if machine.load < _MAX_RESUME_LOAD and (task := self._resume_lost_work(machine)):
+            return task
         get_time = self._queue.get_virtual_time
         loads: dict[UserQueue, float] = {}
         old_users, short_load, long_time = set(), 0.0, -math.inf
@@ -235,24 +270,32 @@ class Placement:
         return None
 
     def _resume_lost_work(self, machine: Machine) -> Task | None:
-        """Lost batches come before any share, since they have had their turn."""
+        """Lost batches come before any share, since they have had their turn.
+
+        A machine prefers programs that it has open, and then the members of its own families.
+        """
         if not (lost_works := self._queue.lost_works):
             return None
         for work in [work for work in machine.held if work in lost_works]:
             if work.has_lost_batch() and (task := self.choose_batches(machine, [work])):
                 return task
-        program_count = sum(machine.program_counts.values())
-        has_room = machine.has_free_slot and program_count < _MAX_PROGRAM_COUNT
-        lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
+        if not machine.has_free_slot or sum(machine.program_counts.values()) >= _MAX_PROGRAM_COUNT:
+            return None
+        works = [work for executor in machine.executors for work in executor.prepared]
+        works += [w for x in machine.families.values() for family in x for w in family.works]
         for work in list(islice(lost_works, _MAX_SKIPPED_FAMILY_COUNT)):
             lost_works.move_to_end(work)
+            works.append(work)
+        lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
+        for work in works:
+            if self.now < lost_works.get(work, math.inf) + _RECONNECTION_S:
+                continue
             compile_seconds = len(work.family.works) * work.sweep.estimate_compile_seconds()
             if not work.has_lost_batch():
                 del lost_works[work]
             elif (
-                has_room
-                and not work.machines
-                and lifetime_s > _MIN_RESUME_RATIO * compile_seconds
+                not work.machines
+                and lifetime_s * machine.core_count > _MIN_RESUME_RATIO * compile_seconds
                 and machine.can_run(work, self.now)
             ):
                 return Task("prepare", (work,))
@@ -295,7 +338,9 @@ class Placement:
         return self._starters
 
     def _start_due_user(self, machine: Machine, max_time: float) -> Task | None:
-        starters = [] if self._is_short_lived(machine) else self._list_starters()
+        if self._is_short_lived(machine) or self._awaits_searches(machine):
+            return None
+        starters = self._list_starters()
         while starters and self._get_start_time(user := starters[-1]) < max_time:
             if not self._has_slot(machine, user):
                 break
@@ -318,7 +363,7 @@ class Placement:
             if task := self.start_family(machine, sweep):
                 return task
         for sweep in sweeps:
-            if task := self._join_family(machine, sweep, copy_ratio):
+            if task := self._join_family(machine, sweep, _CHEAP_COPY_RATIO):
                 return task
         while background := user.find_background_sweep():
             if task := self.start_family(machine, background):
@@ -328,7 +373,7 @@ class Placement:
         for sweep in user.sample_waiting_sweeps(machine.name) if background else ():
             if sweep not in sweeps and (task := self.start_family(machine, sweep)):
                 return task
-        for sweep in user.list_oldest() if copy_ratio < _MIN_COPY_RATIO else ():
+        for sweep in (*sweeps, *user.list_oldest()) if copy_ratio < _MIN_COPY_RATIO else sweeps:
             if task := self._join_family(machine, sweep, copy_ratio):
                 return task
         return None
@@ -357,7 +402,7 @@ class Placement:
             lag = self._get_switch_lag(user.family_compile_seconds) if sweep.active else 0.0
             if (False, user.get_rank(sweep)[1] + lag) < max_rank and (
                 task := self.start_family(machine, sweep)
-                or self._join_family(machine, sweep, _MIN_COPY_RATIO)
+                or self._join_family(machine, sweep, _CHEAP_COPY_RATIO)
             ):
                 return task
         return None
@@ -375,14 +420,13 @@ class Placement:
             and (task := self.choose_batches(machine, family.works, allows_long))
         ):
             return task
-        if family.machines[machine] < len(family.works) and needs_another_member(
-            machine, family, self.lifetime.estimate_remaining_seconds(machine, self.now)
-        ):
+        if can_compile and family.machines[machine] < len(family.works):
+            lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
             task = self.choose_compilation(machine, family) or self._copy_member(machine, family)
-            if task and can_compile:
+            if task and needs_another_member(machine, family, lifetime_s):
                 return task
-        if machine.compile_count and any(
-            lease.running_count and lease.works[0].family is family and not lease.is_long
+        if any(
+            lease.is_claiming and lease.works[0].family is family and not lease.is_long
             for lease in machine.compilations
         ):
             return None
@@ -404,24 +448,36 @@ class Placement:
 
     def _join_family(self, machine: Machine, sweep: SweepQueue, copy_ratio: float) -> Task | None:
         """Return a compilation for the family of `sweep` that would finish last."""
-        families = sweep.list_joinable(self.now) if self.machine_count > 1 else []
+        if self.machine_count == 1:
+            return None
+        max_age_s = _JOINABLE_AGE_S + _JOINABLE_AGE_S_PER_MACHINE * self.machine_count
+        families = sweep.list_joinable(self.now, max_age_s, self._is_available)
         if not families or any(lease.sweep is sweep for lease in machine.compilations):
             return None
         min_seconds = copy_ratio * sweep.estimate_compile_seconds()
         cores_per_work = math.inf
         if sweep.unplanned_count and self.now < sweep.searched_at + _SEARCH_PERIOD_S:
             cores_per_work = self.core_count / sweep.work_count
-        candidates = [
-            family
-            for family in families
-            if 0 < family.core_count < cores_per_work * len(family.works)
-            and family.pending_seconds > min_seconds * (family.core_count + machine.core_count / 2)
-        ]
-        candidates.sort(key=lambda family: family.core_count / family.pending_seconds)
-        for family in candidates[:_MAX_SKIPPED_FAMILY_COUNT]:
+        for family in families[:_MAX_SKIPPED_FAMILY_COUNT]:
+            if not 0 < family.core_count < cores_per_work * len(family.works):
+                continue
+            if family.pending_seconds < min_seconds * (family.core_count + machine.core_count / 2):
+                continue
+            families.remove(family)
             if task := self.choose_compilation(machine, family) or self._copy_work(machine, family):
+                load = (family.core_count + machine.core_count) / family.pending_seconds
+                index = sum(other.core_count < load * other.pending_seconds for other in families)
+                families.insert(index, family)
                 return task
+            if any(map(self._is_available, family.works)):  # Another machine may be able to run it.
+                families.append(family)
         return None
+
+    def _is_available(self, work: Work) -> bool:
+        """Return whether a further machine could compile `work` now, and have batches of it."""
+        if work.batch_size:
+            return work.count_pending_batches() > len(work.machines)
+        return not (work.machines or self._searches.defer_work(work))
 
     def _copy_work(self, machine: Machine, family: Family) -> Task | None:
         works = [

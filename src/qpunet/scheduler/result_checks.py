@@ -106,19 +106,27 @@ def check_plan(plan: Plan, configuration_json: str) -> None:
 
 def check_worker_plan(plan: Plan) -> None:
     """Check the summary, and the compressed frame after the plan's version byte. This blocks."""
-    serialized_plan = plan.serialized_plan
     try:
         summary = msgspec.json.decode(plan.summary_json, type=_WorkerSummary)
         msgspec.json.decode(plan.summary_json)  # A typed decoder skips the other values.
     except (msgspec.DecodeError, RecursionError) as error:
         raise RejectionError(f"summary_json is invalid: {error}") from error
     _require_range("the length of qpus", len(summary.qpus), plan.qpu_count, plan.qpu_count)
+    get_frame_bytes(plan)
     try:
-        size = zstandard.frame_content_size(serialized_plan[1:])
-        _require_range("the size of serialized_plan", size, 1, MAX_BLOB_BYTES)
-        zstandard.decompress(serialized_plan[1:])
+        zstandard.decompress(plan.serialized_plan[1:])
     except zstandard.ZstdError as error:
         raise RejectionError(f"serialized_plan is invalid: {error}") from error
+
+
+def get_frame_bytes(plan: Plan) -> int:
+    """Return the decompressed size of `plan.serialized_plan`, if that is within the limit."""
+    try:
+        size = zstandard.frame_content_size(plan.serialized_plan[1:])
+    except zstandard.ZstdError as error:
+        raise RejectionError(f"serialized_plan is invalid: {error}") from error
+    _require_range("the size of serialized_plan", size, 1, MAX_BLOB_BYTES)
+    return size
 
 
 def build_checked_sums(

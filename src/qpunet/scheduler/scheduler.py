@@ -1,6 +1,7 @@
 """The leader's scheduler: events in, leases out. It has no I/O and reads no clock."""
 
 import math
+from collections.abc import Callable
 
 from qpunet.leases.reports import (
     Availability,
@@ -94,11 +95,11 @@ class Scheduler:
         """Whether a grant is unsent, or a machine may get one because of a change."""
         return bool(self.grants or self._machines.changed)
 
-    def grant_leases(self, now: float) -> None:
-        """Add to `grants`. Audits come first, since results wait for them."""
+    def grant_leases(self, now: float, has_time: Callable[[], bool] = lambda: True) -> None:
+        """Add to `grants` while `has_time`. Audits come first, since results wait for them."""
         self._placement.now = now
         self.audits.lease_audits(now)
-        self._granter.grant_leases()
+        self._granter.grant_leases(has_time)
 
     def add_work(
         self, key: ConfigurationKey, shot_count: int, phase: Phase, traits: WorkTraits
@@ -285,16 +286,24 @@ class Scheduler:
             dict(leases.recent_cpu_seconds),
             self._queued_seconds,
             self._wait_reasons,
-            bool(self._machines.by_name),
+            self._describe_missing_machines(),
             frozenset(self.queue.list_waiting_sweep_ids()),
             dict(self.audits.windows.held_shots),
         )
+
+    def _describe_missing_machines(self) -> str | None:
+        machines = self._machines.by_name.values()
+        if any(machine.runner_count for machine in machines):
+            return None
+        if machines:
+            return "waiting for a machine: every one that computes is drained or starting"
+        return "waiting for a worker: no connected machine computes"
 
     def _close_session(self, executor: Executor) -> None:
         while executor.leases:  # The end of a plan lease may revoke an audit of this executor.
             self._remove_lease(lease := next(iter(executor.leases.values())))
             for work in lease.works:
-                self.queue.record_loss(work, lease.assignment.indices)
+                self.queue.record_loss(work, lease.assignment.indices, self._placement.now)
         self._machines.remove_executor(executor)
         self._lifetime.record_departure(executor.machine)
 

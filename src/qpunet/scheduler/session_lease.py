@@ -5,10 +5,10 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -62,6 +62,7 @@ from qpunet.scheduler.result_checks import (
     check_plan,
     check_run,
     check_worker_plan,
+    get_frame_bytes,
 )
 from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.scheduler.searches import MAX_SEARCH_RESULT_BYTES
@@ -78,7 +79,11 @@ if TYPE_CHECKING:
 
 _logger = logging.getLogger(__name__)
 
+_Result = TypeVar("_Result")
+
 _MAX_REASON_LENGTH = 4000
+_MAX_INLINE_PLAN_BYTES = 256 << 10
+"""Of JSON, which takes about 5 ms to inspect. Decompression is 100 times faster."""
 _UPLOAD_TIMEOUT_S = 120.0
 
 
@@ -467,15 +472,22 @@ class SessionLease:
             size = estimate_result_bytes(entry)
             self._costs.append(ShotCost(entry.key, scale * total_ns, scale * member.link_ns, size))
 
+    async def _inspect_plan(self, inspect: Callable[[Plan], _Result], plan: Plan) -> _Result:
+        """Only a large plan gets a thread. Threads that hold the GIL delay every system call."""
+        if len(plan.summary_json) + get_frame_bytes(plan) / 100 > _MAX_INLINE_PLAN_BYTES:
+            return await asyncio.to_thread(inspect, plan)
+        return await self._gateway.slices.run(partial(inspect, plan))
+
     async def _handle_plan(self, source: Source, plan: Plan) -> None:
-        if self.session.is_worker:
-            await asyncio.to_thread(check_worker_plan, plan)
+        """An audit's plan is only compared, so it needs no further check."""
+        if self.session.is_worker and not self.assignment.is_audit:
+            await self._inspect_plan(check_worker_plan, plan)
         if self._plan_source:
             plan = _copy_alternatives(plan, self._plan_source)
         if not (self.session.is_worker or self.assignment.is_audit):
             await self._commit_plan(source, plan, is_self_audited=False)
             return
-        fingerprints = {PLAN_INDEX: await asyncio.to_thread(compute_plan_fingerprint, plan)}
+        fingerprints = {PLAN_INDEX: await self._inspect_plan(compute_plan_fingerprint, plan)}
         if self.assignment.is_audit:
             lease_id = self.assignment.lease_id
             self.session.queue_event(AuditFinished(lease_id, source.key, 0, fingerprints))

@@ -14,6 +14,7 @@ class SchedulerStatus(msgspec.Struct, frozen=True):
         uncommitted_shots: decoded in running batches. They show a slow decoder's progress.
         queued_cpu_seconds: the estimated CPU time of all work that is not leased.
         wait_reasons: of the configurations that no machine can run, or that keep failing.
+        common_wait_reason: that of all work, while no machine accepts any.
         waiting_sweep_ids: the started sweeps that wait for their users' other sweeps.
         held_shots: computed by workers, and uncommitted until an audit has confirmed them.
     """
@@ -25,14 +26,14 @@ class SchedulerStatus(msgspec.Struct, frozen=True):
     recent_cpu_seconds: dict[str, float] = {}
     queued_cpu_seconds: float = 0.0
     wait_reasons: dict[ConfigurationKey, str] = {}
-    has_machines: bool = True
+    common_wait_reason: str | None = None
     waiting_sweep_ids: frozenset[str] = frozenset()
     held_shots: dict[ConfigurationKey, int] = {}
 
     def get_wait_reason(self, key: ConfigurationKey, is_queued: bool) -> str | None:
         """Return why `key` or its estimate makes no progress, if that is known."""
-        if not self.has_machines:
-            return "waiting for a worker: no connected machine computes"
+        if self.common_wait_reason:
+            return self.common_wait_reason
         if key.sweep_id in self.waiting_sweep_ids and not is_queued:
             return self.wait_reasons.get(key, "waiting for other sweeps of the same user")
         return self.wait_reasons.get(key)

@@ -1,13 +1,15 @@
 """One user's unfinished sweeps. Every operation takes at most logarithmic time in their number.
 
-Only the few *foreground* sweeps share the user's CPU time: the oldest, the smallest, the newest,
-and a few new ones that await a first result. The others use the cores that those leave idle.
+Only the few *foreground* sweeps share the user's CPU time: the oldest, the smallest if it is much
+smaller, and a few new ones that await a first result. The others use the cores that those leave
+idle, the oldest first.
 """
 
 from __future__ import annotations
 
 import math
 from collections import OrderedDict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from operator import attrgetter
 
@@ -23,11 +25,13 @@ MAX_PRIORITY_SWEEPS = 8
 _UNMEASURED_SHOT_SECONDS = 1e-3
 """Pessimistic, so that a started sweep counts as smaller than an equal one that has not started."""
 
+_MAX_SIZE_RATIO = 0.25
+"""A sweep passes its user's oldest below this ratio, which estimates of equal ones never reach."""
+
 _UNMEASURED_COMPILE_SECONDS = 2.0
 _MAX_FAMILY_SIZE = 12
 """With this many on one timeline, a further configuration would save under 1% of a shot's time."""
 
-_JOINABLE_AGE_S = 0.5
 _MAX_LISTED_SWEEP_COUNT = 64
 _WAITING_SAMPLE_SIZE = 16
 
@@ -112,15 +116,22 @@ class SweepQueue:
         """Make the next `list_joinable` exact."""
         self._joinable_deadline = -math.inf
 
-    def list_joinable(self, now: float) -> list[Family]:
-        """Return the families that recently had more work on each core than a compilation takes."""
+    def list_joinable(
+        self, now: float, max_age_s: float, is_available: Callable[[Work], bool]
+    ) -> list[Family]:
+        """Return the families that recently had more work on each core than a compilation takes.
+
+        Each had a work that `is_available`. Those with the most work on each core come first.
+        """
         if now > self._joinable_deadline:
-            self._joinable_deadline = now + _JOINABLE_AGE_S
+            self._joinable_deadline = now + max_age_s
             compile_seconds, self._joinable = self.estimate_compile_seconds(), []
             for family in self.active:
-                family.pending_seconds = sum(map(Work.estimate_pending_seconds, family.works))
-                if family.pending_seconds > compile_seconds * family.core_count:
-                    self._joinable.append(family)
+                if any(map(is_available, family.works)):
+                    family.pending_seconds = sum(map(Work.estimate_pending_seconds, family.works))
+                    if family.pending_seconds > compile_seconds * family.core_count:
+                        self._joinable.append(family)
+            self._joinable.sort(key=lambda family: family.core_count / family.pending_seconds)
         return self._joinable
 
 
@@ -148,7 +159,7 @@ class UserQueue:
         self.shot_seconds = self.family_compile_seconds = 0.0
         self._by_age = SortedKeyList(key=_get_age_key)
         self._by_size = SortedKeyList(key=_get_size_key)
-        self._waiting_by_size = SortedKeyList(key=_get_size_key)
+        self._waiting_by_age = SortedKeyList(key=_get_age_key)
         self._stale_sweeps: set[SweepQueue] = set()
         self._foreground: dict[SweepQueue, None] = {}
         self._is_foreground_stale = False
@@ -168,7 +179,7 @@ class UserQueue:
 
     def remove_sweep(self, sweep: SweepQueue) -> None:
         """Undo `add_sweep`."""
-        for index in (self._by_age, self._by_size, self._waiting_by_size):
+        for index in (self._by_age, self._by_size, self._waiting_by_age):
             index.discard(sweep)
         self._stale_sweeps.discard(sweep)
         self.end_priority(sweep)
@@ -192,19 +203,21 @@ class UserQueue:
         while self._stale_sweeps:
             sweep = self._stale_sweeps.pop()
             self._by_size.discard(sweep)
-            self._waiting_by_size.discard(sweep)
+            self._waiting_by_age.discard(sweep)
             shot_seconds = min(sweep.shot_seconds or 1.0, _UNMEASURED_SHOT_SECONDS)
             sweep.size_seconds = sweep.shot_count * shot_seconds
             if sweep.work_count:
                 self._by_size.add(sweep)
             if sweep.waiting:
-                self._waiting_by_size.add(sweep)
+                self._waiting_by_age.add(sweep)
         self.priority_sweeps.sort(key=lambda sweep: (sweep.shot_count, -sweep.sequence_number))
         half = MAX_PRIORITY_SWEEPS // 2
         others = sorted(self.priority_sweeps[half:], key=_get_age_key, reverse=True)
         self.priority_sweeps[half:] = others[:half]
-        extremes = [*self._by_age[:1], *self._by_size[:1], *self._by_age[-1:]]
-        foreground = dict.fromkeys([*self.priority_sweeps, *extremes])
+        foreground = dict.fromkeys([*self.priority_sweeps, *self._by_age[:1]])
+        for smallest in self._by_size[:1]:
+            if smallest.size_seconds < _MAX_SIZE_RATIO * self._by_age[0].size_seconds:
+                foreground[smallest] = None
         for sweep in foreground.keys() - self._foreground.keys():
             self._shares.add_member(sweep)
         for sweep in self._foreground.keys() - foreground.keys():
@@ -221,25 +234,25 @@ class UserQueue:
         return list(self._by_age[:_MAX_LISTED_SWEEP_COUNT])
 
     def find_background_sweep(self) -> SweepQueue | None:
-        """Return the smallest sweep outside the foreground that has a waiting configuration."""
+        """Return the oldest sweep outside the foreground that has a waiting configuration."""
         self.update_indices()
-        sweeps = (sweep for sweep in self._waiting_by_size if sweep not in self._foreground)
+        sweeps = (sweep for sweep in self._waiting_by_age if sweep not in self._foreground)
         return next(sweeps, None)
 
     def sample_waiting_sweeps(self, machine_name: str) -> list[SweepQueue]:
         """Return the next few sweeps with a waiting configuration. Each machine sees them all."""
         self.update_indices()
         offset = self._waiting_offsets.get(machine_name, 0)
-        start = offset if offset < len(self._waiting_by_size) else 0
+        start = offset if offset < len(self._waiting_by_age) else 0
         end = self._waiting_offsets[machine_name] = start + _WAITING_SAMPLE_SIZE
-        return list(self._waiting_by_size[start:end])
+        return list(self._waiting_by_age[start:end])
 
     def get_rank(self, sweep: SweepQueue) -> tuple[bool, float]:
         """Return a sort key: of this user's sweeps, the one with the lowest is served first."""
         self.update_indices()
         if sweep in self._foreground:
             return False, self._shares.get_virtual_time(sweep)
-        return True, sweep.size_seconds
+        return True, sweep.sequence_number
 
     def charge(self, sweep: SweepQueue, cpu_seconds: float) -> None:
         """Add `cpu_seconds` to the virtual time of `sweep`, if it is in the foreground."""

@@ -1,5 +1,6 @@
 """The leader's view of unfinished work: users, their sweeps, and the sweeps' configurations."""
 
+import math
 from collections import OrderedDict
 from collections.abc import Iterable
 
@@ -18,14 +19,14 @@ class WorkQueue:
 
     Attributes:
         get_virtual_time: returns a user's sort key in CPU seconds. The lowest is served first.
-        lost_works: those that may have a lost batch.
+        lost_works: those that may have a lost batch, with the time of the loss.
     """
 
     def __init__(self) -> None:
         self.users: dict[str, UserQueue] = {}
         self.sweeps: dict[str, SweepQueue] = {}
         self.works: dict[ConfigurationKey, Work] = {}
-        self.lost_works: OrderedDict[Work, None] = OrderedDict()
+        self.lost_works: OrderedDict[Work, float] = OrderedDict()
         self._shares = FairShare()
         self._reuse_groups: dict[str, ReuseGroup] = {}
         self.get_virtual_time = self._shares.get_virtual_time
@@ -104,11 +105,11 @@ class WorkQueue:
             work.group = self._reuse_groups.setdefault(reuse_key, ReuseGroup([], reuse_key))
             work.group.works.append(work)
 
-    def record_loss(self, work: Work, indices: Iterable[int]) -> None:
+    def record_loss(self, work: Work, indices: Iterable[int], now: float = -math.inf) -> None:
         """Let those of `indices` that are pending again run before other work."""
         if pending_indices := list(filter(work.is_pending, indices)):
             work.lost_limit = max(work.lost_limit, max(pending_indices) + 1)
-            self.lost_works[work] = None
+            self.lost_works[work] = now
 
     def charge(self, sweep: SweepQueue, cpu_seconds: float) -> None:
         """Charge `sweep` and its user, as far as they still have work."""

@@ -130,13 +130,12 @@ class Executor:
                 self._reports.append(Released(key))
 
     def _describe_programs(self, key: ConfigurationKey, entry: OpenPrograms) -> Prepared:
-        program, slot_count = entry.program, self.info.compile_slot_count
-        if entry.phase == "estimate":
-            return Prepared(key, entry.phase, slot_count, _ESTIMATE_RUN_BYTES)
-        target_count = self._resources.nodes.get_target_batch_count(program)
-        return Prepared(
-            key, entry.phase, target_count, program.estimate_memory_bytes(program.batch_size)
-        )
+        program = entry.program
+        target_count, memory_bytes = self.info.compile_slot_count, _ESTIMATE_RUN_BYTES
+        if entry.phase == "sample":
+            target_count = self._resources.nodes.get_target_batch_count(program)
+            memory_bytes = program.estimate_memory_bytes(program.batch_size)
+        return Prepared(key, entry.phase, target_count, memory_bytes, entry.is_for_audit)
 
     async def _send_reports(self, channel: LeaseChannel) -> NoReturn:
         while True:

@@ -200,8 +200,9 @@ class LeaseRunner:
                         programs, phase, self._channel.fetch_file, member.account
                     )
                 entry = prepared.add_entry(programs, phase, directory)
-                self._report_member_progress(member)  # It sends `Prepared` without delay.
+        entry.is_for_audit &= isinstance(self.lease, RunLease) and self.lease.is_audit
         prepared.changed_keys.add(programs.source.key)
+        self._report_member_progress(member)  # It sends `Prepared` without delay.
         return entry
 
     async def _run_batches(self, member: _Member, programs: Programs, lease: RunLease) -> None:

@@ -22,14 +22,15 @@ _RETENTION_S = 600.0
 """The longest time for which a new plan's directory stays open for its first batch or audit."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class OpenPrograms:
-    """The programs of `plan`, with what `phase` needs."""
+    """The programs of `plan`, with what `phase` needs. See `Prepared` for `is_for_audit`."""
 
     directory: ProgramDirectory
     program: BatchProgram
     plan: Plan
     phase: Phase
+    is_for_audit: bool = True
 
 
 def load_batch_program(plan: Plan, directory: ProgramDirectory) -> BatchProgram:

@@ -1,0 +1,46 @@
+"""Spreads many short calls over the iterations of the event loop."""
+
+import asyncio
+import time
+from collections import deque
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+_Result = TypeVar("_Result")
+
+SLICE_S = 0.005
+"""A commit or a heartbeat takes several iterations on each host, and waits this long in each."""
+
+
+class TimeSlices:
+    """Runs calls in order, for `SLICE_S` in each iteration. One call may exceed that."""
+
+    def __init__(self) -> None:
+        self._calls: deque[tuple[Callable[[], Any], asyncio.Future[Any]]] = deque()
+        self._used_s: float | None = None
+        """In this iteration. While it is not None, `_begin_slice` is scheduled."""
+
+    async def run(self, function: Callable[[], _Result]) -> _Result:
+        """Return or raise as `function` does. It is skipped if the caller is cancelled first."""
+        result = asyncio.Future[_Result]()
+        self._calls.append((function, result))
+        self._run_calls()
+        return await result
+
+    def _begin_slice(self) -> None:
+        self._used_s = None
+        if self._calls:
+            self._run_calls()
+
+    def _run_calls(self) -> None:
+        if self._used_s is None:
+            self._used_s = 0.0
+            asyncio.get_running_loop().call_soon(self._begin_slice)
+        while self._calls and self._used_s < SLICE_S:
+            (function, result), started_at = self._calls.popleft(), time.perf_counter()
+            if not result.cancelled():
+                try:
+                    result.set_result(function())
+                except Exception as error:
+                    result.set_exception(error)
+            self._used_s += time.perf_counter() - started_at
