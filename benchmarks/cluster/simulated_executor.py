@@ -47,7 +47,7 @@ class Costs(NamedTuple):
     timeline: float = 50e-6
     search: float = 13.8
     plan: float = 8.7
-    rebuild: float = 4.5
+    rebuild: float = 5.0
 
 
 class Simulation(msgspec.Struct, dict=True):

@@ -17,6 +17,7 @@ from typing import Any, NoReturn
 
 import aiohttp
 import msgspec
+from prometheus_client.parser import text_string_to_metric_families
 
 from qpunet import Client, Sweep
 from qpunet.deployment.client_file import POSITION_HEADER, ClientSettings
@@ -74,7 +75,6 @@ class Traffic:
         self.endpoints = list(next(iter(users.values())).endpoints)
         self._users, self._pool = users, pool
         self._sweep_ids = defaultdict[str, list[str]](list)
-        self._queued_counts = Counter[str]()
         self._tasks = TaskSet()
 
     async def submit_backlog(self) -> None:
@@ -109,10 +109,11 @@ class Traffic:
 
     async def _send_request(self, name: str, path: str) -> bytes | None:
         headers = {"Authorization": f"Bearer {self._users[name].token}"}
-        url, started_at = f"{random.choice(self.endpoints)}/v1/sweeps{path}", time.monotonic()
+        url, started_at = f"{random.choice(self.endpoints)}{path}", time.monotonic()
         with contextlib.suppress(aiohttp.ClientError, TimeoutError):
             async with self._session.get(url, headers=headers, raise_for_status=True) as reply:
-                self.epochs.add(reply.headers[POSITION_HEADER].partition(".")[0])
+                if position := reply.headers.get(POSITION_HEADER):
+                    self.epochs.add(position.partition(".")[0])
                 return await reply.read()
         self.latencies["failed"].append(time.monotonic() - started_at)
         return None
@@ -120,7 +121,7 @@ class Traffic:
     async def _read_sweep(self, name: str, scheduled_at: float) -> None:
         suffix = "?detail=false" if random.random() < _RESULTS_FRACTION else "/progress"
         sweep_id = random.choice(self._sweep_ids[name][-3:])
-        if await self._send_request(name, f"/{sweep_id}{suffix}"):
+        if await self._send_request(name, f"/v1/sweeps/{sweep_id}{suffix}"):
             self.latencies["read"].append(time.monotonic() - scheduled_at)
 
     async def _submit(self, name: str, configuration_count: int) -> str:
@@ -137,41 +138,34 @@ class Traffic:
         sweep_id = await self._submit(name, 1)
         while True:
             await asyncio.sleep(1)
-            content = await self._send_request(name, f"/{sweep_id}/progress")
+            content = await self._send_request(name, f"/v1/sweeps/{sweep_id}/progress")
             if content and msgspec.json.decode(content)["committed_shots"]:
                 self.latencies["first result"].append(time.monotonic() - scheduled_at)
                 return
 
     async def _poll_totals(self) -> NoReturn:
-        shot_counts, state_counts = dict[str, int](), dict[str, dict[str, int]]()
-
-        async def read_totals(is_complete: bool) -> None:
-            path = "?limit=100000" if is_complete else "?active=true"
-            content = await self._send_request(next(iter(self._users)), path)
-            sweeps = msgspec.json.decode(content)["sweeps"] if content else []
-            for sweep in sweeps:
-                count = max(sweep["committed_shots"], shot_counts.get(sweep["sweep_id"], 0))
-                shot_counts[sweep["sweep_id"]] = count
-                state_counts[sweep["sweep_id"]] = sweep["state_counts"]
-            if (total := sum(shot_counts.values())) > self.commits[-1][1]:
-                self.commits.append((time.monotonic(), total))
-            if is_complete and sweeps:
-                self.state_counts = sum(map(Counter, state_counts.values()), Counter())
-                self._queued_counts.clear()
-                for sweep in sweeps:
-                    self._queued_counts[sweep["user"]] += sweep["state_counts"].get("queued", 0)
+        async def read_totals() -> None:
+            content = await self._send_request(next(iter(self._users)), "/metrics") or b""
+            for family in text_string_to_metric_families(content.decode()):
+                if family.name == "qpunet_configurations":
+                    counts = {x.labels["state"]: int(x.value) for x in family.samples if x.value}
+                    self.state_counts = Counter(counts)
+                elif family.name == "qpunet_committed_shots":
+                    total = int(family.samples[0].value)
+                    self.commits += [(time.monotonic(), total)] * (total > self.commits[-1][1])
 
         while True:
-            for index in range(round(_REFILL_INTERVAL_S / _POLL_INTERVAL_S)):
-                self._tasks.start(read_totals(is_complete=index == 0))
-                await asyncio.sleep(_POLL_INTERVAL_S)
+            self._tasks.start(read_totals())
+            await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def _refill_backlog(self) -> NoReturn:
         """Each user keeps about one sweep's configurations queued."""
         while True:
             await asyncio.sleep(_REFILL_INTERVAL_S)
-            counts, self._queued_counts = self._queued_counts, Counter()
-            for name in [name for name in counts if counts[name] < SWEEP_SIZE / 2]:
+            content = await self._send_request(next(iter(self._users)), "/v1/sweeps?active=true")
+            counts = Counter[str]()
+            for sweep in msgspec.json.decode(content)["sweeps"] if content else ():
+                counts[sweep["user"]] += sweep["state_counts"].get("queued", 0)
+            for name in [x for x in self._users if content and counts[x] < SWEEP_SIZE / 2]:
                 with contextlib.suppress(UnavailableError):
                     await self._submit(name, SWEEP_SIZE)
-                self._queued_counts.clear()
