@@ -21,7 +21,6 @@ from qpunet.nodes.messages import (
     Probe,
     encode_message,
 )
-from tests.support.decoder_plugins import install_plugins
 from tests.support.node_pools import (
     build_program,
     compute_expected_result,
@@ -37,12 +36,6 @@ def program(tmp_path_factory):
     """Without a timeline digest each batch has its own link tasks, so every link node gets one."""
     program = build_program(tmp_path_factory.mktemp("program"))
     return dataclasses.replace(program, timeline_digest="")
-
-
-@pytest.fixture
-def build_plugin_program(tmp_path, monkeypatch):
-    install_plugins(tmp_path / "plugins", monkeypatch)
-    return lambda name: build_program(tmp_path / name, decoder=f"plugin:{name}")
 
 
 def get_unhealthy_states(pool):

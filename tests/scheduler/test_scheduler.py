@@ -433,3 +433,38 @@ def test_idle_machines_share_a_few_scans_of_the_queue():
         return sum(entry.callcount for entry in profile.getstats())
 
     assert count_calls(40) - count_calls(1) < 40 * 200 * 10
+
+
+def list_urgent_leases(simulation):
+    return {
+        (name, lease.assignment)
+        for name, executors in simulation.machines.items()
+        for executor in executors
+        for lease in executor.leases.values()
+        if lease.assignment.is_urgent
+    }
+
+
+def test_first_results_preempt_the_backlog_on_different_machines():
+    simulation = Simulation(machine_count=8, hosts_per_machine=1, core_count=2)
+    simulation.submit("backlog", 300, 600, batch_seconds=4, compile_seconds=2)
+    simulation.run(30)
+    for index in range(8):
+        simulation.submit(f"user-{index}", 1, 1, batch_seconds=1, compile_seconds=10)
+        simulation.run(0.1)
+    leases = list_urgent_leases(simulation)
+    assert len({name for name, _ in leases}) == 8
+    assert all(assignment.priority_seconds >= 10 for _, assignment in leases)
+
+
+@pytest.mark.parametrize(("interval_s", "is_within_share"), [(10, True), (0.5, False)])
+def test_new_sweeps_preempt_other_users_only_within_a_fair_share(interval_s, is_within_share):
+    simulation = Simulation(machine_count=4, hosts_per_machine=1, core_count=2)
+    for user in ("ada", "bob", "eve", "joe"):
+        simulation.submit(user, 300, 600, batch_seconds=1, compile_seconds=1)
+    for _ in range(round(200 / interval_s)):
+        simulation.submit("ada", 1, 1, batch_seconds=1, compile_seconds=8)
+        simulation.run(0.1)
+        leases = list_urgent_leases(simulation)
+        simulation.run(interval_s - 0.1)
+    assert (max(x.priority_seconds for _, x in leases) >= 8) == is_within_share

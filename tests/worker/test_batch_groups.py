@@ -38,7 +38,7 @@ def test_a_stalled_or_cancelled_member_holds_up_no_other(tmp_path):
                 return results + [await stalled.run_batch(programs[1], index) for index in (1, 2)]
 
             pool.start_batches = record_start
-            barrier = BatchBarrier(pool, RunLease(0, "", (), "sample", (0, 1, 2), SHOT_COUNT), 4)
+            barrier = BatchBarrier(pool, RunLease(0, "", 0, (), "sample", (0, 1, 2), SHOT_COUNT), 4)
             fast, stalled, cancelled, unprepared = (BatchSequence(barrier) for _ in range(4))
             fast_task = asyncio.create_task(run_fast_member())
             stalled_task = asyncio.create_task(run_stalled_member())

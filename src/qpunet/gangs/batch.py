@@ -38,7 +38,9 @@ class Batch:
         has_memory: done once its QPUs may run. Its links may run before that.
     """
 
-    def __init__(self, program: BatchProgram, index: int, shot_count: int, user: str) -> None:
+    def __init__(
+        self, program: BatchProgram, index: int, shot_count: int, user: str, priority_ns: int
+    ) -> None:
         self.program = program
         self.shot_count = shot_count
         self.token = secrets.randbits(64 - _ATTEMPT_BITS) or 1
@@ -50,6 +52,7 @@ class Batch:
         self._index = index
         self._user = user
         self._start_ns = time.time_ns()
+        self._priority_end_ns = time.monotonic_ns() + priority_ns
         self._attempt_count = 0
         self._observed_cpu_ns = 0
         self._tally = Tally()
@@ -92,6 +95,7 @@ class Batch:
             self._index,
             self.shot_count,
             self._start_ns,
+            max(self._priority_end_ns - time.monotonic_ns(), 0),
         )
 
     def record_long_steps(self, cpu_ns: int) -> None:

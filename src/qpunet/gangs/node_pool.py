@@ -66,6 +66,9 @@ class NodePool:
         list_host_names: returns the names of the cluster's hosts, whether or not they answer.
         get_leader_name: returns the host that this one follows.
         is_in_service: returns whether a host is a member that is not draining.
+
+    Attributes:
+        arbiter: of this host's cores. Its `subprocess_slots` are free for other processes.
     """
 
     def __init__(
@@ -78,6 +81,8 @@ class NodePool:
     ) -> None:
         self._options = options
         self._supervisor = NodeSupervisor(options)
+        self.arbiter = self._supervisor.arbiter
+        self.subprocess_slots = self._supervisor.settings.subprocess_slots
         self._directory = NodeDirectory(
             options,
             list_remote_nodes,
@@ -167,15 +172,24 @@ class NodePool:
         return math.ceil(machine_count / self._directory.count_local_hosts())
 
     def start_batches(
-        self, batch_index: int, members: Sequence[tuple[BatchProgram, int]], *, user: str = ""
+        self,
+        batch_index: int,
+        members: Sequence[tuple[BatchProgram, int]],
+        *,
+        user: str = "",
+        priority_seconds: float = 0.0,
     ) -> list[BatchRun]:
         """Start batch `batch_index` of each (program, shot count) of `members`.
 
         Members with one `timeline_digest` and shot count share their timeline. Each run still ends,
         raises and is cancelled by itself, like a call of `run_batch`. Members beyond the memory for
         batches in flight still share the timeline, but their QPUs wait until earlier members end.
+        They preempt other work for as long as all cores need for the CPU time `priority_seconds`.
         """
-        batches = [Batch(program, batch_index, count, user) for program, count in members]
+        priority_ns = int(1e9 * priority_seconds / self.core_count)
+        batches = [
+            Batch(program, batch_index, count, user, priority_ns) for program, count in members
+        ]
         sizes = [program.estimate_memory_bytes(count) for program, count in members]
         waiting = deque(batches)
 

@@ -2,12 +2,14 @@
 
 import logging
 import os
+import weakref
 
 import msgspec
 
 from qpunet.gangs.node_options import NodeOptions
 from qpunet.nodes.process import NODE_ENVIRONMENT, ForkServerSettings
 from qpunet.processes import supervisor
+from qpunet.processes.linux import create_memory_file
 
 _logger = logging.getLogger(__name__)
 
@@ -21,7 +23,9 @@ class NodeSupervisor:
 
     def __init__(self, options: NodeOptions) -> None:
         self.exit_codes: list[int] = []
-        self._settings = ForkServerSettings(
+        self._arbiter_descriptor = create_memory_file("core-arbiter")
+        weakref.finalize(self, os.close, self._arbiter_descriptor)
+        self.settings = ForkServerSettings(
             options.host,
             os.path.abspath(options.socket_directory),
             options.counts.to_dict(),
@@ -29,6 +33,7 @@ class NodeSupervisor:
             options.listen_host,
             options.tls,
         )
+        self.arbiter = self.settings.open_arbiter(self._arbiter_descriptor)
 
     async def run(self) -> None:
         """Run the fork server until cancelled, and return once it and its nodes have ended."""
@@ -37,9 +42,11 @@ class NodeSupervisor:
         )
 
     async def _run_server(self) -> None:
-        settings = msgspec.json.encode(self._settings).decode()
+        settings = msgspec.json.encode(self.settings).decode()
         command = supervisor.build_fork_server_command("qpunet.nodes.fork_server", settings)
         environment = os.environ | NODE_ENVIRONMENT
-        async with supervisor.run_subprocess(command, environment=environment) as server:
+        async with supervisor.run_subprocess(
+            command, self._arbiter_descriptor, environment
+        ) as server:
             self.exit_codes.append(await server.wait())
         _logger.warning("the fork server ended with exit code %d", self.exit_codes[-1])

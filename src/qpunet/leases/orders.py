@@ -38,10 +38,14 @@ class Programs(msgspec.Struct, frozen=True, array_like=True):
 
 
 class _Lease(_Order, frozen=True):
-    """`lease_id` is unique within a session. Nodes share their time equally by `user`."""
+    """`lease_id` is unique within a session. Nodes share their time equally by `user`.
+
+    The lease preempts the other work of its machine for the CPU time `priority_seconds`.
+    """
 
     lease_id: int
     user: str
+    priority_seconds: float
 
 
 class PlanLease(_Lease, frozen=True):

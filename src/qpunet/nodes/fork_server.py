@@ -14,6 +14,7 @@ from qpunet.decoding import tally
 from qpunet.engine import frames, links
 from qpunet.logs import configure_logging
 from qpunet.nodes import process
+from qpunet.nodes.arbitrated_queue import ArbitratedQueue
 from qpunet.nodes.arena import choose_arena_bytes
 from qpunet.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.nodes.messages import Crash
@@ -68,6 +69,9 @@ class _NodeGroup:
             for index in range(count)
         ]
         self._slots = list(map(_Slot, identities, create_markers(len(identities))))
+        self._arbiter = settings.open_arbiter(sys.stdin.fileno())
+        with open(os.devnull, "rb") as null_file:  # No plug-in may read the arbiter's file.
+            os.dup2(null_file.fileno(), sys.stdin.fileno())
 
     async def supervise_nodes(self, reaper: ChildReaper) -> None:
         """Keep every node running until cancelled."""
@@ -97,6 +101,7 @@ class _NodeGroup:
             slot.marker,
             reservations,
             arena_bytes,
+            ArbitratedQueue(self._arbiter, self._slots.index(slot)),
         ).run()
 
     async def _fork_node(self, slot: _Slot, reaper: ChildReaper) -> None:

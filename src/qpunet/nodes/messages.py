@@ -97,6 +97,7 @@ class TaskHeader(msgspec.Struct, frozen=True, array_like=True):
     Attributes:
         shot_count: the size of the whole batch.
         start_ns: the coordinator's wall clock when the batch began. It only orders batches.
+        priority_ns: for how long after their arrival the tasks preempt other work.
     """
 
     attempt_id: int
@@ -107,6 +108,7 @@ class TaskHeader(msgspec.Struct, frozen=True, array_like=True):
     batch_index: int
     shot_count: int
     start_ns: int
+    priority_ns: int = 0
 
 
 class LinkAttempt(msgspec.Struct, frozen=True, array_like=True):

@@ -8,8 +8,9 @@ from dataclasses import dataclass, field
 import cachetools
 
 from qpunet.arrays import Array
-from qpunet.nodes import messages
+from qpunet.nodes import core_arbiter, messages
 from qpunet.nodes.admission import POLL_INTERVAL_S, AdmissionQueue
+from qpunet.nodes.arbitrated_queue import ArbitratedQueue
 from qpunet.nodes.busy_clock import BusyClock, get_queued_ns
 from qpunet.nodes.connection import Connection, retain_payload
 from qpunet.nodes.decoder_task import DecoderTask
@@ -19,7 +20,7 @@ from qpunet.nodes.process import MemoryLimit, measure_overload
 from qpunet.nodes.qpu_task import GangMembership, QpuTask
 from qpunet.nodes.reservations import ReservationTable
 from qpunet.nodes.sockets import SocketDirectory
-from qpunet.nodes.task import FairQueue, LoadedPrograms, Task
+from qpunet.nodes.task import LoadedPrograms, Task
 from qpunet.nodes.task_marker import TaskMarker
 from qpunet.nodes.transport import TlsEndpoint, Transport
 from qpunet.processes.linux import release_free_memory
@@ -81,6 +82,7 @@ class Node:
         marker: TaskMarker,
         reservations: ReservationTable,
         arena_bytes: int,
+        queue: ArbitratedQueue,
     ) -> None:
         transport = Transport(directory, tls, self._handle_frame, self._handle_close, arena_bytes)
         self._transport = transport
@@ -102,7 +104,7 @@ class Node:
             min(reservations.limit_bytes // 4, _MAX_PROGRAM_CACHE_BYTES)
         )
         self._memory_limit = MemoryLimit(reservations.limit_bytes)
-        self._queue = FairQueue()
+        self._queue = queue
         self._admission = AdmissionQueue(measure_overload)
         self._coordinators: dict[Connection, _Coordinator] = {}
         self._probes: list[tuple[_Coordinator, messages.Probe]] = []
@@ -140,8 +142,10 @@ class Node:
             self._update_task(task)
 
     def _wait_for_input(self) -> None:
-        if self._queue or self._probes:
+        if self._probes or (self._queue and not self._queue.is_deferred):
             self._transport.poll(0)
+        elif self._queue:
+            self._sleep(core_arbiter.POLL_INTERVAL_S)
         elif self._admission:
             self._sleep(POLL_INTERVAL_S)
         else:
@@ -164,7 +168,8 @@ class Node:
         task = None
         deadline_ns = time.monotonic_ns() + _FLUSH_INTERVAL_NS
         while self._queue and time.monotonic_ns() < deadline_ns:
-            task = self._queue.get_next()
+            if (task := self._queue.acquire_task()) is None:
+                break
             members = task.list_step_members()
             self._marker.mark(task.header)
             try:
@@ -196,9 +201,10 @@ class Node:
             self._admission.discard(task)
         elif not task.is_runnable():
             self._queue.discard(task)
-        elif task.needs_admission:
+        elif task.needs_admission and not task.has_priority:
             self._admission.add(task)
         else:
+            task.needs_admission = False
             self._queue.add(task)
         if task.results:
             self._reporting_tasks[task] = None

@@ -10,8 +10,10 @@ from pathlib import Path
 
 import msgspec
 
+from qpunet.nodes.core_arbiter import CoreArbiter
 from qpunet.nodes.messages import Role, TlsFiles
 from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT
+from qpunet.processes.resources import count_cores
 
 NODE_ENVIRONMENT = {
     **SINGLE_THREAD_ENVIRONMENT,
@@ -24,12 +26,13 @@ NODE_ENVIRONMENT = {
 _OOM_SCORE_ADJUSTMENT = 20
 """The OOM killer takes a node before an agent or etcd, but after a process with 2% more memory."""
 
+_EXTRA_SLOT_COUNT = 32
 _PR_SET_NAME = 15
 _libc = ctypes.CDLL(None)
 
 
 class ForkServerSettings(msgspec.Struct, frozen=True):
-    """The fork server's only argument, as JSON."""
+    """The fork server's argument, as JSON. Its standard input is the arbiter's memory file."""
 
     host: str
     socket_directory: str
@@ -37,6 +40,17 @@ class ForkServerSettings(msgspec.Struct, frozen=True):
     memory_limit_bytes: int
     listen_host: str | None
     tls: TlsFiles | None
+
+    @property
+    def subprocess_slots(self) -> range:
+        """The slots of the `CoreArbiter` that follow those of the nodes."""
+        node_count = sum(self.node_counts.values())
+        return range(node_count, 2 * node_count + _EXTRA_SLOT_COUNT)
+
+    def open_arbiter(self, descriptor: int) -> CoreArbiter:
+        """Return the arbiter of the host's share of the cores, which is one for each decoder."""
+        core_count = min(self.node_counts["decoder"] or count_cores(), count_cores())
+        return CoreArbiter(descriptor, self.subprocess_slots.stop, core_count)
 
 
 def set_process_name(name: str) -> None:

@@ -48,6 +48,12 @@ class Task(ABC):
         self.program_cpu_ns = 0
         self.allocated_bytes = 0
         self._transport = transport
+        self._priority_end_ns = header.priority_ns and time.monotonic_ns() + header.priority_ns
+
+    @property
+    def has_priority(self) -> bool:
+        """Whether its steps preempt other work."""
+        return self._priority_end_ns > 0 and time.monotonic_ns() < self._priority_end_ns
 
     @abstractmethod
     def is_runnable(self) -> bool:
@@ -103,8 +109,8 @@ class Task(ABC):
 class FairQueue:
     """Runnable tasks. Users get equal CPU time, and so do the configurations of one user.
 
-    Within a configuration the oldest task runs first. A newcomer starts level with the least
-    served of its competitors, so idle time earns no credit.
+    Tasks with priority precede all others. Within a configuration the oldest task runs first. A
+    newcomer starts level with the least served of its competitors, so idle time earns no credit.
     """
 
     def __init__(self) -> None:
@@ -132,7 +138,7 @@ class FairQueue:
         self._tasks.pop(task, None)
 
     def get_next(self) -> Task:
-        return min(self._tasks, key=_get_priority)
+        return min(self._tasks, key=_get_sort_key)
 
     def charge(self, task: Task, cpu_ns: int) -> None:
         """Count `cpu_ns` against the user and the configuration of `task`."""
@@ -149,8 +155,8 @@ class FairQueue:
         return same_user, [other for other in same_user if other.header.program_key == key]
 
 
-def _get_priority(task: Task) -> tuple[int, int, int]:
-    return task.user_cpu_ns, task.program_cpu_ns, task.arrival_index
+def _get_sort_key(task: Task) -> tuple[bool, int, int, int]:
+    return not task.has_priority, task.user_cpu_ns, task.program_cpu_ns, task.arrival_index
 
 
 class StepSizer:

@@ -36,7 +36,7 @@ _UPDATE_TIMEOUT_S = 10.0
 _INTERVAL_S_PER_SESSION, _MAX_INTERVAL_S = 0.001, 0.04
 """The least time between two updates grows with the sessions, whose events then share a call."""
 
-_USAGE_INTERVAL_S_PER_SESSION = 0.008
+_USAGE_INTERVAL_S_PER_SESSION, _MAX_USAGE_INTERVAL_S = 0.015, 10.0
 _SEARCH_RESULTS_PER_UPDATE = 64
 
 
@@ -91,7 +91,7 @@ class Gateway:
     @property
     def usage_interval_s(self) -> float:
         """The least time between two events on the progress of one lease."""
-        return _USAGE_INTERVAL_S_PER_SESSION * len(self._sessions)
+        return min(_USAGE_INTERVAL_S_PER_SESSION * len(self._sessions), _MAX_USAGE_INTERVAL_S)
 
     def open_session(
         self, info: ExecutorInfo, *, is_worker: bool, audits_all: bool = False

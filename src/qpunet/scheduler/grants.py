@@ -14,10 +14,12 @@ from qpunet.scheduler.user_queue import MAX_PRIORITY_SWEEPS, SweepQueue, UserQue
 from qpunet.scheduler.work_queue import WorkQueue
 
 _PRIORITY_INTERVAL_S = 0.5
-"""The shortest time between two compilations that an executor starts beyond its slots."""
+"""Between two urgent compilations of an executor that has no free slot, and one for each core."""
 
-_PRIORITY_MEMORY_FACTOR = 1.25
-"""A machine's memory limit is half of its memory by default, so a first batch may exceed it."""
+_PRIORITY_SAMPLE_SIZE = 16
+
+_PRIORITY_MEMORY_FRACTION = 0.25
+"""First batches may add this to a machine's memory limit, by default half of its memory."""
 
 _SAMPLE_SIZE = 4
 """How many machines or families a choice compares, and how many refusals end a round of offers."""
@@ -34,6 +36,12 @@ _OVERLOAD_INTERVAL_S, _OVERLOAD_PERIOD_S = 0.5, 2.0
 
 _OVERLOAD_CHECKS_PER_SECOND = 100
 _URGENT_THREAD_COUNT, _MAX_THREAD_COUNT = 4, 8
+
+
+def _rank_for_priority(machine: Machine) -> tuple[float, float, float]:
+    """An urgent lease competes mainly with other urgent ones, so the load only breaks ties."""
+    excess_load = (machine.load - 1) * machine.core_count
+    return machine.urgent_count / machine.core_count, excess_load, machine.compile_count
 
 
 class Granter:
@@ -110,6 +118,11 @@ class Granter:
                 thread_count = self._count_threads(executor.machine, work.sweep, is_urgent)
             elif search_key and search_key in self._searches.results and plan_source is None:
                 grant.search_results[search_key] = self._searches.results[search_key]
+        priority_seconds = 0.0
+        if is_urgent:
+            priority_seconds = work.sweep.user.priority_budget.compute_allowance(
+                self._placement.now, self._machines.core_count, max(len(self._queue.users), 1)
+            )
         assignment = Assignment(
             next(self._lease_ids),
             task.kind,
@@ -121,6 +134,7 @@ class Granter:
             search_key,
             plan_source,
             task.is_audit,
+            priority_seconds,
         )
         grant.assignments.append((executor.session_id, assignment))
         return self._leases.add_lease(executor, assignment, task.works, self._placement.now)
@@ -209,9 +223,16 @@ class Granter:
         own_load = sum(lease.load for lease in leases if lease.sweep.user is user)
         is_cheap = task.works[0].batch_seconds < PRIORITY_SECONDS
         has_other = sum(lease.sweep in user.priority_sweeps for lease in leases) > 1
-        return (is_cheap or own_load < 1 or not has_other) and self._free_memory(
-            machine, task, _PRIORITY_MEMORY_FACTOR
+        if has_other and own_load >= 1 and not is_cheap:
+            return False
+        urgent_bytes = len(task.works) * machine.held[task.works[0]].memory_bytes + sum(
+            lease.member_bytes * lease.running_count
+            for lease in leases
+            if lease.assignment.is_urgent
         )
+        if urgent_bytes <= _PRIORITY_MEMORY_FRACTION * machine.memory_bytes:
+            return True
+        return self._free_memory(machine, task, 1 + _PRIORITY_MEMORY_FRACTION)
 
     def _run_priority(self, sweep: SweepQueue) -> bool:
         for family in itertools.islice(sweep.active, _MAX_OFFER_COUNT if sweep.has_plan else 0):
@@ -230,13 +251,14 @@ class Granter:
         placement, now = self._placement, self._placement.now
         if sweep.user.urgent_count >= placement.cores_per_user + MAX_PRIORITY_SWEEPS:
             return
-        machines = self._machines.sample_machines(_SAMPLE_SIZE) if sweep.waiting else []
-        machines.sort(key=lambda x: ((x.load - 1) * x.core_count, x.compile_count))
+        machines = self._machines.sample_machines(_PRIORITY_SAMPLE_SIZE) if sweep.waiting else []
+        machines.sort(key=_rank_for_priority)
         for machine in machines:
-            is_allowed = machine.has_free_slot or now >= machine.next_priority_time
+            has_capacity = machine.has_free_slot or machine.urgent_count < machine.slot_count
+            is_allowed = has_capacity or now >= machine.next_priority_time
             is_usable = machine.slot_count and machine.accepts_leases(sweep.user)
             if is_allowed and is_usable and (task := placement.start_family(machine, sweep)):
-                if not machine.has_free_slot:
+                if not has_capacity:
                     machine.next_priority_time = now + _PRIORITY_INTERVAL_S / len(machine.executors)
                 self._assign_task(machine, task, is_urgent=True)
                 self._machines.requeue_machine(machine)

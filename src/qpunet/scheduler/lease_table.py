@@ -124,14 +124,17 @@ class LeaseTable:
     def record_usage(self, lease: ActiveLease, usage: LeaseUsage, now: float) -> None:
         """Charge the CPU time that `lease` has used so far, and refine the estimates."""
         sweep, works = lease.sweep, self._queue.works
+        budget, priority_seconds = sweep.user.priority_budget, lease.remaining_priority_seconds
         if lease.is_adopted:
             lease.is_adopted, lease.cpu_seconds = False, usage.cpu_seconds
             lease.charged_seconds += usage.cpu_seconds
         if (seconds := usage.cpu_seconds - lease.cpu_seconds) > 0:
             lease.cpu_seconds, lease.progressed_at = usage.cpu_seconds, now
             sweep.cpu_seconds += seconds
+            budget.used_seconds += seconds * lease.assignment.is_urgent
             for totals in (self.cpu_seconds, self.recent_cpu_seconds):
                 totals[sweep.user.name] = totals.get(sweep.user.name, 0) + seconds
+        budget.reserved_seconds -= priority_seconds - lease.remaining_priority_seconds
         for cost in usage.costs:
             if (work := works.get(cost.key)) and work in lease.works:
                 self._queue.record_cost(work, cost)
@@ -201,7 +204,11 @@ class LeaseTable:
         if not lease.is_compilation:
             add_count(lease.executor.machine.uncommitted_counts, lease.sweep.user, change)
         lease.sweep.lease_count += change
-        lease.sweep.user.urgent_count += change * lease.assignment.is_urgent
+        if lease.assignment.is_urgent:
+            user = lease.sweep.user
+            lease.executor.machine.urgent_count += change
+            user.urgent_count += change * (lease.is_compilation and not lease.assignment.is_audit)
+            user.priority_budget.reserved_seconds += change * lease.remaining_priority_seconds
         name, batch_count = lease.sweep.user.name, len(lease.assignment.indices) * len(lease.works)
         self.batch_counts[name] = self.batch_counts.get(name, 0) + change * batch_count
 

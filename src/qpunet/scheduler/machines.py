@@ -121,6 +121,10 @@ class ActiveLease:
         return self.member_load * self.running_count
 
     @property
+    def remaining_priority_seconds(self) -> float:
+        return max(self.assignment.priority_seconds - self.cpu_seconds, 0.0)
+
+    @property
     def is_compilation(self) -> bool:
         return not self.assignment.indices
 
@@ -143,6 +147,7 @@ class Machine:
         program_counts: the number of those works.
         compilations: its plan and prepare leases.
         compile_count: the part of `compilations` that uses cores, each with its `slot_fraction`.
+        urgent_count: its leases for sweeps that await a first result.
         has_run: whether it has ever had a lease of batches.
         has_window: whether this leader has seen any held batch or run of it.
         is_returning: its worker has had another session under this leader.
@@ -168,6 +173,7 @@ class Machine:
     program_counts: dict[UserQueue, int] = field(default_factory=dict)
     compilations: dict[ActiveLease, None] = field(default_factory=dict)
     compile_count: float = 0
+    urgent_count: int = 0
     has_run: bool = False
     has_window: bool = False
     is_returning: bool = False

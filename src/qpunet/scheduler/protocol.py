@@ -71,6 +71,7 @@ class Assignment(_Event, frozen=True):
         search_key: names the search of a plan lease.
         plan_source: a configuration whose serialized plan replaces that search.
         is_audit: it repeats results that a host holds, and commits nothing.
+        priority_seconds: the CPU time for which it preempts the other work of its machine.
     """
 
     lease_id: int
@@ -83,6 +84,7 @@ class Assignment(_Event, frozen=True):
     search_key: str | None = None
     plan_source: ConfigurationKey | None = None
     is_audit: bool = False
+    priority_seconds: float = 0.0
 
 
 class SessionOpened(_Event, frozen=True):

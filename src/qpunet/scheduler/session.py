@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from qpunet.errors import UnavailableError
-from qpunet.leases.channel import REPORT_INTERVAL_S
 from qpunet.leases.orders import Order, ReleasePrograms
 from qpunet.leases.reports import Availability, ExecutorInfo, Prepared, Released, Report
 from qpunet.scheduler.protocol import Assignment, Capability, Event, SessionOpened, Verified
@@ -19,6 +18,7 @@ if TYPE_CHECKING:
     from qpunet.scheduler.gateway import Gateway
 
 _MAX_PREPARED_COUNT = 1024
+_REFRESH_INTERVAL_S = 5.0
 _UNAVAILABLE = Availability(accepts_compilations=False, accepts_runs=False)
 
 
@@ -75,7 +75,9 @@ class Session:
             elif lease := self.leases.get(report.lease_id):
                 lease.handle_report(report)
         # The leader checks a lease for a stall when it hears of it.
-        if self.reported_at > self._refreshed_at + 5 * REPORT_INTERVAL_S:
+        if self.reported_at > self._refreshed_at + max(
+            _REFRESH_INTERVAL_S, 2 * self._gateway.usage_interval_s
+        ):
             self._refreshed_at = self.reported_at
             self._gateway.changed_leases.update(self.leases.values())
 

@@ -309,6 +309,7 @@ class SessionLease:
             PlanLease(
                 assignment.lease_id,
                 state.sweeps[key.sweep_id].owner,
+                assignment.priority_seconds,
                 member.source,
                 assignment.is_urgent,
                 assignment.thread_count,
@@ -341,7 +342,7 @@ class SessionLease:
         key = members[0].source.key
         # Nodes share their time by this name, so a first batch passes its own user's others.
         user = state.sweeps[key.sweep_id].owner + ("/urgent" if assignment.is_urgent else "")
-        header = assignment.lease_id, user
+        header = assignment.lease_id, user, assignment.priority_seconds
         if indices:
             status = state.get_status(key) if phase == "sample" else None
             shot_count = status.get_shot_count(indices[0]) if status else 0

@@ -15,7 +15,7 @@ from operator import attrgetter
 
 from sortedcontainers import SortedKeyList
 
-from qpunet.scheduler.fair_share import FairShare
+from qpunet.scheduler.fair_share import FairShare, PriorityBudget
 from qpunet.scheduler.sweep_audits import SweepAudits
 from qpunet.scheduler.work import Family, Work
 
@@ -144,7 +144,7 @@ class UserQueue:
 
     Attributes:
         priority_sweeps: new sweeps that await a first result: the smallest, then the newest.
-        urgent_count: the leases that were started for `priority_sweeps`.
+        urgent_count: the compilations that were started for `priority_sweeps`.
         core_count: of the machines that hold or compile any of the user's programs.
         next_start_time: until then, a busy machine does not look for new work of this user.
         shot_seconds: the latest measured or predicted cost of a shot; 0 before the first.
@@ -154,6 +154,7 @@ class UserQueue:
     def __init__(self, name: str) -> None:
         self.name = name
         self.priority_sweeps: list[SweepQueue] = []
+        self.priority_budget = PriorityBudget()
         self.urgent_count = self.core_count = 0
         self.next_start_time = -math.inf
         self.shot_seconds = self.family_compile_seconds = 0.0

@@ -49,7 +49,12 @@ class BatchBarrier:
         waiting, self._waiting = self._waiting, {}
         self._member_count -= len(waiting)
         batches = [(program, self._lease.shot_count) for program, _ in waiting.values()]
-        runs = self._nodes.start_batches(self._batch_index, batches, user=self._lease.user)
+        runs = self._nodes.start_batches(
+            self._batch_index,
+            batches,
+            user=self._lease.user,
+            priority_seconds=self._lease.priority_seconds / len(self._lease.indices),
+        )
         next_barrier = BatchBarrier(self._nodes, self._lease, len(waiting))
         for (member, (_, started)), run in zip(waiting.items(), runs, strict=True):
             member.batch, member.barrier = run, next_barrier

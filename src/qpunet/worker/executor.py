@@ -22,6 +22,7 @@ from qpunet.network.concurrency import TaskSet, run_first
 from qpunet.processes.resources import get_available_memory_fraction
 from qpunet.spec.plans import ConfigurationKey
 from qpunet.worker.lease_runner import LeaseResources, LeaseRunner
+from qpunet.worker.preemption import SubprocessPreemptor
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
 from qpunet.worker.programs import ProgramBuilder, read_compressed_model
 from qpunet.worker.subprocesses import SubprocessPool
@@ -44,7 +45,10 @@ class Executor:
     ) -> None:
         self.info = info
         self._prepared = PreparedPrograms()
-        self._resources = LeaseResources(info, nodes, subprocesses, builder, self._prepared)
+        preemptor = SubprocessPreemptor(nodes.arbiter, nodes.subprocess_slots)
+        self._resources = LeaseResources(
+            info, nodes, subprocesses, builder, self._prepared, preemptor
+        )
         self._runners: dict[int, LeaseRunner] = {}
         self._uploads = TaskSet()
         self._reports: list[Report] = []

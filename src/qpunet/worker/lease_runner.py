@@ -21,6 +21,7 @@ from qpunet.spec.optional_decoders import (
 )
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
+from qpunet.worker.preemption import SubprocessPreemptor
 from qpunet.worker.prepared_programs import OpenPrograms, PreparedPrograms
 from qpunet.worker.programs import (
     ModelMismatchError,
@@ -48,6 +49,7 @@ class LeaseResources:
     subprocesses: SubprocessPool
     builder: ProgramBuilder
     prepared: PreparedPrograms
+    preemptor: SubprocessPreemptor
 
 
 @dataclass
@@ -81,12 +83,15 @@ class LeaseRunner:
         self._channel = channel
         self._resources = resources
         self._queue_report = partial(queue_report, self)
+        self._arbitrate = resources.preemptor.arbitrate
         self._compile_slots = asyncio.Semaphore(resources.info.compile_slot_count)
         if isinstance(lease, PlanLease):
-            member = _Member(lease.source, CpuAccount(lease.is_urgent))
+            member = _Member(lease.source, CpuAccount(lease.is_urgent, lease.priority_seconds))
             self._start_member(member, partial(self._find_plan, member, lease))
         elif isinstance(lease, PrepareLease):
-            member = _Member(lease.programs.source, CpuAccount(lease.is_urgent))
+            member = _Member(
+                lease.programs.source, CpuAccount(lease.is_urgent, lease.priority_seconds)
+            )
             self._start_member(
                 member, partial(self._prepare_programs, member, lease.programs, lease.phase)
             )
@@ -95,7 +100,9 @@ class LeaseRunner:
             for programs in lease.members:
                 uses_nodes = lease.phase == "sample" and resources.info.is_computing
                 batches = BatchSequence(barrier) if uses_nodes else None
-                member = _Member(programs.source, CpuAccount(is_urgent=False), batches)
+                priority_seconds = lease.priority_seconds / len(lease.members)
+                account = CpuAccount(is_urgent=False, priority_seconds=priority_seconds)
+                member = _Member(programs.source, account, batches)
                 self._start_member(member, partial(self._run_batches, member, programs, lease))
 
     def cancel(self, key: ConfigurationKey | None = None) -> None:
@@ -179,12 +186,15 @@ class LeaseRunner:
     async def _find_plan(self, member: _Member, lease: PlanLease) -> None:
         self._require_decoder(lease.source)
         builder, fetch_file = self._resources.builder, self._channel.fetch_file
-        plan, directory = await builder.find_plan(
-            lease,
-            fetch_file,
-            member.account,
-            lambda content: self._queue_report(reports.SearchFinished(lease.lease_id, content)),
-        )
+
+        def share_search(content: bytes) -> None:
+            self._queue_report(reports.SearchFinished(lease.lease_id, content))
+
+        has_search = not (lease.search_result or lease.serialized_plan)
+        with self._arbitrate(member.account, has_search=has_search):
+            plan, directory = await builder.find_plan(
+                lease, fetch_file, member.account, share_search
+            )
         self._resources.prepared.retain(lease.source.key, directory)
         self._queue_report(reports.PlanFound(lease.lease_id, plan))
 
@@ -196,9 +206,10 @@ class LeaseRunner:
             if (entry := prepared.get_entry(programs, phase)) is None:
                 self._require_decoder(programs.source)
                 async with self._compile_slots:
-                    directory = await self._resources.builder.open_programs(
-                        programs, phase, self._channel.fetch_file, member.account
-                    )
+                    with self._arbitrate(member.account):
+                        directory = await self._resources.builder.open_programs(
+                            programs, phase, self._channel.fetch_file, member.account
+                        )
                 entry = prepared.add_entry(programs, phase, directory)
         entry.is_for_audit &= isinstance(self.lease, RunLease) and self.lease.is_audit
         prepared.changed_keys.add(programs.source.key)
@@ -241,9 +252,10 @@ class LeaseRunner:
         """Run a batch on a host without cores."""
         task = BatchTask(str(entry.program.directory), entry.program.stream_key, shot_count, index)
         subprocesses = self._resources.subprocesses
-        batch = await entry.directory.run_verified(
-            subprocesses.run(task, LocalBatch, member.account)
-        )
+        with self._arbitrate(member.account):
+            batch = await entry.directory.run_verified(
+                subprocesses.run(task, LocalBatch, member.account)
+            )
         key = member.source.key
         self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, batch.result))
 
@@ -252,5 +264,6 @@ class LeaseRunner:
     ) -> None:
         task = EstimateTask(str(entry.program.directory), entry.program.stream_key, index)
         subprocesses = self._resources.subprocesses
-        run = await entry.directory.run_verified(subprocesses.run(task, EstimateRun, account))
+        with self._arbitrate(account):
+            run = await entry.directory.run_verified(subprocesses.run(task, EstimateRun, account))
         self._queue_report(reports.RunFinished(self.lease.lease_id, key, index, run.result))

@@ -66,10 +66,16 @@ class CpuAccount:
 
     Attributes:
         is_urgent: whether a user waits for the tasks. Others run at the nodes' priority.
+        priority_seconds: the CPU time for which the tasks preempt other work.
+        pid: of the running task.
+        is_suspended: whether the owner has stopped that process on purpose.
     """
 
     is_urgent: bool = True
+    priority_seconds: float = 0.0
     seconds: float = 0.0
+    pid: int | None = None
+    is_suspended: bool = False
 
 
 @dataclass(eq=False)
@@ -107,6 +113,7 @@ class _Subprocess:
 
     def kill_if_paused(self) -> None:
         is_paused = psutil.Process(self.pid).status() == psutil.STATUS_STOPPED
+        is_paused &= not self.account.is_suspended
         self.paused_check_count = self.paused_check_count + 1 if is_paused else 0
         if self.paused_check_count >= _MAX_PAUSED_CHECKS:
             self.kill()
@@ -219,6 +226,7 @@ class SubprocessPool:
         try:
             return await subprocess.exit_code
         finally:
+            subprocess.account.pid = None
             if subprocess.pid in server.running:
                 subprocess.kill()
 
@@ -272,7 +280,8 @@ class SubprocessPool:
         """Most long tasks lose priority, so that agents and short tasks get a core at once."""
         process = psutil.Process(subprocess.pid)
         subprocess.update_cpu_time(sum(process.cpu_times()[:2]))
-        if subprocess.keeps_priority is None and subprocess.cpu_seconds > _SHORT_TASK_SECONDS:
+        max_seconds = max(_SHORT_TASK_SECONDS, subprocess.account.priority_seconds)
+        if subprocess.keeps_priority is None and subprocess.cpu_seconds > max_seconds:
             if sum(bool(other.keeps_priority) for other in subprocesses) < self._max_urgent_count:
                 subprocess.keeps_priority = True
             else:
@@ -291,7 +300,12 @@ def _handle_event(server: _ForkServer, pid: int, exit_code: int | None) -> None:
         subprocess.pid = pid
         if subprocess.exit_code.cancelled():
             subprocess.kill()
-        elif not subprocess.account.is_urgent:
+            return
+        subprocess.account.pid = pid
+        if not subprocess.account.is_urgent:
             subprocess.lower_priority()
-    elif not (future := server.running.pop(pid).exit_code).done():
-        future.set_result(exit_code)
+        return
+    subprocess = server.running.pop(pid)
+    subprocess.account.pid = None  # Its ID is free for any other process.
+    if not subprocess.exit_code.done():
+        subprocess.exit_code.set_result(exit_code)
