@@ -7,13 +7,17 @@ import numpy as np
 
 from qpunet.arrays import Array
 from qpunet.engine.streams import draw_bits
+from qpunet.kernels.intrinsics import select_value
 from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, kernel, leaf_kernel
+from qpunet.kernels.simd import prefetch
 
 Generator = Array
 """uint64, shape (2,): the key of a stream, and the index of its last draw."""
 
 _ALIAS = np.dtype([("threshold", "f4"), ("alias", "i4")])
 _LOG_2 = 0.6931471805599453
+_POISSON_STEP, _POISSON_STEP_PRODUCT = 32.0, 1.2664165549094176e-14
+"""A mean, and the exponential of its negative."""
 
 
 def create_generator(key: int) -> Generator:
@@ -79,9 +83,23 @@ def draw_exponential(generator: Generator) -> float:
     return -compute_log(draw_uniform(generator))
 
 
+@leaf_kernel
+def draw_poisson(generator: Generator, mean: float) -> int:
+    """Return a Poisson sample. Products of uniform samples avoid most logarithms."""
+    count = 0
+    while mean > _POISSON_STEP:
+        mean, product = mean - _POISSON_STEP, draw_uniform(generator)
+        while product > _POISSON_STEP_PRODUCT:
+            count, product = count + 1, product * draw_uniform(generator)
+    mean -= draw_exponential(generator)
+    while mean > 0:
+        count, mean = count + 1, mean - draw_exponential(generator)
+    return count
+
+
 @kernel
 def build_alias_table(weights: Array) -> tuple[Array, float]:
-    """Return Walker's table for `draw_index`, and the sum of `weights`."""
+    """Return Walker's table for `fill_indices`, and the sum of `weights`."""
     total = 0.0
     for weight in weights:
         total += weight
@@ -105,7 +123,11 @@ def build_alias_table(weights: Array) -> tuple[Array, float]:
 
 
 @inline_int64_kernel
-def draw_index(generator: Generator, table: Any, size: int) -> int:
-    """Return an index in proportion to its weight, from an alias table of `size` entries."""
-    index = int(draw_uniform(generator) * size)
-    return index if draw_uniform(generator) < table[index].threshold else int(table[index].alias)
+def fill_indices(generator: Generator, table: Any, size: int, indices: Array) -> None:
+    """Draw each of `indices` in proportion to its weight, from an alias table of `size` entries."""
+    for position in range(len(indices)):
+        indices[position] = int(draw_uniform(generator) * size)
+        prefetch(table, indices[position])
+    for position, index in enumerate(indices):
+        is_kept = draw_uniform(generator) < table[index].threshold
+        indices[position] = select_value(is_kept, index, table[index].alias)

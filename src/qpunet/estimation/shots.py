@@ -10,12 +10,13 @@ from qpunet.estimation.fault_model import INDEPENDENT, FaultModel
 from qpunet.estimation.random_numbers import (
     Generator,
     build_alias_table,
-    draw_exponential,
-    draw_index,
+    draw_poisson,
     draw_uniform,
+    fill_indices,
 )
 from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel, kernel
 from qpunet.kernels.set_table import SetTable
+from qpunet.kernels.simd import prefetch
 
 
 class FaultShots(NamedTuple):
@@ -148,6 +149,39 @@ def get_max_growth(noise: Noise) -> int:
 
 
 @int64_kernel
+def draw_faults(
+    generator: Generator, noise: Noise, timeline: int, scales: tuple[float, float], faults: Array
+) -> int:
+    """Write the faults that raise a shot from the first of `scales` to the second, and count them.
+
+    They are in random order. Separate passes let the cache misses of many faults overlap.
+    """
+    low_scale, high_scale = scales
+    # `scale_intensity` is concave, so this fraction of the envelope bounds the added intensity.
+    fraction, count = 1 - low_scale / high_scale, 0
+    drawn = faults[: draw_poisson(generator, fraction * noise.total)]
+    fill_indices(generator, noise.aliases, noise.fault_count, drawn)
+    for fault in drawn:
+        prefetch(noise.intensities, timeline * noise.fault_count + fault)
+        prefetch(noise.envelope, fault)
+    for fault in drawn:
+        faults[count], intensity = fault, get_intensity(noise, timeline, fault)
+        added = scale_intensity(intensity, high_scale) - scale_intensity(intensity, low_scale)
+        count += draw_uniform(generator) * fraction * noise.envelope[fault] < added
+    return count
+
+
+@inline_kernel
+def prefetch_faults(model: FaultModel, faults: Array) -> None:
+    """Start to load what `change_count` and the bits of `faults` need."""
+    for fault in faults:
+        prefetch(model.site_starts, fault)
+        prefetch(model.bit_offsets, fault)
+    for fault in faults:
+        prefetch(model.bits, model.bit_offsets[fault])
+
+
+@int64_kernel
 def draw_hop(generator: Generator, noise: Noise, timeline: int, fault: int, scale: float) -> int:
     """Redraw `fault` among those of one of its nodes, reversibly for the intensities at `scale`."""
     model, hops = noise.model, noise.hops
@@ -200,6 +234,7 @@ def compute_rows(model: FaultModel, faults: SetTable) -> Array:
         for word, value in enumerate(model.base_row):
             rows[shot, word] = value
         occurrences = faults.elements[faults.offsets[shot] : faults.offsets[shot + 1]]
+        prefetch_faults(model, occurrences)
         for fault in occurrences:
             for acting in change_count(model, counts, fault, 1):
                 if acting != NO_FAULT:
@@ -207,7 +242,8 @@ def compute_rows(model: FaultModel, faults: SetTable) -> Array:
                         bit = model.bits[index]
                         rows[shot, bit >> 6] ^= np.uint64(1) << np.uint64(bit & 63)
         for fault in occurrences:
-            counts[fault] = 0
+            if model.site_starts[fault] != INDEPENDENT:
+                counts[fault] = 0
     return rows
 
 
@@ -223,8 +259,6 @@ def _change_faults(
     old_offsets, old_faults = shots.faults
     offsets, size = np.zeros(len(old_offsets), np.int32), 0
     faults = np.empty(len(old_faults) + len(offsets) * get_max_growth(noise), np.int32)
-    # `scale_intensity` is concave, so this fraction of the envelope bounds the added intensity.
-    fraction = 1 - kept_scale / new_scale
     for shot, timeline in enumerate(shots.timelines):
         for index in range(old_offsets[shot], old_offsets[shot + 1]):
             faults[size], uniform = old_faults[index], draw_uniform(generator)
@@ -237,13 +271,7 @@ def _change_faults(
             if hop_probability and draw_uniform(generator) < hop_probability:
                 faults[size] = draw_hop(generator, noise, timeline, faults[size], kept_scale)
             size += 1
-        remainder = fraction * noise.total - draw_exponential(generator)
-        while remainder > 0:
-            faults[size] = fault = draw_index(generator, noise.aliases, noise.fault_count)
-            intensity = get_intensity(noise, timeline, fault)
-            added = scale_intensity(intensity, new_scale) - scale_intensity(intensity, kept_scale)
-            size += draw_uniform(generator) * fraction * noise.envelope[fault] < added
-            remainder -= draw_exponential(generator)
+        size += draw_faults(generator, noise, timeline, (kept_scale, new_scale), faults[size:])
         offsets[shot + 1] = size
     return SetTable(offsets, faults[:size])
 

@@ -29,8 +29,6 @@ from qpunet.error_model.information_sets import NO_FAULT
 from qpunet.estimation.fault_model import FaultModel
 from qpunet.estimation.random_numbers import (
     Generator,
-    draw_exponential,
-    draw_index,
     draw_integers,
     draw_uniform,
     draw_uniforms,
@@ -39,9 +37,11 @@ from qpunet.estimation.shots import (
     FaultShots,
     Noise,
     change_count,
+    draw_faults,
     draw_hop,
     get_intensity,
     get_max_growth,
+    prefetch_faults,
     scale_intensity,
 )
 from qpunet.kernels.hints import keep_code_compact
@@ -145,14 +145,15 @@ def _is_failing(chain: _Chain) -> bool:
 
 
 @inline_int64_kernel
-def _load_shot(chain: _Chain, faults: Array, count: int) -> None:
+def _load_shot(chain: _Chain, faults: Array) -> None:
+    prefetch_faults(chain.model, faults)
     clear_defects(chain.matching)
     chain.true_label[0] = position = 0
     while chain.base_bits[position] >= 0:
         _toggle_bit(chain, chain.base_bits[position])
         position += 1
-    for index in range(count):
-        _replace_fault(chain, NO_FAULT, faults[index])
+    for fault in faults:
+        _replace_fault(chain, NO_FAULT, fault)
 
 
 @int64_kernel
@@ -166,45 +167,41 @@ def _try_move(chain: _Chain, removed: int, added: int) -> bool:
 
 
 @inline_int64_kernel
+def _compute_intensity_ratio(noise: Noise, timeline: int, fault: int, low_scale: float) -> float:
+    intensity = get_intensity(noise, timeline, fault)
+    ratio: float = scale_intensity(intensity, low_scale) / scale_intensity(intensity, noise.scale)
+    return ratio
+
+
+@inline_int64_kernel
 def _sweep_shot(
     generator: Generator,
     chain: _Chain,
     noise: Noise,
-    shot: tuple[Array, int, int],
+    shot: tuple[Array, int, Array],
     low_scale: float,
 ) -> tuple[int, float]:
-    """Move the loaded `shot`, (faults, count, timeline), from `noise.scale` to `low_scale`.
+    """Move the loaded `shot`, (old faults, timeline, output array), to `low_scale`.
 
-    Its faults are in random order. Returns its new count and its weight.
+    Its faults are in random order. Returns the count of its new faults, and its weight.
     """
-    faults, count, timeline = shot
-    remainder, draw_count, weight = noise.total - draw_exponential(generator), 0, 1.0
-    while remainder > 0:
-        remainder, draw_count = remainder - draw_exponential(generator), draw_count + 1
-    for index in range(count - 1, -1, -1):
-        faults[index + draw_count] = faults[index]
-    position, stop, count = draw_count, draw_count + count, 0
-    while draw_count or position < stop:
-        is_added = draw_uniform(generator) * (draw_count + stop - position) < draw_count
-        if is_added:
-            fault, draw_count = (
-                draw_index(generator, noise.aliases, noise.fault_count),
-                draw_count - 1,
-            )
-        else:
-            fault, position = faults[position], position + 1
-        intensity = get_intensity(noise, timeline, fault)
-        lowered = scale_intensity(intensity, low_scale)
-        if is_added:
-            if draw_uniform(generator) * noise.envelope[fault] >= lowered:
-                continue
+    removed, timeline, faults = shot
+    # The output cannot overtake these.
+    added = faults[len(removed) :]
+    added = added[: draw_faults(generator, noise, timeline, (0.0, low_scale), added)]
+    prefetch_faults(chain.model, added)
+    count, weight = 0, 1.0
+    for remaining_count in range(len(added) + len(removed), 0, -1):
+        if draw_uniform(generator) * remaining_count < len(added):
+            fault, added = added[0], added[1:]
             if not _try_move(chain, NO_FAULT, fault):
-                weight *= scale_intensity(intensity, noise.scale) / lowered
+                weight /= _compute_intensity_ratio(noise, timeline, fault, low_scale)
                 continue
-        elif _try_move(chain, fault, NO_FAULT):
-            continue
         else:
-            weight *= lowered / scale_intensity(intensity, noise.scale)
+            fault, removed = removed[0], removed[1:]
+            if _try_move(chain, fault, NO_FAULT):
+                continue
+            weight *= _compute_intensity_ratio(noise, timeline, fault, low_scale)
             for _ in range(_HOP_COUNT):
                 other = draw_hop(generator, noise, timeline, fault, low_scale)
                 if other != fault and _try_move(chain, fault, other):
@@ -228,15 +225,17 @@ def _move_shots(
     offsets, weights = np.zeros(len(old_offsets), np.int32), np.empty(len(shots.timelines))
     all_faults = np.empty(len(old_faults) + len(offsets) * get_max_growth(noise), np.int32)
     for shot, timeline in enumerate(shots.timelines):
-        faults, count = all_faults[offsets[shot] :], old_offsets[shot + 1] - old_offsets[shot]
-        for index in range(count):
-            faults[index] = old_faults[old_offsets[shot] + index]
-        _load_shot(chain, faults, count)
+        faults = all_faults[offsets[shot] :]
+        old, count = old_faults[old_offsets[shot] : old_offsets[shot + 1]], 0
+        _load_shot(chain, old)
         weights[shot] = _is_failing(chain)
         if weights[shot] and low_scale <= noise.scale:
-            state = faults, count, timeline
+            state = old, timeline, faults
             count, weights[shot] = _sweep_shot(generator, chain, noise, state, low_scale)
-        for index in range(count):
-            chain.counts[faults[index]] = 0
+        else:
+            for fault in old:
+                faults[count], count = fault, count + 1
+        for fault in faults[:count]:
+            chain.counts[fault] = 0
         offsets[shot + 1] = offsets[shot] + count
     return SetTable(offsets, all_faults[: offsets[-1]]), weights
