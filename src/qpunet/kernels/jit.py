@@ -79,7 +79,7 @@ class _Kernel:
         self._options = defaults | options
         # Read at import: the files may be upgraded before the first call.
         self._source_digest = _hash_dependencies(function.__code__.co_filename)
-        self._may_return_named_tuple = True
+        self._may_return_named_tuple, self._signature_count = True, 0
         _kernels.append(self)
 
     @functools.cached_property
@@ -107,8 +107,10 @@ class _Kernel:
             return self.dispatcher(*args, **kwargs)
         with defer_signals_during_boxing():
             result = self.dispatcher(*args, **kwargs)
-        kinds = (signature.return_type for signature in self.dispatcher.nopython_signatures)
-        self._may_return_named_tuple = any(map(_has_named_tuple, kinds))
+        if self._signature_count != len(self.dispatcher.overloads):
+            signatures = self.dispatcher.nopython_signatures  # Slow: it hashes each type.
+            self._may_return_named_tuple = any(_has_named_tuple(s.return_type) for s in signatures)
+            self._signature_count = len(signatures)
         return result
 
 
