@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array, ArrayBundle
-from qpunet.decoding.matching.balls import LABEL_MASK
+from qpunet.decoding.matching.balls import LABEL_MASK, prefetch_ball
 from qpunet.decoding.matching.incremental import (
     IncrementalMatching,
     clear_defects,
@@ -50,6 +50,7 @@ from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
 from qpunet.kernels.set_table import SetTable
 
 _HOP_COUNT = 4
+_PREFETCH_INTERVAL = 32
 _WEIGHT_FACTOR = 1 << 12
 """Weights are multiplied by this and perturbed by up to as much. Of the shots with a tie between
 two logical classes, about one in 10,000 still has it."""
@@ -166,6 +167,17 @@ def _try_move(chain: _Chain, removed: int, added: int) -> bool:
     return False
 
 
+@int64_kernel
+def _prefetch_moves(chain: _Chain, removed: Array, added: Array) -> None:
+    model = chain.model
+    prefetch_faults(model, removed)
+    prefetch_faults(model, added)
+    for fault in added:
+        for index in range(model.bit_offsets[fault], model.bit_offsets[fault + 1]):
+            if model.bits[index] < model.node_count:
+                prefetch_ball(chain.matching.balls, model.bits[index])
+
+
 @inline_int64_kernel
 def _compute_intensity_ratio(noise: Noise, timeline: int, fault: int, low_scale: float) -> float:
     intensity = get_intensity(noise, timeline, fault)
@@ -189,9 +201,10 @@ def _sweep_shot(
     # The output cannot overtake these.
     added = faults[len(removed) :]
     added = added[: draw_faults(generator, noise, timeline, (0.0, low_scale), added)]
-    prefetch_faults(chain.model, added)
     count, weight = 0, 1.0
     for remaining_count in range(len(added) + len(removed), 0, -1):
+        if not remaining_count % _PREFETCH_INTERVAL:
+            _prefetch_moves(chain, removed[:_PREFETCH_INTERVAL], added[:_PREFETCH_INTERVAL])
         if draw_uniform(generator) * remaining_count < len(added):
             fault, added = added[0], added[1:]
             if not _try_move(chain, NO_FAULT, fault):

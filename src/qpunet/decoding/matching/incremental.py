@@ -22,6 +22,7 @@ from qpunet.decoding.matching.balls import (
     allocate_balls,
     create_ball,
     extend_ball,
+    prefetch_ball,
     remove_ball,
 )
 from qpunet.decoding.matching.blossoms import NO_REGION, expand_blossom, form_blossom, label_region
@@ -147,7 +148,7 @@ def _restart_matching(matching: IncrementalMatching) -> None:
     """Drop every vertex, and queue the defects as toggled."""
     counters, progress = matching.state.counters, matching.progress
     for node in range(counters.node_count):
-        matching.balls.first_covers[node] = 0
+        matching.balls.cover_lists[node].count = 0
         if matching.vertices[node] != _NO_VERTEX:
             matching.vertices[node] = _NO_VERTEX
             toggle_defect(matching, node)
@@ -361,6 +362,8 @@ def _apply_toggles(matching: IncrementalMatching) -> None:
                 matching.vertices[node] = _NO_VERTEX
         matching.toggle_counts[node] = 0
     progress.toggled_count = 0
+    for index in range(added_count):
+        prefetch_ball(matching.balls, matching.toggled[index])
     for index in range(added_count):
         node = matching.toggled[index]
         matching.vertices[node] = _add_vertex(matching)
