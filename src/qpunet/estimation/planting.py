@@ -12,8 +12,6 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-import scipy.sparse
-from scipy.sparse.csgraph import dijkstra
 
 from qpunet.arrays import Array
 from qpunet.estimation.fault_model import FaultModel
@@ -27,14 +25,17 @@ from qpunet.estimation.shots import (
     draw_shots,
     get_intensity,
 )
+from qpunet.kernels.hints import keep_loops_rolled
+from qpunet.kernels.intrinsics import get_pointers
 from qpunet.kernels.jit import kernel, leaf_kernel
 from qpunet.kernels.set_table import SetTable
-from qpunet.kernels.simd import VECTOR_LANES, allocate_aligned, broadcast, load, select, store
+from qpunet.kernels.simd import LINE_LANES, broadcast_line, load_line, select, store
 
 _LENGTH_FACTORS = (1.0, 0.6, 0.35, 0.18, 0.05)
 """Guesses of the factor, for each edge, between a path sum and the rate that it stands for."""
-_ROW_SIZE = VECTOR_LANES + 8
-"""Column `n + 1` of a row of path sums is for `n` edges, up to `VECTOR_LANES - 1`."""
+_LENGTH_STOP = 64
+_ROW_SIZE = _LENGTH_STOP + 2
+"""Column `n + 1` of a row of path sums is for `n` edges, below `_LENGTH_STOP`. The last is 0."""
 _MIN_PATH_SUM, _MAX_PATH_SUM = 1e-200, 1e250
 
 
@@ -43,6 +44,8 @@ class _PlantedEdges(NamedTuple):
     mean_intensities: Array  # by fault
     fault_edges: SetTable
     fault_weights: Array  # `accumulate_weights` of the graph's `edge_faults`
+    lengths: Array  # uint8, shape (2, vertex_count): the fewest edges to a vertex, and from it
+    blocks: Array  # shape (vertex_count, LINE_LANES + 1): the memory of `_sum_paths`
 
 
 class _Proposal(NamedTuple):
@@ -64,14 +67,17 @@ class PathPlanter:
             np.bincount(edges.elements, minlength=len(model.intensities)),
             edges.list_rows()[np.argsort(edges.elements, kind="stable")],
         )
-        self._edges = _PlantedEdges(graph, model.intensities, fault_edges, fault_weights)
+        lengths = _measure_lengths(graph)
+        blocks = np.empty((lengths.shape[1], LINE_LANES + 1))
+        self._edges = _PlantedEdges(
+            graph, model.intensities, fault_edges, fault_weights, lengths, blocks
+        )
         intensities = np.minimum(fault_weights[edges.offsets[1:] - 1], 0.25)
         # A decoder fails on half of a path. Postselection may discard all but whole ones.
-        proposals = [_build_proposal(graph, 0.5, np.sqrt(intensities))]
+        proposals = [_build_proposal(self._edges, 0.5, np.sqrt(intensities))]
         if has_postselection:
-            proposals.append(_build_proposal(graph, 1.0, intensities))
+            proposals.append(_build_proposal(self._edges, 1.0, intensities))
         self._proposals = [item for item in proposals if item.column_probabilities.any()]
-        self._sums = _allocate_sums(graph)
         self.has_paths, self.arc_count = bool(self._proposals), len(graph.arc_edges)
 
     def draw_shots(self, generator: Generator, noise: Noise, timelines: Array) -> FaultShots:
@@ -89,41 +95,43 @@ class PathPlanter:
         graph = self._edges.graph
         weights = accumulate_weights(graph.edge_offsets, intensities[graph.edge_faults])
         edge_intensities = np.minimum(weights[graph.edge_offsets[1:] - 1], 0.25)
-        _sum_paths(graph, np.sqrt(edge_intensities), self._sums)
-        return np.array(self._sums[0])
+        _sum_paths(self._edges, np.sqrt(edge_intensities), sums := np.zeros((1, _ROW_SIZE)))
+        return np.asarray(sums[0])
 
     def list_path_faults(self) -> Array:
         """Return the indices of the faults on the paths that `compute_path_bounds` sums."""
-        graph, vertex_count = self._edges.graph, len(self._sums)
+        graph, (prefixes, suffixes) = self._edges.graph, self._edges.lengths
         sources = SetTable(graph.arc_offsets, graph.arc_targets).list_rows()
-        adjacency = scipy.sparse.csr_matrix(
-            (np.ones(self.arc_count), (sources, graph.arc_targets)), (vertex_count, vertex_count)
-        )
-        prefix_lengths = dijkstra(adjacency, indices=0, unweighted=True)
-        suffix_lengths = dijkstra(adjacency.T, indices=vertex_count - 1, unweighted=True)
-        lengths = prefix_lengths[sources] + 1 + suffix_lengths[graph.arc_targets]
-        edges = np.unique(graph.arc_edges[lengths < VECTOR_LANES])
+        lengths = prefixes[sources] + 1 + suffixes[graph.arc_targets]
+        edges = np.unique(graph.arc_edges[lengths < _LENGTH_STOP])
         return SetTable(graph.edge_offsets, graph.edge_faults).select(edges).elements
 
     def compute_weights(self, noise: Noise, shots: FaultShots) -> Array:
         """Return each shot's weight, which is infinite if planting cannot give the shot."""
         ratios = np.zeros(shots.shot_count)
         for proposal in self._proposals:
-            _add_likelihood_ratios(self._edges, proposal, noise, shots, self._sums, ratios)
+            _add_likelihood_ratios(self._edges, proposal, noise, shots, ratios)
         with np.errstate(divide="ignore", over="ignore"):
             return len(self._proposals) / ratios
 
 
-def _allocate_sums(graph: PathGraph) -> Array:
-    sums = allocate_aligned((len(graph.arc_offsets) - 1) * _ROW_SIZE, np.float64)
-    sums[:] = 0
-    sums[1 - _ROW_SIZE] = 1  # The last vertex has the empty path.
-    return sums.reshape(-1, _ROW_SIZE)
+@kernel
+def _measure_lengths(graph: PathGraph) -> Array:
+    """Return `_PlantedEdges.lengths`, each at most `_LENGTH_STOP`."""
+    vertex_count = len(graph.arc_offsets) - 1
+    lengths = np.full((2, vertex_count), _LENGTH_STOP, np.uint8)
+    lengths[0, 0] = lengths[1, -1] = 0
+    for source in range(vertex_count):
+        for target in graph.arc_targets[graph.arc_offsets[source] : graph.arc_offsets[source + 1]]:
+            lengths[0, target] = min(lengths[0, target], lengths[0, source] + 1)
+    for source in range(vertex_count - 1, -1, -1):
+        for target in graph.arc_targets[graph.arc_offsets[source] : graph.arc_offsets[source + 1]]:
+            lengths[1, source] = min(lengths[1, source], lengths[1, target] + 1)
+    return lengths
 
 
-def _build_proposal(graph: PathGraph, planted_fraction: float, edge_weights: Array) -> _Proposal:
-    sums = _allocate_sums(graph)
-    _sum_paths(graph, edge_weights, sums)
+def _build_proposal(edges: _PlantedEdges, planted_fraction: float, edge_weights: Array) -> _Proposal:
+    _sum_paths(edges, edge_weights, sums := np.zeros((len(edges.blocks), _ROW_SIZE)))
     totals = np.where((sums[0] > _MIN_PATH_SUM) & (sums[0] < _MAX_PATH_SUM), sums[0], 0)
     shares = np.zeros(_ROW_SIZE)
     for factor in _LENGTH_FACTORS:
@@ -147,20 +155,31 @@ def _divide_by_peaks(values: Array) -> Array:
 
 
 @leaf_kernel
-def _sum_paths(graph: PathGraph, edge_weights: Array, sums: Array) -> None:
-    """Fill all but the last row of `sums` with the sums of products of `edge_weights`."""
-    for vertex in range(len(sums) - 2, -1, -1):
-        total = broadcast(0.0)
-        for arc in range(graph.arc_offsets[vertex], graph.arc_offsets[vertex + 1]):
-            total += (
-                load(sums, graph.arc_targets[arc] * _ROW_SIZE) * edge_weights[graph.arc_edges[arc]]
-            )
-        # Subnormal numbers would be slow.
-        store(
-            sums,
-            vertex * _ROW_SIZE + 1,
-            select(total < 1e-280, broadcast(0.0), min(total, _MAX_PATH_SUM)),
-        )
+def _sum_paths(edges: _PlantedEdges, edge_weights: Array, sums: Array) -> None:
+    """Write the sums of products of `edge_weights` from each of the first `len(sums)` vertices.
+
+    Each pass takes `LINE_LANES` lengths, so that its rows stay in the cache. It skips a vertex that
+    has no path of these lengths, or none that is part of a whole path below `_LENGTH_STOP`.
+    """
+    keep_loops_rolled()
+    graph, blocks, last = get_pointers(edges.graph), edges.blocks, len(edges.blocks) - 1
+    weights, width = get_pointers(edge_weights), LINE_LANES + 1
+    blocks[:] = 0
+    for start in range(0, _LENGTH_STOP, LINE_LANES):
+        blocks[last, 0] = start == 0  # The last vertex has the empty path.
+        for vertex in range(last - 1, -1, -1):
+            prefix, suffix = edges.lengths[0, vertex], edges.lengths[1, vertex]
+            if suffix <= start + LINE_LANES and prefix + start < _LENGTH_STOP:
+                total = broadcast_line(0.0)
+                for arc in range(graph.arc_offsets[vertex], graph.arc_offsets[vertex + 1]):
+                    target, weight = graph.arc_targets[arc], weights[graph.arc_edges[arc]]
+                    total += load_line(blocks, target * width) * weight
+                blocks[vertex, 0] = blocks[vertex, LINE_LANES]
+                # Subnormal numbers would be slow.
+                total = select(total < 1e-280, broadcast_line(0.0), min(total, _MAX_PATH_SUM))
+                store(blocks, vertex * width + 1, total)
+        for vertex in range(len(sums)):
+            store(sums, vertex * _ROW_SIZE + start + 1, load_line(blocks, vertex * width))
 
 
 @kernel
@@ -202,7 +221,6 @@ def _add_likelihood_ratios(
     proposal: _Proposal,
     noise: Noise,
     shots: FaultShots,
-    sums: Array,
     ratios: Array,
 ) -> None:
     """Add each shot's probability under `proposal`, divided by its real one, to `ratios`."""
@@ -212,7 +230,7 @@ def _add_likelihood_ratios(
         shots.faults,
     )
     fraction, edge_weights = proposal.planted_fraction, proposal.edge_weights
-    factors = np.empty(len(edge_weights))
+    factors, sums = np.empty(len(edge_weights)), np.zeros((1, _ROW_SIZE))
     for shot, timeline in enumerate(shots.timelines):
         for edge in range(len(factors)):
             factors[edge] = edge_weights[edge] * (1 - fraction)
@@ -224,7 +242,7 @@ def _add_likelihood_ratios(
             for edge in fault_edges[edge_offsets[fault] : edge_offsets[fault + 1]]:
                 edge_intensity = edges.fault_weights[graph.edge_offsets[edge + 1] - 1]
                 factors[edge] += edge_weights[edge] * fraction * ratio / edge_intensity
-        _sum_paths(graph, factors, sums)
+        _sum_paths(edges, factors, sums)
         for column, probability in enumerate(proposal.column_probabilities):
             if probability:
                 ratios[shot] += probability * sums[0, column] / proposal.path_sums[0, column]
