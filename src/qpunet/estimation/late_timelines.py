@@ -23,6 +23,7 @@ from qpunet.estimation.stretched_waits import (
     LatenessTest,
     LevelKind,
     StretchedWaits,
+    list_raised_rows,
 )
 from qpunet.estimation.timelines import Timelines
 from qpunet.kernels.set_table import SetTable
@@ -78,17 +79,19 @@ def choose_thresholds(
         min_probability: rarer timelines are negligible.
     """
     timeline_sampler = sampler.timeline_sampler
-    statistics = np.empty((_GROUP_COUNT, 3, 2, len(waits.faults)), np.float32)
+    statistics = np.zeros((_GROUP_COUNT, 3, 2, len(waits.faults)), np.float32)
     for group, rows in enumerate(statistics):
         if draws is None:
             group_draws = timeline_sampler.sample_draws(sampler.generator, LANE_COUNT)
         else:
             group_draws = draws[(group + _GROUP_COUNT * np.arange(LANE_COUNT)) % len(draws)]
         first_draws = timeline_sampler.arrange_lanes(group_draws)
-        tail_draws = _TAIL_FACTOR * waits.multiply_retry_draws(first_draws, 1 / _TAIL_FACTOR)
-        probes = (LEVEL_COUNT, first_draws), (1, first_draws), (1, np.minimum(tail_draws, MAX_DRAW))
-        for row, (level, probe_draws) in zip(rows, probes, strict=True):
-            values = np.sort(waits.compute_intensities(level, group, probe_draws))
+        probes = [(LEVEL_COUNT, first_draws)]
+        if kind == LevelKind.STRETCHED:
+            tail_draws = _TAIL_FACTOR * waits.multiply_retry_draws(first_draws, 1 / _TAIL_FACTOR)
+            probes += [(1, first_draws), (1, np.minimum(tail_draws, MAX_DRAW))]
+        for row, (level, probe_draws) in zip(rows, probes, strict=False):
+            (values := waits.compute_intensities(level, group, probe_draws)).sort()
             row[:] = values[:, LANE_COUNT // 2], values[:, -1] - values[:, LANE_COUNT // 2]
     (medians, spreads), (_, stretched_spreads), (_, tail_spreads) = np.median(statistics, axis=0)
     # A slower link with a fixed time hides the spread of the usual draws.
@@ -260,16 +263,18 @@ def _measure_shifted_increases(
                 )
             else:
                 shifted = waits.compute_intensities(level, key, first_draws, kind)
-            is_raised = shifted - real > min_increases[:, None]
-            if kind == LevelKind.EXPIRING and is_raised.any():
+            rows = list_raised_rows(shifted, real, min_increases)
+            shifted, row_limits = shifted[rows], min_increases[rows, None]
+            is_raised = shifted - real[rows] > row_limits
+            if kind == LevelKind.EXPIRING and len(rows):
                 stretched = waits.compute_intensities(level, key, first_draws) * level / LEVEL_COUNT
-                is_raised &= shifted - stretched > min_increases[:, None]
+                is_raised &= shifted - stretched[rows] > row_limits
             if not is_raised.any():
                 continue
-            added = (shifted - real) * is_raised
-            lane = _find_worst_lane(added, means[waits.faults])
+            added = (shifted - real[rows]) * is_raised
+            added = added[:, _find_worst_lane(added, means[waits.faults[rows]])]
             intensities = means.copy()
-            intensities[waits.faults] += added[:, lane]
+            intensities[waits.faults[rows]] += added
             faults = np.flatnonzero(intensities > max_bounded_intensities)
             log_gain = _compute_log_gain(intensities[faults] / means[faults] - 1, exponent)
             if not (
@@ -283,7 +288,7 @@ def _measure_shifted_increases(
                 )
             ):
                 continue
-            increases = np.maximum(increases, added[:, lane])
+            increases[rows] = np.maximum(increases[rows], added)
             if kind == LevelKind.SCALED:  # The search keeps only a few of many similar requests.
                 added = waits.compute_intensities(1, key, first_draws, kind) - real
                 increases = np.maximum(increases, added.max(axis=1))

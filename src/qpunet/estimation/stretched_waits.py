@@ -36,13 +36,14 @@ from qpunet.engine.timeline_format import (
     Timeline,
     TimelineTotals,
 )
-from qpunet.kernels.jit import kernel
-from qpunet.kernels.simd import load, store
+from qpunet.kernels.jit import inline_int64_kernel, kernel
+from qpunet.kernels.simd import SHORT_LANES, Vector, load, prefetch, store
 
 LEVEL_COUNT = 32
 MAX_DRAW = 42.0
 """Larger exponential samples have a probability of 6e-19, and could overflow the clocks."""
 LATE_SCORE = 1 << 30
+_PREFETCH_DISTANCE = 8
 _DRAW_SHIFTS = np.cumprod([4, *[0.84] * (LEVEL_COUNT - 2), 0]).astype(np.float32)
 """By shifted level, from level 1."""
 _MAX_RELIABLE_ATTEMPT_SCALE = 1 / 3
@@ -247,11 +248,31 @@ def _shorten_local_times(timeline: Timeline, level: int) -> Timeline:
     return timeline._replace(parameters=parameters, **tables)
 
 
+@inline_int64_kernel
+def load_elapsed_ticks(terms: Array, index: int, clocks: Array) -> Vector:
+    """Return the ticks between the clocks of one term, and start to load those of a later one."""
+    later, term = terms[min(index + _PREFETCH_DISTANCE, len(terms) - 1)], terms[index]
+    for lane in range(0, LANE_COUNT, SHORT_LANES):
+        prefetch(clocks, later.start * LANE_COUNT + lane)
+        prefetch(clocks, later.stop * LANE_COUNT + lane)
+    return load(clocks, term.stop * LANE_COUNT) - load(clocks, term.start * LANE_COUNT)
+
+
 @kernel
 def add_stretched_waits(terms: Array, clocks: Array, fraction: float, intensities: Array) -> None:
     margin = 2.0 * (fraction < 1)  # Ticks by which the rounding of local times lengthens a wait.
-    for term in terms:
-        elapsed = load(clocks, term.stop * LANE_COUNT) - load(clocks, term.start * LANE_COUNT)
+    for index, term in enumerate(terms):
+        elapsed = load_elapsed_ticks(terms, index, clocks)
         added = measure_wait(elapsed, term.offset * fraction - margin) * (term.rate / fraction)
         address = term.fault * LANE_COUNT
         store(intensities, address, load(intensities, address) + added)
+
+
+@kernel
+def list_raised_rows(shifted: Array, real: Array, min_increases: Array) -> Array:
+    """Return the rows in which some lane of `shifted` exceeds `real` by over `min_increases`."""
+    counts = np.zeros(len(real), np.int32)
+    for row, min_increase in enumerate(min_increases):
+        for lane in range(LANE_COUNT):
+            counts[row] += shifted[row, lane] - real[row, lane] > min_increase
+    return np.flatnonzero(counts)

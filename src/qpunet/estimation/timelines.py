@@ -35,9 +35,11 @@ from qpunet.estimation.stretched_waits import (
     LevelKind,
     StretchedWaits,
     add_stretched_waits,
+    list_raised_rows,
+    load_elapsed_ticks,
 )
 from qpunet.kernels.jit import kernel, leaf_kernel
-from qpunet.kernels.simd import broadcast, load, store
+from qpunet.kernels.simd import broadcast, store
 
 WAIT_TERM = np.dtype(
     [(name, "i4") for name in ("fault", "start", "stop")] + [("rate", "f4"), ("offset", "f8")]
@@ -267,7 +269,7 @@ def _add_link_noise(
     terms, sums, values = noise.wait_terms, np.zeros(LANE_COUNT, np.float32), np.empty(3)
     total = broadcast(np.float32(0))
     for index, term in enumerate(terms):
-        elapsed = load(clocks, term.stop * LANE_COUNT) - load(clocks, term.start * LANE_COUNT)
+        elapsed = load_elapsed_ticks(terms, index, clocks)
         total += measure_wait(elapsed, term.offset) * term.rate
         if index + 1 == len(terms) or terms[index + 1].fault != term.fault:
             store(sums, 0, total)
@@ -326,3 +328,4 @@ def load_kernels() -> None:
     _compute_log_likelihoods(rows, FaultShots.from_timelines(np.zeros(0, np.int64)), 1.0)
     _move_draws(create_generator(0), rows)
     add_stretched_waits(noise.wait_terms, rows.view(np.int32), 1.0, rows)
+    list_raised_rows(rows, rows, np.zeros(0))
