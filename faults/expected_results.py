@@ -40,6 +40,7 @@ _DEFAULTS = {
     "network": {"qpu_count": 4, "data_qubits": 16},
     "plan": {"partition": "graph", "remote_gate": "gate"},
 }
+_LOW_NOISE = {"link": {"fidelity": 0.9999}, "qpu": {"t2": "1000 s"}}
 _CATALOG: dict[str, dict[str, Any]] = {
     "gate": {},
     "gate_prefix": {"shots": 7 * BATCH_SIZE + 5},
@@ -48,8 +49,8 @@ _CATALOG: dict[str, dict[str, Any]] = {
     "ring": {"network": {"qpu_count": 5, "data_qubits": 16, "topology": "ring"}, "seed": 1},
     "cutoff": {"link": {"cutoff": "30 ms"}, "budget": {"min_pair_fidelity": 0.96}},
     "early_stop": {"max_errors": 2500, "seed": 2},
-    "few_shots": {"shots": 300, "seed": 3},
-    "estimated": {"shots": 2 * BATCH_SIZE, "estimate": {"precision": 1.045}},
+    "few_shots": _LOW_NOISE | {"shots": 300, "seed": 3},
+    "estimated": _LOW_NOISE | {"shots": 2 * BATCH_SIZE, "estimate": {"precision": 1.051}},
     "over_budget": {"link": {"fidelity": 0.9}, "budget": {"min_pair_fidelity": 0.95}},
 }
 CONFIGURATION_NAMES = tuple(_CATALOG)
@@ -71,9 +72,15 @@ _SHARING_CATALOG: dict[str, dict[str, Any]] = {
 _CATALOG |= {name: _SHARING_DEFAULTS | keys for name, keys in _SHARING_CATALOG.items()}
 TOP_UP_NAMES = ("low_fidelity_prefix", "low_fidelity")
 SHARING_NAMES = (*(name for name in _SHARING_CATALOG if name not in TOP_UP_NAMES), "over_budget")
-_MEMORY_TEXT = generate_circuit_text("surface_code:rotated_memory_x", 5, 3, 0.002)
 _EMPTY_DETECTOR_COUNT = 24
-_CIRCUIT_TEXT = "DETECTOR\n" * _EMPTY_DETECTOR_COUNT + _MEMORY_TEXT
+_MEMORY_TEXT = generate_circuit_text("surface_code:rotated_memory_x", 5, 3, 0.002)
+_CIRCUIT_TEXTS = dict.fromkeys(
+    ("few_shots", "estimated"),
+    generate_circuit_text("surface_code:rotated_memory_x", 5, 3, 2e-4)
+    + "\nR 1\nM(0.009) 1\nOBSERVABLE_INCLUDE(0) rec[-1]",
+)
+"""The circuits that get estimates. One listed fault has nearly all of their rate, so the least
+deviation of a run with listed chains decides `run_count`, whatever the random bits are."""
 
 
 def get_variant(key: str) -> str:
@@ -90,14 +97,20 @@ def build_submission(key: str, names: Iterable[str]) -> dict[str, Any]:
     """
     bits = hashlib.sha256(get_variant(key).encode()).digest()
     postselected = [index for index in range(_EMPTY_DETECTOR_COUNT) if bits[index] % 2]
-    text = f"# {key if bits[-1] % 2 else get_variant(key)}\n{_CIRCUIT_TEXT}"
-    circuit = {"digest": hash_circuit_text(text), "name": "memory.stim"}
-    shared = _DEFAULTS | {"circuit": circuit, "postselected_detectors": postselected}
+    header = f"# {key if bits[-1] % 2 else get_variant(key)}\n"
+    header += "DETECTOR\n" * _EMPTY_DETECTOR_COUNT
+    circuits, configurations = {}, []
+    for name in names:
+        text = header + _CIRCUIT_TEXTS.get(name, _MEMORY_TEXT)
+        circuit = {"digest": hash_circuit_text(text), "name": "memory.stim"}
+        circuits[circuit["digest"]] = text
+        shared = _DEFAULTS | {"circuit": circuit, "postselected_detectors": postselected}
+        configurations.append(shared | _CATALOG[name])
     return {
         "name": key,
         "idempotency_key": key,
-        "circuits": {circuit["digest"]: text},
-        "configurations": [shared | _CATALOG[name] for name in names],
+        "circuits": circuits,
+        "configurations": configurations,
     }
 
 

@@ -12,12 +12,10 @@ from faults.worker_scenarios import inject_worker_faults
 pytestmark = pytest.mark.xdist_group("outages")
 
 
-def test_estimate_of_the_workload_has_a_fixed_size(expected_results_by_name):
-    """One core must end it within the liveness timeout, but its length depends on the random bits.
-
-    If the engine's or the estimator's version changes it, restore it with the catalog's precision.
-    """
-    assert 30 <= len(expected_results_by_name["estimated"].estimates) <= 40
+def test_estimates_of_the_workload_have_fixed_sizes(expected_results_by_name):
+    """One core must end them within the liveness timeout, with any version's random bits."""
+    assert len(expected_results_by_name["estimated"].estimates) in (38, 39, 40)
+    assert len(expected_results_by_name["few_shots"].estimates) in (12, 13, 14)
 
 
 @pytest.mark.parametrize(
