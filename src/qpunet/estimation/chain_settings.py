@@ -51,11 +51,14 @@ def choose_chains(sampler: Sampler, settings: RunSettings) -> tuple[RunSettings,
     """
     if settings.start_scale == 1:
         return settings, ChainList()
-    negligible_rate = _NEGLIGIBLE_SHARE * max(settings.path_rate, _MIN_RATE)
-    decode_s = predict_shot_seconds(sampler, 0.0, _CHAIN_DEFECT_COUNT)
-    search, population = ChainSearch(sampler, decode_s, negligible_rate / 1000), None
     count = min(settings.particle_count, _MAX_PILOT_PARTICLE_COUNT)
     pilot_settings = settings._replace(particle_count=count, start_failure_count=count)
+    # Without any rate, the search would decode every prefix of its longest chains.
+    population = None if settings.path_rate else sample_failures(sampler, pilot_settings)
+    known_rate = math.fsum(population.weights) if population else settings.path_rate
+    negligible_rate = _NEGLIGIBLE_SHARE * max(known_rate, _MIN_RATE)
+    decode_s = predict_shot_seconds(sampler, 0.0, _CHAIN_DEFECT_COUNT)
+    search = ChainSearch(sampler, decode_s, negligible_rate / 1000)
     for budget_s in _SEARCH_BUDGETS_S:
         found = search.find_chains(budget_s)
         listed_rate = found.single_rate + math.fsum(found.intensities.prod(axis=1))
