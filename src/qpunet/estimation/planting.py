@@ -130,7 +130,9 @@ def _measure_lengths(graph: PathGraph) -> Array:
     return lengths
 
 
-def _build_proposal(edges: _PlantedEdges, planted_fraction: float, edge_weights: Array) -> _Proposal:
+def _build_proposal(
+    edges: _PlantedEdges, planted_fraction: float, edge_weights: Array
+) -> _Proposal:
     _sum_paths(edges, edge_weights, sums := np.zeros((len(edges.blocks), _ROW_SIZE)))
     totals = np.where((sums[0] > _MIN_PATH_SUM) & (sums[0] < _MAX_PATH_SUM), sums[0], 0)
     shares = np.zeros(_ROW_SIZE)

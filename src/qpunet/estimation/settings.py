@@ -31,6 +31,7 @@ _PILOT_KEY = 0
 _PILOT_FAILURE_COUNT = 8
 _MEDIAN_TIMELINE_COUNT = 16
 _PILOT_SHOT_COUNT, _MAX_PILOT_SHOT_COUNT = 128, 1 << 15
+_EXPONENT_SHOT_COUNT = 1024
 _MAX_RETRY_FAULT_COUNT = 2e8
 """Ends a pilot that is repeated with more shots, which could otherwise take many minutes."""
 _LEVEL_LOG_RATIO = 1.2
@@ -140,7 +141,7 @@ def choose_splitting(sampler: Sampler) -> RunSettings | None:
         level_s, level_variance = _SINGLE_MOVES_S_PER_FAULT * fault_count, _SINGLE_LEVEL_VARIANCE
         timeline_moves_s = level_s
         # Near the threshold these moves are slow, and the incremental matching is too.
-        start_scale *= level_factor
+        start_scale *= math.sqrt(level_factor)
         if start_scale * level_factor * level_factor <= 1:
             start_scale = 1.0
     level_count = compute_log(start_scale) / -compute_log(level_factor)
@@ -254,7 +255,12 @@ def _sum_intensities(intensities: Array, scale: float) -> float:
 
 def _measure_exponent(sampler: Sampler, noise: Noise, failures: FaultShots) -> float:
     """Return roughly the power of the scale with which the failure rate grows."""
-    parents = failures.select(np.arange(_PILOT_SHOT_COUNT) % failures.shot_count)
+    count = _PILOT_SHOT_COUNT
+    if can_move_single_faults(sampler):  # A run's variance falls with the square of the result.
+        shots, count = sampler.draw_shots(noise, _EXPONENT_SHOT_COUNT), _EXPONENT_SHOT_COUNT // 2
+        shots = shots.select(np.flatnonzero(sampler.find_failures(shots)))
+        failures = FaultShots.from_parts([failures, shots])
+    parents = failures.select(np.arange(count) % failures.shot_count)
     scales = (noise.scale, 0.9 * noise.scale, 0.9 * noise.scale)
     survivors = sampler.find_failures(change_shots(sampler.generator, noise, parents, scales))
     fraction = (int(survivors.sum()) + 1) / (len(survivors) + 1)

@@ -49,7 +49,7 @@ from qpunet.kernels.intrinsics import get_pointers
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
 from qpunet.kernels.set_table import SetTable
 
-_HOP_COUNT = 4
+_HOP_COUNT = 2
 _PREFETCH_INTERVAL = 32
 _WEIGHT_FACTOR = 1 << 12
 """Weights are multiplied by this and perturbed by up to as much. Of the shots with a tie between
