@@ -15,7 +15,9 @@ from benchmarks.estimation.exact_rates import (
     sample_stratified_rate,
 )
 from qpunet.arrays import map_arrays
+from qpunet.circuit.codes import build_bicycle_code, generate_code_memory
 from qpunet.errors import RefusalError
+from qpunet.estimation.chain_search import ChainSearch
 from qpunet.spec.estimates import EstimateInputs, decide_estimate
 from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import compile_text
@@ -116,3 +118,18 @@ def test_hidden_chains_beyond_the_search_budget_are_refused(tmp_path, monkeypatc
     monkeypatch.setattr("qpunet.estimation.chain_settings._SEARCH_BUDGETS_S", (0.02,))
     with pytest.raises(RefusalError, match="too many to list"):
         create_estimator(compiled, tmp_path)
+
+
+def test_search_without_planted_paths_decodes_no_negligible_prefix(tmp_path, monkeypatch):
+    """A bicycle code has no path rate. Its long chains once took the pilot's whole CPU time."""
+    sizes, find_failures = [], ChainSearch._find_failures
+
+    def record_size(search, faults, keys):
+        sizes.append(faults.shape[1])
+        return find_failures(search, faults, keys)
+
+    monkeypatch.setattr(ChainSearch, "_find_failures", record_size)
+    text = generate_code_memory(build_bicycle_code(), 2, 1e-3)
+    estimator = create_estimator(compile_text(text, UNCUT), tmp_path)
+    assert estimator.settings.path_rate == 0
+    assert 2 < max(sizes) < 10

@@ -4,6 +4,7 @@ The limits are explained in journal/estimator-hidden-modes.md.
 """
 
 import math
+import statistics
 
 import numpy as np
 
@@ -23,7 +24,7 @@ from qpunet.estimation.splitting import Population, sample_failures
 
 _SEARCH_BUDGETS_S = (1.0, 16.0)
 _CHAIN_DEFECT_COUNT = 6
-_MAX_PILOT_PARTICLE_COUNT, _MINOR_PARTICLE_COUNT = 48, 16
+_PILOT_POPULATION_COUNT, _MINOR_PARTICLE_COUNT = 3, 16
 _MIN_RATE = 1e-60
 _NEGLIGIBLE_SHARE = 1e-6
 """Cores with this share of the rate are ignored, although each stands for many unlisted ones."""
@@ -51,11 +52,9 @@ def choose_chains(sampler: Sampler, settings: RunSettings) -> tuple[RunSettings,
     """
     if settings.start_scale == 1:
         return settings, ChainList()
-    count = min(settings.particle_count, _MAX_PILOT_PARTICLE_COUNT)
-    pilot_settings = settings._replace(particle_count=count, start_failure_count=count)
     # Without any rate, the search would decode every prefix of its longest chains.
-    population = None if settings.path_rate else sample_failures(sampler, pilot_settings)
-    known_rate = math.fsum(population.weights) if population else settings.path_rate
+    populations = [] if settings.path_rate else _sample_populations(sampler, settings)
+    known_rate = settings.path_rate or _compute_median_rate(populations)
     negligible_rate = _NEGLIGIBLE_SHARE * max(known_rate, _MIN_RATE)
     decode_s = predict_shot_seconds(sampler, 0.0, _CHAIN_DEFECT_COUNT)
     search = ChainSearch(sampler, decode_s, negligible_rate / 1000)
@@ -64,26 +63,37 @@ def choose_chains(sampler: Sampler, settings: RunSettings) -> tuple[RunSettings,
         listed_rate = found.single_rate + math.fsum(found.intensities.prod(axis=1))
         if listed_rate < negligible_rate:
             return settings, ChainList()
-        population = population or sample_failures(sampler, pilot_settings)
-        split_rate = math.fsum(population.weights)
+        populations = populations or _sample_populations(sampler, settings)
+        split_rate = _compute_median_rate(populations)
         hidden_rates = _list_hidden_rates(found, settings.start_scale, split_rate)
         unlisted_rate = math.fsum(hidden_rates * found.unlisted_counts)
         if unlisted_rate > _MAX_UNLISTED_SHARE * max(split_rate, listed_rate, settings.path_rate):
             continue
         planter = ChainPlanter(sampler.model, found.chains)
         is_hidden = math.fsum(hidden_rates) > listed_rate / 2
-        chosen = _choose_limits(sampler, settings, planter, population, is_hidden=is_hidden)
+        chosen = _choose_limits(sampler, settings, planter, populations, is_hidden=is_hidden)
         rates = estimate_chain_rates(sampler, chosen, planter)
         is_converged = rates.late_rate <= _MAX_UNLISTED_SHARE * max(split_rate, rates.rate)
         if is_converged or budget_s == _SEARCH_BUDGETS_S[-1]:  # The runs judge that again.
             if split_rate < _MAX_SPLITTING_SHARE * rates.rate:  # Its variance no longer matters.
-                count = min(count, _MINOR_PARTICLE_COUNT)
+                count = min(settings.particle_count, _MINOR_PARTICLE_COUNT)
                 chosen = chosen._replace(particle_count=count, start_failure_count=count)
             return chosen._replace(single_fault_rate=found.single_rate), found.chains
     raise RefusalError(
         "raised noise hides short chains of faults that are too many to list; those that were "
         f"found fail at a rate of roughly {listed_rate:.0e}"
     )
+
+
+def _sample_populations(sampler: Sampler, settings: RunSettings) -> list[Population]:
+    count = min(settings.particle_count, _MINOR_PARTICLE_COUNT)
+    settings = settings._replace(particle_count=count, start_failure_count=count)
+    return [sample_failures(sampler, settings) for _ in range(_PILOT_POPULATION_COUNT)]
+
+
+def _compute_median_rate(populations: list[Population]) -> float:
+    """One population can contain a hidden mode by chance, and then shows it as not hidden."""
+    return statistics.median(math.fsum(population.weights) for population in populations)
 
 
 def _list_hidden_rates(found: FoundChains, scale: float, split_rate: float) -> Array:
@@ -97,7 +107,7 @@ def _choose_limits(
     sampler: Sampler,
     settings: RunSettings,
     planter: ChainPlanter,
-    population: Population,
+    populations: list[Population],
     *,
     is_hidden: bool,
 ) -> RunSettings:
@@ -105,10 +115,22 @@ def _choose_limits(
     planted = np.sort(sampler.sample_planted_failures(planter, 2 * count).weights)
     # The largest weight is erratic.
     first_limit = max(_FIRST_LIMIT_FACTOR * math.fsum(planted[:-1]) / (2 * count), _MIN_RATE)
-    limit, weights = first_limit, planter.compute_weights(population.noise, population.shots)
-    max_rate = _MAX_SPLITTING_SHARE * math.fsum(population.weights)
-    while LIMIT_RATIO * limit < _MAX_LIMIT and max_rate >= math.fsum(
-        population.weights * np.minimum(LIMIT_RATIO * limit / weights, 1)
+    weights = np.hstack([planter.compute_weights(*part[:2]) for part in populations])
+    limit, masses = (
+        first_limit,
+        np.hstack([part.weights for part in populations]) / len(populations),
+    )
+
+    def sum_shares(limit: float) -> float:
+        return math.fsum(masses * np.minimum(limit / weights, 1))
+
+    max_rate = _MAX_SPLITTING_SHARE * math.fsum(masses)
+    # By Kac's lemma, a shot's mean number of steps is the checked rate over the planted rate.
+    max_checked_rate = _MAX_RAISED_STEP_COUNT * first_limit / _FIRST_LIMIT_FACTOR
+    while (
+        LIMIT_RATIO * limit < _MAX_LIMIT
+        and sum_shares(LIMIT_RATIO * limit) <= max_rate
+        and sum_shares(CHECK_RATIO * LIMIT_RATIO * limit) <= max_checked_rate
     ):
         limit *= LIMIT_RATIO
     settings = settings._replace(
