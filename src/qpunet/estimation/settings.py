@@ -22,7 +22,8 @@ MAX_RUN_S = 60.0
 LIMIT_RATIO = 4.0
 """The ratio of consecutive candidates for a limit on the weight of planted shots."""
 
-_MIN_RUN_S, _TARGET_RUN_S = 0.4, 20.0
+_MIN_RUN_S, _BLOCK_RUN_S, _SINGLE_RUN_S = 0.4, 20.0, 14.0
+"""The latter two limit a run's size. With longer ones, 12 runs are often more than enough."""
 _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 8, 128
 _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT = 256, 8192
 _MIN_LIMIT_FACTOR = 32
@@ -135,11 +136,11 @@ def choose_splitting(sampler: Sampler) -> RunSettings | None:
     fault_count, decoder_s = noise.total + 2, _predict_decoder_seconds(sampler, noise.scale)
     decode_s = decoder_s + _DECODE_S_PER_FAULT * fault_count
     level_s, level_variance = _DECODES_PER_LEVEL * decode_s, _BLOCK_LEVEL_VARIANCE
-    timeline_moves_s = level_s / 2
+    timeline_moves_s, max_run_s = level_s / 2, _BLOCK_RUN_S
     start_scale, level_factor = noise.scale, 1 - _LEVEL_LOG_RATIO / exponent
     if can_move_single_faults(sampler):
         level_s, level_variance = _SINGLE_MOVES_S_PER_FAULT * fault_count, _SINGLE_LEVEL_VARIANCE
-        timeline_moves_s = level_s
+        timeline_moves_s, max_run_s = level_s, _SINGLE_RUN_S
         # Near the threshold these moves are slow, and the incremental matching is too.
         start_scale *= math.sqrt(level_factor)
         if start_scale * level_factor * level_factor <= 1:
@@ -149,7 +150,7 @@ def choose_splitting(sampler: Sampler) -> RunSettings | None:
     variance = level_count * level_variance
     min_count = max(variance / _MAX_RUN_VARIANCE, _MIN_PARTICLE_COUNT)
     _check_run_seconds(sampler, decoder_s / decode_s * particle_s * min_count)
-    run_s = np.clip(variance / _TARGET_RUN_VARIANCE * particle_s, _MIN_RUN_S, _TARGET_RUN_S)
+    run_s = np.clip(variance / _TARGET_RUN_VARIANCE * particle_s, _MIN_RUN_S, max_run_s)
     particle_count = int(max(min(run_s / particle_s, _MAX_PARTICLE_COUNT), min_count))
     weight_s = _WEIGHT_S_PER_ARC * (sampler.planter.arc_count + 1)
     timeline_s = 1e-9 * sampler.timeline_sampler.size + 2e-6
