@@ -133,3 +133,13 @@ def test_search_without_planted_paths_decodes_no_negligible_prefix(tmp_path, mon
     estimator = create_estimator(compile_text(text, UNCUT), tmp_path)
     assert estimator.settings.path_rate == 0
     assert 2 < max(sizes) < 10
+
+
+def test_walk_beyond_its_cpu_time_ends_and_reports_its_second_half(tmp_path, monkeypatch):
+    text = "E(1e-7) X1 X2 X5 X8\n" + build_repetition_codes((11, 1e-3))[0]
+    estimator = create_estimator(compile_text(text, UNCUT, {"decoder": "matching"}), tmp_path)
+    complete = estimator.execute_run(1, 0)
+    monkeypatch.setattr("qpunet.estimation.return_times._MAX_CHAIN_WALK_S", 0.0)
+    runs = [estimator.execute_run(1, index) for index in range(12)]
+    assert runs[0].decode_count < complete.decode_count
+    assert decide_estimate(runs, EstimateInputs(precision=1.3)).document["state"] == "conflict"

@@ -115,22 +115,11 @@ def _choose_limits(
     planted = np.sort(sampler.sample_planted_failures(planter, 2 * count).weights)
     # The largest weight is erratic.
     first_limit = max(_FIRST_LIMIT_FACTOR * math.fsum(planted[:-1]) / (2 * count), _MIN_RATE)
-    weights = np.hstack([planter.compute_weights(*part[:2]) for part in populations])
-    limit, masses = (
-        first_limit,
-        np.hstack([part.weights for part in populations]) / len(populations),
-    )
-
-    def sum_shares(limit: float) -> float:
-        return math.fsum(masses * np.minimum(limit / weights, 1))
-
+    limit, weights = first_limit, np.hstack([planter.compute_weights(*p[:2]) for p in populations])
+    masses = np.hstack([part.weights for part in populations]) / len(populations)
     max_rate = _MAX_SPLITTING_SHARE * math.fsum(masses)
-    # By Kac's lemma, a shot's mean number of steps is the checked rate over the planted rate.
-    max_checked_rate = _MAX_RAISED_STEP_COUNT * first_limit / _FIRST_LIMIT_FACTOR
-    while (
-        LIMIT_RATIO * limit < _MAX_LIMIT
-        and sum_shares(LIMIT_RATIO * limit) <= max_rate
-        and sum_shares(CHECK_RATIO * LIMIT_RATIO * limit) <= max_checked_rate
+    while LIMIT_RATIO * limit < _MAX_LIMIT and max_rate >= math.fsum(
+        masses * np.minimum(LIMIT_RATIO * limit / weights, 1)
     ):
         limit *= LIMIT_RATIO
     settings = settings._replace(

@@ -22,7 +22,7 @@ from qpunet.estimation.block_moves import propose_moves
 from qpunet.estimation.chains import ChainPlanter
 from qpunet.estimation.random_numbers import draw_uniforms, resample_indices
 from qpunet.estimation.sampler import PlantedFailures, Planter, Sampler
-from qpunet.estimation.settings import RunSettings, can_move_single_faults
+from qpunet.estimation.settings import RunSettings, can_move_single_faults, predict_shot_seconds
 from qpunet.estimation.shots import FaultShots, Noise
 from qpunet.estimation.single_moves import MatchingRangeError, PerturbedMatcher
 from qpunet.estimation.timelines import Timelines
@@ -34,6 +34,8 @@ _CHAIN_MOVE_FRACTION = 0.25
 """About one fault of a short chain's failing part."""
 _CHAIN_MOVE_COUNT, _PATH_MOVE_COUNT = 4, 8
 _MAX_STEP_COUNT = 1024
+_MAX_CHAIN_WALK_S = 40.0
+"""Predicted CPU time. It allows fewer steps if the decoder is slow and many shots do not return."""
 _FULL_CHECK_SHARE = 0.04
 """If planted paths have less than this share of the rate, they get proportionally fewer steps."""
 
@@ -119,11 +121,15 @@ def estimate_chain_rates(
     indices = resample_indices(sampler.generator, masses, settings.chain_particle_count)
     propose = functools.partial(propose_moves, sampler.generator, fraction=_CHAIN_MOVE_FRACTION)
     walk = _Walk(planter, first_limit, CHECK_RATIO * limit, propose, _CHAIN_MOVE_COUNT)
-    rates, step_count = [], 0
+    step_s = _CHAIN_MOVE_COUNT * predict_shot_seconds(sampler, 1.0, 0)
+    rates, step_count, allowed_count = [], 0, _MAX_STEP_COUNT
     for _, _, weights in _walk_shots(sampler, settings, walk, planted, indices):
         rates.append(mass * math.fsum(_compute_fraction_ratios(weights, limit, walk.last_limit)))
         step_count += len(weights)
-    late_rate = math.fsum(rates[_MAX_STEP_COUNT // 2 :])
+        if step_count * step_s > _MAX_CHAIN_WALK_S:
+            allowed_count = len(rates)
+            break
+    late_rate = math.fsum(rates[allowed_count // 2 :])
     return ChainRates(math.fsum(rates), mass * step_count, late_rate, step_count / len(indices))
 
 
