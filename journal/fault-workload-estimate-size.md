@@ -20,10 +20,21 @@ test's workload 2.6 times as large, under the same timeout.
 
 ## Options
 
-- **Make runs faster.** The profile is flat: 10,000 kernel calls a run, and no function above 10%. There was no factor of 2 to take. Kernel dispatch is worth a look later:
-  `nopython_signatures` is hashed again on each call of a kernel that returns a named tuple, for about 7% under the profiler.
+- **Make runs faster.** The profile is flat: 10,000 kernel calls a run, and no function above 10%. There was no factor of 2 to take.
 - **A longer timeout, or one that restarts on progress.** Both are weaker.
-- **Restore the workload's size (chosen).** Precision 1.045 gives 33 runs, and the audits repeat up to two of each window, so the worker does about as much as with 0.4.0's 38.
-  The timeout, seeds, faults and assertions are unchanged. A new test pins the size, so the next change of bits fails with its cause instead of a timeout.
+- **Retune the precision.** Precision 1.045 gave 33 runs, fewer than 0.4.0's 38, and a test allowed 30 to 40. Every later change of the engine, matcher, planner or
+  estimator would have needed it again. The requested estimate of `few_shots` had also drifted from 12 to 20 runs, unnoticed.
+- **Derive the precision from measured runs.** An early prefix can have a narrower interval than the 38th, so no precision need give 38.
+- **The limit of 512 runs** is fixed, but 13 times too heavy.
+- **Let the least deviation decide (chosen).** A run whose rate comes from listed chains counts with a deviation of at least 15%. Both estimated configurations
+  now have a low-noise memory and one measurement error of probability 0.009 that fails by itself. Their runs agree within 0.1%, so the run count follows from the precision alone.
 
-This changes a parameter of a fault test after a failure, so it was given to a helper who did not write it.
+| Configuration | Precision | Runs, by seed | CPU s a run | 0.4.0 |
+|---|---|---|---|---|
+| `estimated` | 1.051 | 39, 39, 39 | 0.69 | 38 runs of 0.61 s |
+| `few_shots` | 1.1 | 13, 13 | 0.7 | 12 runs |
+
+A run still has splitting, planted paths and listed chains. With a probability of 0.001 the count was as steady, but half of the runs took 3 s instead of 0.2 s,
+because a planted shot walked for 1,024 steps. The timeout, seeds, faults and assertions are unchanged, and a test pins both counts.
+
+This changes the workload of a fault test after a failure. The model that chose the last option had written neither the test nor the retuning.

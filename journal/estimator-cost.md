@@ -1,0 +1,84 @@
+# The CPU time of an estimate
+
+## Problem
+
+Estimates were about half of the reference sweep's CPU time. The target was a third of release 0.4's, with the same sampler and interval.
+**It was missed: RESULT**
+
+Three profiled reference estimates spent 28 to 79% of a run in the levels, 15 to 63% in the start, and 0.8 s on planted paths. The pilot took 6 to 18 s.
+All times are from one AMD EPYC virtual machine at a load of 25 to 90 on 32 cores, and vary by a third.
+
+## The bound
+
+With lognormal runs of relative variance v, the stopping rule needs these numbers of runs (1,500 simulated estimates each). A fixed sample would need 56 v.
+
+| v | 0.08 | 0.12 | 0.17 | 0.22 | 0.3 | 0.4 |
+|---|---|---|---|---|---|---|
+| Mean runs / v | 153 | 111 | 92 | 84 | 81 | 81 |
+| Coverage | 98% | 97% | 98% | 97% | 97% | 97% |
+
+Let a sweep cost c and measure the exponent with the variance V, including its correlation with later sweeps. Descending by L in the logarithm of the scale
+then takes 81 V c L² at best. Two reference plans have V = 42 and 57, c = 5.5 and 18 ms, and L = 1.24 and 0.58, which gives 28 s each. The start
+costs 81 x 1.5 x 0.5 ms / 1.2% = 5 s. The two add as square roots, to 57 s, before the pilot, each run's fixed 1.2 s and the noise of resampling.
+A third of 0.4 is about 65 s in all. So the target needs a sweep at half of today's cost, and no option below gave that.
+
+## Kept
+
+| Change | Its own gain |
+|---|---|
+| Draw a shot in passes with prefetches, and its size from products instead of logarithms | 0.38 to 0.075 ms a shot, and its syndrome 0.11 to 0.035 ms |
+| Covers in arrays instead of linked lists, a cache four times as large, and only candidates whose maximal radii overlap | A sweep 27 to 22 ms, and 6.5 to 6.4 ms with fewer faults. The bits are equal. |
+| List the covered nodes first, and prefetch the next moves | Not measured alone. These loads were 44% of `extend_ball`. |
+| Two hops instead of four | See below |
+| Sum planted paths eight lengths at a time, and only where a path can have that length | 0.62 to 0.44 s a run |
+| The search for late pairs skips unused probes, and keeps only raised rows | 9.3 to 3.2 s |
+| Read a kernel's return types only after it compiles | 0.3 ms for each call that returns a named tuple |
+| Measure the exponent on about 30 failing shots instead of 8, and start half a level higher | By calculation 10 to 20%. One pilot had found 15 instead of 27, so its runs had 9 particles and started at a rate of 0.4%. |
+| Runs of at most a predicted 14 s instead of 20 s | By the table above, up to 25% where 12 runs were more than enough |
+
+Hops, at a constant scale with 24 shots and 100 or 200 sweeps each. V is uncertain by about 12%.
+
+| Hops | 0 | 1 | 2 | 4 | 10 | 24 |
+|---|---|---|---|---|---|---|
+| 1,500 faults: ms a sweep, V | 16.4, 85 | 16.6, 70 | **17.7, 57** | 20.6, 61 | 25.0, 60 | |
+| 900 faults | 4.0, 49 | 4.2, 45 | **4.6, 42** | 6.0, 38 | 7.3, 39 | 11.2, 35 |
+
+I expected more hops to remove the slow part of V. They do not: it decays over about five sweeps with any number of them.
+
+## Tried, or rejected by calculation
+
+Accepted additions and removals take 70% of a sweep. About 13% of them fall into the large blossom around the failing chain. Each shrinks it by about an edge and
+grows it back: 580 trees of about 200 members in a sweep.
+
+| Option | Outcome |
+|---|---|
+| Eleven other pass limits and restart intervals | 0.97 to 1.14 |
+| Resample only when the weights have spread | 5 to 80% more variance in a Gaussian model with the measured correlations |
+| Resample by predicted later weights | No gain in that model for one plan. It gained 1.5x for the other, where the model has five times the real variance. Not built. |
+| Half or twice as many levels | Equal cost in the model of the first plan |
+| Defer a removal whose edge is matched, which cannot repair the shot | Removals are 30% of a sweep, and deferred ones raise the density that makes additions slow. Not built. |
+| Test several moves at once | 9% of the moves in the large blossom are undone, so blocks of four would save nothing. |
+| Whole shots at the highest levels | About equal by calculation, even with the faster matcher |
+| Exclude most waits from the search for late pairs | Waits are 20 to 80% of the intensity of half of all faults under gate teleportation, so no cheap bound excludes them. |
+| A smaller allowance for skewed runs | It is 1.45 times the cost, but [coverage needs it](bug-estimate-coverage.md). |
+
+## A bicycle code's estimate had no run after 554 s
+
+The code has no planted paths, so the search for chains had no rate, and took 1e-69 as negligible. It decoded prefixes of up to 30 faults: 70 s for half of a budget of 1 s.
+It now takes splitting's rate. Then the walks from the listed chains ran for minutes, because planted shots in the main failure mode hardly ever return.
+
+| Option | Outcome |
+|---|---|
+| Raise the chains' limit only while the pilot predicts at most 48 steps | The limit hardly changed, since the pilot lacks the rare shots with low weights. |
+| Raise it only for hidden chains | These count as hidden whenever the pilot's rate is low. |
+| **End a walk after a predicted 40 s** | Kept. Its second half is reported, as after 1,024 steps, so a mode that it leaves out is a conflict. |
+
+BICYCLE
+
+**A test that passed by luck.** With new bits, hidden chains beyond the search's budget were not refused. Release 0.4 does the same with 2 of 6 pilot keys: the pilot's splitting
+sees the mode by chance, and its chains then seem not hidden. The median of three small populations refuses with 20 of 20 keys.
+
+## Cores
+
+On a local cluster with 8 cores, a distance-21 estimate ran 9 runs at once, in two rounds of 18 runs in all, and ended 12 s after its pilot.
+The pilot uses one core, and each machine repeats it.
