@@ -73,7 +73,7 @@ It now takes splitting's rate. Then the walks from the listed chains ran for min
 | Raise it only for hidden chains | These count as hidden whenever the pilot's rate is low. |
 | **End a walk after a predicted 40 s** | Kept. Its second half is reported, as after 1,024 steps, so a mode that it leaves out is a conflict. |
 
-BICYCLE
+The pilot now takes about 150 s, and a run 60 s. A plan whose smallest run is predicted at over 60 s is refused within 3 s, as the sweep's other plan is.
 
 **A test that passed by luck.** With new bits, hidden chains beyond the search's budget were not refused. Release 0.4 does the same with 2 of 6 pilot keys: the pilot's splitting
 sees the mode by chance, and its chains then seem not hidden. The median of three small populations refuses with 20 of 20 keys.
