@@ -3,7 +3,7 @@
 ## Problem
 
 Estimates were about half of the reference sweep's CPU time. The target was a third of release 0.4's, with the same sampler and interval.
-**It was missed: RESULT**
+**It was missed.** Five reference estimates take 549 s instead of 993 s.
 
 Three profiled reference estimates spent 28 to 79% of a run in the levels, 15 to 63% in the start, and 0.8 s on planted paths. The pilot took 6 to 18 s.
 All times are from one AMD EPYC virtual machine at a load of 25 to 90 on 32 cores, and vary by a third.
