@@ -1,12 +1,11 @@
 """Turns a routing into a scheduled, timed and noisy distributed circuit."""
 
 from dataclasses import dataclass
-from functools import cached_property
 from pathlib import Path
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.compiler.hardware import Hardware
@@ -32,6 +31,7 @@ from qpunet.engine.decoherence import compute_error_probabilities
 from qpunet.engine.fault_format import FIRST_DATA_CLASS
 from qpunet.errors import RefusalError
 from qpunet.kernels.jit import kernel
+from qpunet.threads import ThreadPool, locked_property
 
 _MIN_PROBABILITY = 1e-12
 """The probability of an error that can occur although no pilot shot waited for it. The error
@@ -99,12 +99,12 @@ class Evaluation:
         """The pair index of each request."""
         return self.pilot.problem.request_pairs
 
-    @cached_property
+    @locked_property
     def noisy(self) -> NoisyCircuit:
         pairs = self._build_pair_noise()
         return insert_link_noise(self.protocols, self.waiting, self.group_channels, pairs)
 
-    @cached_property
+    @locked_property
     def group_channels(self) -> Array:
         """The mean Pauli channel of each group of waiting sites."""
         groups = self.waiting.groups
@@ -135,7 +135,7 @@ class Evaluation:
         order = np.argsort(self.request_pairs)
         return PairNoise(np.pad(errors, [(0, 0), (1, 0)]), rows[order], routes.is_direct[order])
 
-    @cached_property
+    @locked_property
     def expected_faults(self) -> dict[str, float]:
         """The mean number of faults in a shot, by source."""
         circuit, groups = self.protocols.circuit, self.waiting.groups
@@ -192,11 +192,13 @@ def evaluate_routing(
     hardware: Hardware,
     options: ScheduleOptions = _DEFAULT_OPTIONS,
     cache_directory: Path | None = None,
+    pool: ThreadPool | None = None,
+    known_choices: ArrayBundle | None = None,
 ) -> Evaluation:
     """Write the protocols, schedule them and run the pilot.
 
     Args:
-        cache_directory: the `directory` of `call_cached`.
+        cache_directory, pool, known_choices: as for `schedule_circuit`.
 
     Raises:
         RefusalError: a pair has no route, or can never meet the cutoff or the minimum fidelity.
@@ -205,7 +207,9 @@ def evaluate_routing(
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
     routes = measure_routes(protocols, hardware)
-    problem = schedule_circuit(protocols, routes, hardware, options, cache_directory)
+    problem = schedule_circuit(
+        protocols, routes, hardware, options, cache_directory, pool, known_choices
+    )
     herald_clocks = np.empty(len(problem.request_pairs), np.int64)
     herald_clocks[problem.request_pairs] = np.where(
         problem.routes.is_direct, problem.herald_clocks, -1

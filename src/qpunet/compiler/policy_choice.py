@@ -2,13 +2,13 @@
 
 import math
 from dataclasses import dataclass
-from functools import cached_property
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array
+from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit import model
 from qpunet.compiler.cache import call_cached
 from qpunet.compiler.hardware import Hardware
@@ -22,10 +22,11 @@ from qpunet.compiler.schedule.clocks import assign_clocks
 from qpunet.compiler.schedule.durations import PICOSECONDS, get_operation_times
 from qpunet.compiler.schedule.grouping import group_steps
 from qpunet.compiler.schedule.order import simulate_orders, sort_requests
-from qpunet.compiler.schedule.policy import Policy, create_timers
+from qpunet.compiler.schedule.policy import Policy, apply_choices, create_timers, encode_choices
 from qpunet.compiler.schedule.slots import choose_notice, size_pools
 from qpunet.compiler.schedule.tasks import TaskGraph, find_tasks
 from qpunet.compiler.schedule.user_policy import UserTimers, find_timer_operations
+from qpunet.threads import ThreadPool, locked_property
 
 _PREPARATION_SHARE = 1 / 8
 """A preparation can delay its use by its own length, so it is short against a pair's time."""
@@ -117,12 +118,12 @@ class _Trial:
     builder: _ProblemBuilder
     policy: Policy
 
-    @cached_property
+    @locked_property
     def means(self) -> timers.MeanTimes:
         problem = self.builder.build_problem(self.policy)
         return timers.average_clocks(problem.schedule, problem.routes, *sample_clocks(problem))
 
-    @cached_property
+    @locked_property
     def total_wait(self) -> float:
         return timers.compute_total_wait(self.builder.graph, self.means.task_starts)
 
@@ -150,19 +151,20 @@ class _Choices(NamedTuple):
     can_reorder: bool
 
 
-def _select_least_wait(trials: list[_Trial]) -> _Trial:
-    return min(trials, key=lambda trial: trial.total_wait) if trials[1:] else trials[0]
+def _select_least_wait(trials: list[_Trial], pool: ThreadPool) -> _Trial:
+    waits = pool.map_items(lambda trial: trial.total_wait, trials) if trials[1:] else [0.0]
+    return trials[waits.index(min(waits))]
 
 
-def _choose_order(trial: _Trial, order_graph: TaskGraph) -> _Trial:
+def _choose_order(trial: _Trial, order_graph: TaskGraph, pool: ThreadPool) -> _Trial:
     """Take the order of an event simulation on `order_graph`, which has the user's timers."""
     slot_counts = trial.policy.slot_counts
-    orders = simulate_orders(order_graph, trial.builder.routes, slot_counts)
+    orders = simulate_orders(order_graph, trial.builder.routes, slot_counts, pool)
     if min(map(len, orders.values())) < len(trial.policy.order):  # A user's timer blocks it.
         return trial
     has_choice = slot_counts.any() and not np.array_equal(orders["time"], orders["layers"])
     names = ("time", "layers") if has_choice else ("time",)
-    return _select_least_wait([trial.with_policy(order=orders[name]) for name in names])
+    return _select_least_wait([trial.with_policy(order=orders[name]) for name in names], pool)
 
 
 def _add_prefetching(trial: _Trial, choices: _Choices) -> _Trial:
@@ -178,18 +180,21 @@ def _add_prefetching(trial: _Trial, choices: _Choices) -> _Trial:
     return trial.with_policy(prefetch_timers=chosen)
 
 
-def _postpone_fresh_tasks(trial: _Trial, choices: _Choices) -> _Trial:
+def _postpone_fresh_tasks(trial: _Trial, choices: _Choices, pool: ThreadPool) -> _Trial:
     """Add the timers of the postponement after which the qubits wait least."""
-    builder, means, candidates = trial.builder, trial.means, []
+    builder, means = trial.builder, trial.means
     graph, request_tasks = builder.graph, builder.graph.requests["task"]
-    for postponement in timers.list_postponements(graph, means, builder.hardware.qpu_count):
+
+    def create_candidate(postponement: timers.Postponement) -> _Trial:
         order, delays = trial.policy.order, postponement.delays[request_tasks]
         if delays.any() and choices.can_reorder:
             starts = means.task_starts[request_tasks] - builder.routes.pair_times * PICOSECONDS
             order = sort_requests(graph, builder.routes, trial.policy.slot_counts, starts + delays)
         candidate = trial.with_postponement(postponement, order)
-        candidates.append(_add_prefetching(candidate, choices) if delays.any() else candidate)
-    return _select_least_wait(candidates)
+        return _add_prefetching(candidate, choices) if delays.any() else candidate
+
+    postponements = timers.list_postponements(graph, means, builder.hardware.qpu_count)
+    return _select_least_wait(pool.map_items(create_candidate, postponements), pool)
 
 
 def _postpone_ancillas(trial: _Trial) -> _Trial:
@@ -203,17 +208,20 @@ def _postpone_ancillas(trial: _Trial) -> _Trial:
 
 
 def _complete_policy(
-    builder: _ProblemBuilder, policy: Policy, order_graph: TaskGraph, choices: _Choices
+    builder: _ProblemBuilder,
+    policy: Policy,
+    order_graph: TaskGraph,
+    choices: _Choices,
+    pool: ThreadPool,
 ) -> dict[str, Array]:
-    """Return the chosen fields of `policy`, whose own order is feasible."""
+    """Return `encode_choices` of the completed `policy`, whose own order is feasible."""
     trial = _Trial(builder, policy)
     if choices.has_open_order:
-        trial = _choose_order(trial, order_graph)
+        trial = _choose_order(trial, order_graph, pool)
     trial = _add_prefetching(trial, choices)
     if choices.has_open_timers:
-        trial = _postpone_ancillas(_postpone_fresh_tasks(trial, choices))
-    names = ("order", "task_timers", "prefetch_timers")
-    return {name: getattr(trial.policy, name) for name in names}
+        trial = _postpone_ancillas(_postpone_fresh_tasks(trial, choices, pool))
+    return encode_choices(trial.policy)
 
 
 def _remove_operations(graph: TaskGraph) -> TaskGraph:
@@ -229,12 +237,15 @@ def schedule_circuit(
     hardware: Hardware,
     options: ScheduleOptions,
     cache_directory: Path | None = None,
+    pool: ThreadPool | None = None,
+    known_choices: ArrayBundle | None = None,
 ) -> TimingProblem:
     """Choose a policy that is free of deadlock, and return the exact schedule under it.
 
     Args:
         routes: in the order of pairs.
         cache_directory: the `directory` of `call_cached`.
+        known_choices: `encode_choices` of an earlier result's policy, for the same arguments.
 
     Raises:
         InvalidInputError: the order or a timer of `options` is infeasible.
@@ -277,12 +288,12 @@ def schedule_circuit(
         has_pairs and policy.prefetch_depth > 0 and options.prefetch_timers is None,
         options.order == "ready" and len(user_timers.entries) == 0,
     )
-    fields: dict[str, Any] = call_cached(
+    arrays = known_choices or call_cached(
         cache_directory,
-        _complete_policy,
+        partial(_complete_policy, pool=pool or ThreadPool()),
         _ProblemBuilder(hardware.without_errors(), routes, _remove_operations(graph), time_unit),
         policy,
         _remove_operations(user_timers.build_order_graph(user_timers.entries)),
         choices,
     )
-    return builder.build_problem(policy._replace(**fields), should_group=True)
+    return builder.build_problem(apply_choices(policy, arrays), should_group=True)

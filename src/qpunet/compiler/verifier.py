@@ -186,7 +186,7 @@ def _check_states(evaluation: Evaluation, is_ignored: Array) -> None:
     source, circuit = evaluation.circuit, evaluation.protocols.circuit
     operations = circuit.operations
     is_input = _IS_WRITTEN_ONCE[operations["kind"]] & (operations["flags"] & model.PROTOCOL == 0)
-    inputs = source.operations[_IS_WRITTEN_ONCE[source.operations["kind"]]]
+    inputs = source.operations.compress(_IS_WRITTEN_ONCE[source.operations["kind"]])
     if not np.array_equal(operations["kind"][is_input], inputs["kind"]):
         raise _build_error("the operations are not those of the input circuit")
     input_qubits = np.full((len(operations), 2), -1, np.int32)
@@ -237,6 +237,23 @@ def _find_predecessors(
                 last_uses[qubits[qubit, 1]] = index
 
 
+@leaf_kernel
+def _find_missing_waits(
+    offsets: Array, sources: Array, gaps: Array, queries: Array, is_missing: Array
+) -> None:
+    """Mark each column (clock, source, minimum gap) of `queries` that no wait guarantees.
+
+    Clock c is at least `gaps[i]` after `sources[i]`, for i from `offsets[c]` to `offsets[c + 1]`.
+    """
+    for index in range(len(is_missing)):
+        clock, source, min_gap = queries[0, index], queries[1, index], queries[2, index]
+        row, stop = offsets[clock], offsets[clock + 1]
+        while row + 1 < stop:
+            middle = (row + stop) // 2
+            row, stop = (middle, stop) if sources[middle] <= source else (row, middle)
+        is_missing[index] = sources[row] != source or gaps[row] < min_gap
+
+
 def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Array:
     """Return, by request, the request after which its destination's slot is free again."""
     protocols, graph, schedule = evaluation.protocols, evaluation.graph, evaluation.schedule
@@ -246,19 +263,17 @@ def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Arr
     readers = np.arange(clock_count).repeat(np.diff(schedule.clocks["input_stop"], prepend=0))
     problem = "wait cycle: clock {} waits for itself or a later one"
     _reject_any(schedule.inputs["clock"] >= readers, problem, readers)
-    # `gaps` is the least time between the two clocks of each key.
+    # Each clock's inputs and the clock itself, sorted by clock and then by offset.
     inputs, diagonal = schedule.inputs, np.arange(clock_count)
-    keys = readers * clock_count + inputs["clock"]
-    keys = np.append(keys, diagonal * (clock_count + 1))
-    gaps = np.append(inputs["offset"], diagonal * 0)
-    order = np.lexsort((gaps, keys))
-    keys, gaps = keys[order], gaps[order]
+    sources, gaps = np.append(inputs["clock"], diagonal), np.append(inputs["offset"], diagonal * 0)
+    order = np.lexsort((gaps, np.append(readers, diagonal) * clock_count + sources))
+    waits = np.append(0, schedule.clocks["input_stop"] + diagonal + 1), sources[order], gaps[order]
 
     def find_unordered(earlier_clocks: Array, clocks: Array, min_gaps: Array) -> Array:
         """Return whether each of `clocks` can be less than its gap after the earlier one."""
-        queries = clocks * clock_count + earlier_clocks
-        rows = np.searchsorted(keys, queries, "right") - 1
-        return np.asarray((keys[rows] != queries) | (gaps[rows] < min_gaps))
+        is_unordered = np.empty(len(clocks), np.bool_)
+        _find_missing_waits(*waits, np.stack((clocks, earlier_clocks, min_gaps)), is_unordered)
+        return is_unordered
 
     def find_early(earlier: Array, clocks: Array, offsets: Array | int) -> Array:
         """Return whether each time can precede the end of its operation in `earlier`."""

@@ -246,5 +246,7 @@ class Planner:
         routing = restore_routing(routing, self._circuit)
         circuit = sort_products(self._input_circuit, routing.placement)
         directory = self._call_cache_directory
-        evaluation = evaluate_routing(circuit, routing, builder.hardware, options, directory)
+        evaluation = evaluate_routing(
+            circuit, routing, builder.hardware, options, directory, self._pool
+        )
         return SelectedPlan(routing, options, evaluation, rows)

@@ -23,7 +23,7 @@ from qpunet.compiler.lowering.frame_channels import HERALD_BIT, OperationChannel
 from qpunet.compiler.protocols import DistributedCircuit
 from qpunet.engine import frame_format as opcodes
 from qpunet.kernels.intrinsics import get_pointers
-from qpunet.kernels.jit import int64_kernel
+from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
 
 NODE = np.dtype(
     [("opcode", "u2"), ("mask", "u2")]
@@ -81,7 +81,7 @@ class _Graph(NamedTuple):
     link_sites: Array
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_node(graph: _Graph, fields: tuple[int, int, int, int, int, int]) -> int:
     opcode, mask, qpu, first, second, argument = fields
     nodes, phase = graph.nodes, 0
@@ -96,13 +96,13 @@ def _add_node(graph: _Graph, fields: tuple[int, int, int, int, int, int]) -> int
     return index
 
 
-@int64_kernel
+@inline_int64_kernel
 def _materialize_value(graph: _Graph, qpu: int, value: int) -> int:
     """Return `value`, or a new row of zeros for -1."""
     return value if value >= 0 else _add_node(graph, (opcodes.ZERO, 0, qpu, -1, -1, 0))
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_unary(graph: _Graph, fields: tuple[int, int, int, int, int]) -> int:
     opcode, mask, qpu, value, argument = fields
     return _add_node(
@@ -110,21 +110,21 @@ def _add_unary(graph: _Graph, fields: tuple[int, int, int, int, int]) -> int:
     )
 
 
-@int64_kernel
+@inline_int64_kernel
 def _xor_values(graph: _Graph, first: int, second: int) -> int:
     if first < 0 or second < 0:
         return max(first, second)
     return _add_node(graph, (opcodes.XOR, 0, int(graph.nodes[first].qpu), first, second, 0))
 
 
-@int64_kernel
+@inline_int64_kernel
 def _read_parity(graph: _Graph, qubit: int, mask: int) -> int:
     """Return the XOR of the qubit's X bit (mask 1) and Z bit (mask 2)."""
     x, z = graph.frames[2 * qubit], graph.frames[2 * qubit + 1]
     return _xor_values(graph, x if mask & 1 else -1, z if mask & 2 else -1)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _get_anticommuting_mask(pauli: int) -> int:
     """Return the frame bits whose parity says that a frame anticommutes with `pauli`."""
     return pauli >> 1 | (pauli & 1) << 1
@@ -137,7 +137,7 @@ def _apply_pauli(graph: _Graph, qubit: int, pauli: int, value: int) -> None:
             graph.frames[2 * qubit + bit] = _xor_values(graph, graph.frames[2 * qubit + bit], value)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_random(graph: _Graph, qubit: int, partner: int) -> int:
     """Return the next row of the stream that the QPUs of `qubit` and `partner` share."""
     if graph.part != LOCAL_PART:
@@ -155,7 +155,7 @@ def _collapse_qubit(graph: _Graph, qubit: int, basis: int, flip: int) -> None:
     _apply_pauli(graph, qubit, basis, random)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_noise(graph: _Graph, qpu: int, value: int, site: int, mask: int) -> int:
     """Flip `value` when the outcome of the channel of operation `site` has odd parity on `mask`."""
     if graph.part != LOCAL_PART or not graph.channels.supports[site] & _ODD_OUTCOMES[mask]:
@@ -216,7 +216,7 @@ def _fetch_record(graph: _Graph, record: int, qpu: int) -> int:
     return int(received[2 * record + 1])
 
 
-@int64_kernel
+@inline_int64_kernel
 def _translate_gate(graph: _Graph, operation: Row) -> None:
     kind, code, frames = operation.kind, operation.code, graph.frames
     a, b = operation.a, operation.b
@@ -257,7 +257,7 @@ def _translate_result(graph: _Graph, operation: Row, index: int, output_count: i
         _add_output(graph, opcodes.RECORD, record, record)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _translate_noise(graph: _Graph, operation: Row, site: int, site_qubit: int) -> None:
     """Add the flips of `operation`, which follow the channel of operation `site`."""
     kind, code, a = operation.kind, operation.code, operation.a

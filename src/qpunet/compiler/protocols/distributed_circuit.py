@@ -72,7 +72,9 @@ def _find_record_qpus(circuit: Circuit, qubit_qpus: Array) -> Array:
     record_qpus = np.full(
         circuit.record_count, qubit_qpus.min() if len(qubit_qpus) else 0, np.int32
     )
-    writes = operations[np.isin(operations["kind"], (model.MEASURE, model.HERALD, model.PROBE))]
+    writes = operations.compress(
+        np.isin(operations["kind"], (model.MEASURE, model.HERALD, model.PROBE))
+    )
     record_qpus[writes["argument"]] = qubit_qpus[writes["a"]]
     return record_qpus
 

@@ -14,10 +14,9 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.arrays import Array
-from qpunet.circuit.products import enumerate_members
 from qpunet.compiler.schedule.policy import NO_TIMER, Policy
 from qpunet.compiler.schedule.tasks import TaskGraph, get_dependency_rows
-from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
+from qpunet.kernels.jit import inline_int64_kernel, kernel, leaf_kernel
 from qpunet.kernels.sorting import sort_by_key
 
 CLOCK = np.dtype([("input_stop", "i4"), ("pair", "i4"), ("released_pair", "i4")])
@@ -92,7 +91,7 @@ def _append_input(builder: _ClockBuilder, clock: int, offset: int, has_state: bo
     builder.state[0].input_count += 1
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_input(builder: _ClockBuilder, clock: int, offset: int, has_state: bool) -> None:
     """Make the next clock wait for a time."""
     index, count = builder.open_inputs[clock], builder.state[0].input_count
@@ -104,7 +103,7 @@ def _add_input(builder: _ClockBuilder, clock: int, offset: int, has_state: bool)
         _append_input(builder, clock, offset, has_state)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _require_notice(builder: _ClockBuilder, notice: int) -> None:
     """Make the next clock wait for `notice` after each consumption that its inputs depend on."""
     for row in builder.schedule.inputs[_get_open_rows(builder)]:
@@ -113,7 +112,7 @@ def _require_notice(builder: _ClockBuilder, notice: int) -> None:
             _add_input(builder, known.clock, notice, False)
 
 
-@int64_kernel
+@inline_int64_kernel
 def _close_clock(builder: _ClockBuilder, pair: int, released_pair: int) -> int:
     """Return a new clock with the open inputs, which is known only when it happens."""
     state = builder.state[0]
@@ -127,7 +126,7 @@ def _close_clock(builder: _ClockBuilder, pair: int, released_pair: int) -> int:
     return clock
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_join(builder: _ClockBuilder) -> int:
     """Return a new clock that is the latest of the open inputs, and find when it is known."""
     state, inputs = builder.state[0], builder.schedule.inputs[_get_open_rows(builder)]
@@ -149,7 +148,7 @@ def _add_join(builder: _ClockBuilder) -> int:
     return clock
 
 
-@int64_kernel
+@inline_int64_kernel
 def _find_input(builder: _ClockBuilder, earlier: int, later: int) -> int:
     """Return the input through which clock `later` waits for `earlier`, or -1 if none is found."""
     clocks, last_read = builder.schedule.clocks, int(builder.last_reads[earlier])
@@ -162,7 +161,7 @@ def _find_input(builder: _ClockBuilder, earlier: int, later: int) -> int:
     return -1
 
 
-@int64_kernel
+@inline_int64_kernel
 def _reuse_clock(builder: _ClockBuilder, task: int, lead: int) -> bool:
     """Give `task` the time of an open input that is never before the others, if there is one."""
     inputs = builder.schedule.inputs[_get_open_rows(builder)]
@@ -185,7 +184,7 @@ def _reuse_clock(builder: _ClockBuilder, task: int, lead: int) -> bool:
     return True
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_task_inputs(builder: _ClockBuilder, graph: TaskGraph, timers: Array, task: int) -> None:
     times, lead, timer = builder.schedule.task_times, graph.tasks[task].lead, timers[task]
     for row in graph.dependencies[get_dependency_rows(graph, task)]:
@@ -199,7 +198,7 @@ def _add_task_inputs(builder: _ClockBuilder, graph: TaskGraph, timers: Array, ta
             row.offset = max(row.offset, lead)
 
 
-@kernel
+@leaf_kernel
 def _assign_clocks(
     builder: _ClockBuilder,
     graph: TaskGraph,
@@ -238,8 +237,8 @@ def find_last_requests(graph: TaskGraph, ranks: Array, timers: Array) -> Array:
     last_ranks = np.empty(len(graph.tasks), np.int32)
     for task, row in enumerate(graph.tasks):
         rank = ranks[timers[task].pair] if timers[task].pair >= 0 else -1
-        for dependency in graph.dependencies[get_dependency_rows(graph, task)]:
-            rank = max(rank, last_ranks[dependency.before])
+        for index in range(graph.dependency_offsets[task], graph.dependency_offsets[task + 1]):
+            rank = max(rank, last_ranks[graph.dependencies[index].before])
         if row.pair >= 0 and rank >= ranks[row.pair]:
             raise ValueError("the policy's order puts a request before one that it waits for")
         last_ranks[task] = ranks[row.pair] if row.pair >= 0 else rank
@@ -254,22 +253,30 @@ def _find_used_clocks(schedule: Schedule) -> Array:
         is_used[time.clock] = True
     for clock in range(len(clocks) - 1, 0, -1):
         is_used[clock] |= clocks[clock].released_pair >= 0
-        for row in schedule.inputs[clocks[clock - 1].input_stop : clocks[clock].input_stop]:
-            is_used[row.clock] |= is_used[clock]
+        for index in range(clocks[clock - 1].input_stop, clocks[clock].input_stop):
+            is_used[schedule.inputs[index].clock] |= is_used[clock]
     return is_used
 
 
+@kernel
 def select_clocks(schedule: Schedule, order: Array) -> Schedule:
     """Return `schedule` with only the clocks in `order`, numbered by their index in it."""
-    new_clocks = np.zeros(len(schedule.clocks), np.int32)
-    new_clocks[order] = np.arange(len(order))
-    clocks, task_times = schedule.clocks.take(order), schedule.task_times.copy()
-    counts = np.diff(schedule.clocks["input_stop"], prepend=0)[order]
-    owners, ranks = enumerate_members(counts)
-    inputs = schedule.inputs.take((clocks["input_stop"] - counts)[owners] + ranks)
-    for times in (inputs, task_times):
-        times["clock"] = new_clocks[times["clock"]]
-    clocks["input_stop"] = np.cumsum(counts)
+    new_clocks, input_count = np.zeros(len(schedule.clocks), np.int32), 0
+    clocks, task_times = np.empty(len(order), CLOCK), schedule.task_times.copy()
+    for index, clock in enumerate(order):
+        new_clocks[clock], clocks[index] = index, schedule.clocks[clock]
+        start = schedule.clocks[clock - 1].input_stop if clock else 0
+        input_count += schedule.clocks[clock].input_stop - start
+        clocks[index].input_stop = input_count
+    inputs, position = np.empty(input_count, INPUT), 0
+    for index, clock in enumerate(order):
+        shift = schedule.clocks[clock].input_stop - clocks[index].input_stop
+        while position < clocks[index].input_stop:
+            inputs[position] = schedule.inputs[position + shift]
+            inputs[position].clock = new_clocks[inputs[position].clock]
+            position += 1
+    for time in task_times:
+        time.clock = new_clocks[time.clock]
     return Schedule(task_times, clocks, inputs)
 
 

@@ -28,6 +28,7 @@ from qpunet.engine.timeline_format import LANE_COUNT
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel
 from qpunet.kernels.simd import Vector, convert, load, store, sum_lanes
 from qpunet.kernels.sorting import sort_by_key
+from qpunet.threads import ThreadPool
 
 _CLAIM = np.dtype(
     [("hold_time", "f4"), *((name, "i4") for name in ("pair", "pool", "count", "row"))]
@@ -371,17 +372,22 @@ def _rank_by_chains(graph: TaskGraph, weights: Array) -> Array:
     return pair_totals
 
 
-def simulate_orders(graph: TaskGraph, routes: Routes, slot_counts: Array) -> dict[str, Array]:
+def simulate_orders(
+    graph: TaskGraph, routes: Routes, slot_counts: Array, pool: ThreadPool
+) -> dict[str, Array]:
     """Return two orders. The arguments are as for `sort_requests`, with at least one pair.
 
     One keeps the layers of the circuit together, which suits codes. The other defers nothing, and
     prefers the longest remaining time.
     """
-    times, scale, orders = graph.tasks["duration"].astype(float), 1 / PICOSECONDS, {}
+    times, scale = graph.tasks["duration"].astype(float), 1 / PICOSECONDS
     times[graph.requests["task"]] = routes.pair_times * PICOSECONDS
-    for name, weights in (("layers", graph.tasks["is_two_qubit"].astype(float)), ("time", times)):
-        ranks = _rank_values(_rank_by_chains(graph, weights))
+    weights = {"layers": graph.tasks["is_two_qubit"].astype(float), "time": times}
+
+    def simulate_order(name: str) -> Array:
+        ranks = _rank_values(_rank_by_chains(graph, weights[name]))
         pools = _create_pools(graph, routes, slot_counts, ranks, scale)
         pools.loads[:] *= name == "layers"
-        orders[name] = _order_requests(graph, routes, pools, ranks, scale)
-    return orders
+        return _order_requests(graph, routes, pools, ranks, scale)
+
+    return dict(zip(weights, pool.map_items(simulate_order, weights), strict=True))

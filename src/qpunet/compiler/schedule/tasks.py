@@ -23,8 +23,7 @@ from qpunet.compiler.schedule.durations import (
     is_timed,
 )
 from qpunet.compiler.schedule.preparations import find_preparation_uses
-from qpunet.kernels.jit import inline_int64_kernel, int64_kernel, kernel, leaf_kernel
-from qpunet.kernels.sorting import sort_by_key
+from qpunet.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel, kernel, leaf_kernel
 
 TASK = np.dtype(
     [("duration", "i8"), ("lead", "i8"), ("qpu", "i4"), ("pair", "i4")]
@@ -124,7 +123,7 @@ def _get_tick_barrier(builder: _TaskBuilder, qpu: int) -> int:
     return int(builder.tick_barriers[builder.tick_groups[qpu]])
 
 
-@int64_kernel
+@inline_int64_kernel
 def _wait_for_qubit(builder: _TaskBuilder, index: int, task: int, has_state: bool) -> None:
     qubit = builder.qubits[index]
     _wait_for(builder, qubit.last_task, task, qubit.lead, has_state)
@@ -143,7 +142,7 @@ def _add_task(builder: _TaskBuilder, qpu: int, duration: int) -> int:
     return task
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_barrier(builder: _TaskBuilder, qpu: int) -> int:
     task = _add_task(builder, qpu, 0)
     builder.graph.tasks[task].is_fixed = True
@@ -195,7 +194,7 @@ def _add_barriers(builder: _TaskBuilder, barriers: Array, start: int, position: 
     return start
 
 
-@leaf_kernel
+@inline_kernel
 def _add_request(builder: _TaskBuilder, operation: Row) -> int:
     """A pair takes whichever communication qubits are free, so it waits for neither operand."""
     pair, request = operation.argument, builder.graph.requests[operation.argument]
@@ -209,7 +208,7 @@ def _add_request(builder: _TaskBuilder, operation: Row) -> int:
     return task
 
 
-@int64_kernel
+@inline_int64_kernel
 def _add_operand(builder: _TaskBuilder, index: int, task: int, has_state: bool) -> None:
     qubit, row = builder.qubits[index], builder.graph.tasks[task]
     if qubit.last_task == task:
@@ -348,10 +347,27 @@ def _fill_hold_times(graph: TaskGraph, pair_uses: Array) -> None:
         request.release_task = use.task if is_kept else request.release_task
 
 
-def sort_dependencies(graph: TaskGraph, dependencies: Array) -> TaskGraph:
-    """Return `graph` with these `DEPENDENCY` rows."""
-    order, offsets = sort_by_key(dependencies["after"].copy(), len(graph.tasks))
-    return graph._replace(dependencies=dependencies.take(order), dependency_offsets=offsets)
+@kernel
+def _merge_dependencies(first: Array, second: Array, task_count: int) -> tuple[Array, Array]:
+    """Sort the rows of both by `after`, stably, and return them with each task's first row."""
+    offsets = np.zeros(task_count + 2, np.int32)
+    for rows in (first, second):
+        for row in rows:
+            offsets[row.after + 2] += 1
+    for task in range(2, len(offsets)):
+        offsets[task] += offsets[task - 1]
+    merged = np.empty(len(first) + len(second), DEPENDENCY)
+    for rows in (first, second):
+        for row in rows:
+            merged[offsets[row.after + 1]] = row
+            offsets[row.after + 1] += 1
+    return merged, offsets[:-1]
+
+
+def add_dependencies(graph: TaskGraph, added: Array) -> TaskGraph:
+    """Return `graph` with its own and the `added` `DEPENDENCY` rows, sorted."""
+    dependencies, offsets = _merge_dependencies(graph.dependencies, added, len(graph.tasks))
+    return graph._replace(dependencies=dependencies, dependency_offsets=offsets)
 
 
 def _select_barriers(waits: Array, has_tick_barriers: bool) -> Array:
@@ -412,10 +428,11 @@ def find_tasks(
     _add_tasks(builder, (operations, durations, barriers), uses, is_cat)
     counts = builder.counts[0]
     graph.operation_tasks[uses >= 0] = graph.operation_tasks[uses[uses >= 0]]
-    graph = graph._replace(tasks=graph.tasks[: counts["tasks"]].copy())
-    graph = sort_dependencies(graph, graph.dependencies[: counts["dependencies"]])
+    added = graph.dependencies[: counts["dependencies"]]
+    graph = graph._replace(tasks=graph.tasks[: counts["tasks"]], dependencies=added[:0])
+    graph = add_dependencies(graph, added)
     pair_uses = builder.pair_uses[: counts["pair_uses"]]
     added = _list_request_dependencies(graph, pair_uses, len(graph.tasks) - qpu_count)
-    graph = sort_dependencies(graph, np.concatenate([graph.dependencies, added]))
+    graph = add_dependencies(graph, added)
     _fill_hold_times(graph, pair_uses)
     return graph

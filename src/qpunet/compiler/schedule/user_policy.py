@@ -22,8 +22,8 @@ from qpunet.compiler.schedule.tasks import (
     DEPENDENCY,
     TASK,
     TaskGraph,
+    add_dependencies,
     get_dependency_rows,
-    sort_dependencies,
 )
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.kernels.jit import kernel
@@ -179,7 +179,7 @@ class UserTimers:
         rows["before"] = np.append(graph.requests["task"], len(graph.tasks))[entries["pair"]]
         rows["after"], rows["offset"] = entries["task"], entries["delay"] * ~entries["is_prefetch"]
         graph = graph._replace(tasks=np.concatenate([graph.tasks, start], dtype=TASK))
-        return sort_dependencies(graph, np.concatenate([graph.dependencies, rows]))
+        return add_dependencies(graph, rows)
 
     def find_order(self, order: str | tuple[int, ...], slot_counts: Array) -> Array:
         """Return the pairs for `ScheduleOptions.order`. For "ready", any feasible order will do.
