@@ -69,19 +69,15 @@ def test_unlike_configurations_in_one_cache_keep_their_digests(tmp_path):
         {},
         {"network": {"topology": "line"}, "plan": {"prefetch_depth": 2}},
         {"network": {"comm_qubits": 2}, "plan": {"remote_gate": "state"}},
-        {"network": {"qpu_count": 1}, "decoder": "none"},
     ],
 )
-def test_a_rebuild_with_the_model_chooses_no_policy(layer, monkeypatch):
+def test_a_rebuild_in_threads_has_the_same_outputs(layer):
     expected = compile_memory(layer)
-    model = expected.build_decoder_model()
-    monkeypatch.setattr("qpunet.compiler.policy_choice._complete_policy", None)
-    monkeypatch.delattr("qpunet.compiler.policy_choice.call_cached")
-    rebuilt = compile_memory(
-        layer, serialized_plan=expected.serialized_plan, model=model, thread_count=4
-    )
+    rebuilt = compile_memory(layer, serialized_plan=expected.serialized_plan, thread_count=8)
+    rebuilt.build_outputs()
     assert rebuilt.program_digest == expected.program_digest
-    assert rebuilt.build_decoder_model() == model
+    assert rebuilt.build_decoder_model() == expected.build_decoder_model()
+    assert rebuilt.summary == expected.summary | {"alternatives": []}
 
 
 def copy_values(rows):

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-from qpunet.arrays import Array, ArrayBundle
+from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.circuit.model import Circuit
 from qpunet.compiler.hardware import Hardware
@@ -193,12 +193,11 @@ def evaluate_routing(
     options: ScheduleOptions = _DEFAULT_OPTIONS,
     cache_directory: Path | None = None,
     pool: ThreadPool | None = None,
-    known_choices: ArrayBundle | None = None,
 ) -> Evaluation:
     """Write the protocols, schedule them and run the pilot.
 
     Args:
-        cache_directory, pool, known_choices: as for `schedule_circuit`.
+        cache_directory, pool: as for `schedule_circuit`.
 
     Raises:
         RefusalError: a pair has no route, or can never meet the cutoff or the minimum fidelity.
@@ -207,9 +206,7 @@ def evaluate_routing(
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
     routes = measure_routes(protocols, hardware)
-    problem = schedule_circuit(
-        protocols, routes, hardware, options, cache_directory, pool, known_choices
-    )
+    problem = schedule_circuit(protocols, routes, hardware, options, cache_directory, pool)
     herald_clocks = np.empty(len(problem.request_pairs), np.int64)
     herald_clocks[problem.request_pairs] = np.where(
         problem.routes.is_direct, problem.herald_clocks, -1

@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array, ArrayBundle
+from qpunet.arrays import Array
 from qpunet.circuit import model
 from qpunet.compiler.cache import call_cached
 from qpunet.compiler.hardware import Hardware
@@ -22,7 +22,7 @@ from qpunet.compiler.schedule.clocks import assign_clocks
 from qpunet.compiler.schedule.durations import PICOSECONDS, get_operation_times
 from qpunet.compiler.schedule.grouping import group_steps
 from qpunet.compiler.schedule.order import simulate_orders, sort_requests
-from qpunet.compiler.schedule.policy import Policy, apply_choices, create_timers, encode_choices
+from qpunet.compiler.schedule.policy import Policy, create_timers
 from qpunet.compiler.schedule.slots import choose_notice, size_pools
 from qpunet.compiler.schedule.tasks import TaskGraph, find_tasks
 from qpunet.compiler.schedule.user_policy import UserTimers, find_timer_operations
@@ -214,14 +214,15 @@ def _complete_policy(
     choices: _Choices,
     pool: ThreadPool,
 ) -> dict[str, Array]:
-    """Return `encode_choices` of the completed `policy`, whose own order is feasible."""
+    """Return the chosen fields of `policy`, whose own order is feasible."""
     trial = _Trial(builder, policy)
     if choices.has_open_order:
         trial = _choose_order(trial, order_graph, pool)
     trial = _add_prefetching(trial, choices)
     if choices.has_open_timers:
         trial = _postpone_ancillas(_postpone_fresh_tasks(trial, choices, pool))
-    return encode_choices(trial.policy)
+    names = ("order", "task_timers", "prefetch_timers")
+    return {name: getattr(trial.policy, name) for name in names}
 
 
 def _remove_operations(graph: TaskGraph) -> TaskGraph:
@@ -238,14 +239,13 @@ def schedule_circuit(
     options: ScheduleOptions,
     cache_directory: Path | None = None,
     pool: ThreadPool | None = None,
-    known_choices: ArrayBundle | None = None,
 ) -> TimingProblem:
     """Choose a policy that is free of deadlock, and return the exact schedule under it.
 
     Args:
         routes: in the order of pairs.
         cache_directory: the `directory` of `call_cached`.
-        known_choices: `encode_choices` of an earlier result's policy, for the same arguments.
+        pool: runs independent simulations and trials.
 
     Raises:
         InvalidInputError: the order or a timer of `options` is infeasible.
@@ -288,7 +288,7 @@ def schedule_circuit(
         has_pairs and policy.prefetch_depth > 0 and options.prefetch_timers is None,
         options.order == "ready" and len(user_timers.entries) == 0,
     )
-    arrays = known_choices or call_cached(
+    fields: dict[str, Any] = call_cached(
         cache_directory,
         partial(_complete_policy, pool=pool or ThreadPool()),
         _ProblemBuilder(hardware.without_errors(), routes, _remove_operations(graph), time_unit),
@@ -296,4 +296,4 @@ def schedule_circuit(
         _remove_operations(user_timers.build_order_graph(user_timers.entries)),
         choices,
     )
-    return builder.build_problem(apply_choices(policy, arrays), should_group=True)
+    return builder.build_problem(policy._replace(**fields), should_group=True)

@@ -11,7 +11,7 @@ import numpy as np
 import stim
 import xxhash
 
-from qpunet.arrays import Array, ArrayBundle, pack_arrays, unpack_arrays, write_arrays
+from qpunet.arrays import Array, pack_arrays, unpack_arrays, write_arrays
 from qpunet.circuit.annotations import read_annotations
 from qpunet.circuit.coordinates import find_qubit_coordinates
 from qpunet.circuit.generators import generate_circuit_text
@@ -36,7 +36,6 @@ from qpunet.compiler.program_files import (
     hash_sampling_files,
     list_program_files,
 )
-from qpunet.compiler.schedule.policy import encode_choices
 from qpunet.compiler.schedule.user_policy import resolve_options
 from qpunet.compiler.serialized_plans import deserialize_plan, serialize_plan
 from qpunet.compiler.summary import summarize_plan
@@ -54,8 +53,6 @@ from qpunet.planner.selection import Planner, SelectedPlan
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.threads import ThreadPool, locked_property
-
-_POLICY_PREFIX = "policy "
 
 
 @dataclass(frozen=True)
@@ -162,16 +159,13 @@ class CompiledConfiguration:
         )
 
     def build_decoder_model(self) -> bytes:
-        """Return `decoder_model` as it is stored, with the policy's order and timers.
-
-        Those take half of a rebuild to choose, and are too large for `serialized_plan`.
+        """Return `decoder_model` as it is stored.
 
         Raises:
             RefusalError: as `decoder_model`, or the decoder is not installed.
         """
         check_installed(self.decoder_model)
-        choices = encode_choices(self.plan.evaluation.policy)
-        return pack_arrays(self.decoder_model | {_POLICY_PREFIX + x: choices[x] for x in choices})
+        return pack_arrays(self.decoder_model)
 
     def export(self, *, should_order_faults: bool = True) -> str:
         """Return the distributed circuit as Stim text. See `export_circuit`."""
@@ -272,16 +266,9 @@ def _tabulate_distances(circuit: Circuit) -> dict[str, Array]:
     return {"rows": np.array(list(measure_distances(circuit).items()), np.int64)}
 
 
-def _split_model(model: bytes) -> tuple[ArrayBundle, ArrayBundle]:
-    """Return the decoder's and the policy's arrays in a result of `build_decoder_model`."""
-    arrays = unpack_arrays(bytearray(model))
-    names = [name for name in arrays if name.startswith(_POLICY_PREFIX)]
-    return arrays, {name.removeprefix(_POLICY_PREFIX): arrays.pop(name) for name in names}
-
-
 def write_decoder_file(model: bytes, directory: Path, thread_count: int = 1) -> None:
     """Write `decoder.bin` from a result of `CompiledConfiguration.build_decoder_model`."""
-    arrays = add_lookup_tables(_split_model(model)[0], thread_count)
+    arrays = add_lookup_tables(unpack_arrays(bytearray(model)), thread_count)
     with (directory / "decoder.bin").open("wb") as file:
         write_arrays(file, arrays)
 
@@ -323,7 +310,6 @@ def compile_configuration(
     serialized_plan: bytes | None = None,
     plan_file_text: bytes | None = None,
     *,
-    model: bytes | None = None,
     search_result: bytes | None = None,
     thread_count: int = 1,
     share_search: Callable[[bytes], object] | None = None,
@@ -338,7 +324,6 @@ def compile_configuration(
         serialized_plan: an earlier result's `serialized_plan`, which replaces the search for a
             plan.
         plan_file_text: the text of `configuration.plan.file`.
-        model: that result's `build_decoder_model`, which replaces the choice of the policy.
         search_result: from `run_search`. It is ignored unless it is that of the same search.
         thread_count: the most threads to use.
         share_search: gets the result of `run_search` as soon as the search ends.
@@ -371,9 +356,8 @@ def compile_configuration(
     else:
         routing, options = deserialize_plan(serialized_plan)
         sorted_circuit = sort_products(circuit, routing.placement)
-        choices = _split_model(model)[1] if model else None
         evaluation = evaluate_routing(
-            sorted_circuit, routing, hardware, options, call_cache_directory, pool, choices
+            sorted_circuit, routing, hardware, options, call_cache_directory, pool
         )
         plan = SelectedPlan(routing, options, evaluation, [])
     if should_verify:

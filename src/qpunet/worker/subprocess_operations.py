@@ -140,13 +140,9 @@ class _ProgramWriter:
     def write_files(self) -> CompiledConfiguration:
         """Compile, and meanwhile build the tables of a model that the directory already has."""
         task, directory = self._task, self._directory
-        model = (directory / MODEL_FILE_NAME).read_bytes() if task.model_digest else None
-        steps: list[Callable[[], CompiledConfiguration | None]]
-        steps = [partial(self._write_compiled_files, model)]
-        if model is not None:
-            if compute_digest(model) != task.model_digest:
-                raise create_damage_error(directory / MODEL_FILE_NAME)
-            steps.append(partial(self._write_decoder_tables, model))
+        steps: list[Callable[[], CompiledConfiguration | None]] = [self._write_compiled_files]
+        if task.model_digest:
+            steps.append(self._write_received_model)
         compiled = ThreadPool(task.thread_count).map_items(operator.call, steps)[0]
         assert compiled is not None
         if "estimation" in task.extra_files:  # It reads the decoder's tables.
@@ -157,7 +153,7 @@ class _ProgramWriter:
             self.checksums.add_files(directory, [_REFERENCE_FILE_NAME])
         return compiled
 
-    def _write_compiled_files(self, model: bytes | None) -> CompiledConfiguration:
+    def _write_compiled_files(self) -> CompiledConfiguration:
         task, call_directory = self._task, self._task.call_cache_directory
         compiled = compile_configuration(
             Configuration.model_validate_json(task.configuration_json),
@@ -165,7 +161,6 @@ class _ProgramWriter:
             Path(task.cache_directory),
             task.serialized_plan,
             plan_file_text=task.plan_file,
-            model=model,
             search_result=task.search_result,
             thread_count=task.thread_count,
             share_search=None if task.search_result else self._write_search_file,
@@ -200,6 +195,12 @@ class _ProgramWriter:
         model = compiled.build_decoder_model()
         self.decoder_digest = compute_digest(model)
         (self._directory / MODEL_FILE_NAME).write_bytes(model)
+        self._write_decoder_tables(model)
+
+    def _write_received_model(self) -> None:
+        model = (path := self._directory / MODEL_FILE_NAME).read_bytes()
+        if compute_digest(model) != self._task.model_digest:
+            raise create_damage_error(path)
         self._write_decoder_tables(model)
 
     def _write_decoder_tables(self, model: bytes) -> None:

@@ -1,16 +1,15 @@
 """A plan's policy as data. The engine executes it and decides nothing itself."""
 
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.arrays import Array, ArrayBundle
+from qpunet.arrays import Array
 
 TIMER = np.dtype([("pair", "i8"), ("delay", "i8")])
 """The time `delay` picoseconds after the consumption of `pair`."""
 SHOT_START, NO_TIMER = -1, -2
 """Further values of a timer's `pair`."""
-_TIMER_FIELDS = ("task_timers", "prefetch_timers")
 
 
 class Policy(NamedTuple):
@@ -43,26 +42,3 @@ def create_timers(count: int) -> Array:
     timers = np.zeros(count, TIMER)
     timers["pair"] = NO_TIMER
     return timers
-
-
-def encode_choices(policy: Policy) -> dict[str, Array]:
-    """Return the fields that take long to choose, with only the timers that are set."""
-    arrays = {"order": np.diff(policy.order, prepend=0).astype(np.int32)}
-    for name in _TIMER_FIELDS:
-        timers = getattr(policy, name)
-        rows = np.flatnonzero(timers["pair"] != NO_TIMER)
-        arrays[f"{name} rows"] = np.diff(rows, prepend=0).astype(np.int32)
-        arrays[f"{name} pairs"] = np.diff(timers["pair"][rows], prepend=0).astype(np.int32)
-        arrays[f"{name} delays"] = timers["delay"][rows]
-    return arrays
-
-
-def apply_choices(policy: Policy, arrays: ArrayBundle) -> Policy:
-    """Return `policy` with the fields in a result of `encode_choices`."""
-    fields: dict[str, Any] = {"order": np.cumsum(arrays["order"])}
-    for name in _TIMER_FIELDS:
-        fields[name] = timers = create_timers(len(getattr(policy, name)))
-        rows = np.cumsum(arrays[f"{name} rows"])
-        timers["pair"][rows] = np.cumsum(arrays[f"{name} pairs"])
-        timers["delay"][rows] = arrays[f"{name} delays"]
-    return policy._replace(**fields)
