@@ -53,16 +53,20 @@ class StageCache:
     Args:
         directory: where entries are stored; None keeps them in memory.
         circuit_digest: identifies the circuit.
+        call_directory: the `directory` of `call_cached` in the same compilation.
     """
 
-    def __init__(self, directory: Path | None, circuit_digest: str) -> None:
+    def __init__(
+        self, directory: Path | None, circuit_digest: str, call_directory: Path | None = None
+    ) -> None:
+        self.call_directory = call_directory
         self._directory = directory
         self._circuit_digest = circuit_digest
         self._entries: dict[str, dict[str, Array]] = {}
 
     def select_circuit(self, circuit_digest: str) -> "StageCache":
         """Return the cache of another circuit in the same directory."""
-        return StageCache(self._directory, circuit_digest)
+        return StageCache(self._directory, circuit_digest, self.call_directory)
 
     def compute_key(self, key_parts: tuple[object, ...]) -> str:
         """Return an entry's digest. A part is an array, or a value with an exact `repr`."""

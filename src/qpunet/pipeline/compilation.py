@@ -346,8 +346,8 @@ def compile_configuration(
             raise ValueError("plan_file_text is None, but configuration.plan.file is set")
         plan = read_plan_file(plan_file_text, circuit, configuration, hardware)
     elif serialized_plan is None:
-        cache = StageCache(cache_directory, hash_circuit_text(circuit_text))
-        planner = Planner(circuit, circuit_text, cache, pool, search_result, call_cache_directory)
+        cache = StageCache(cache_directory, hash_circuit_text(circuit_text), call_cache_directory)
+        planner = Planner(circuit, circuit_text, cache, pool, search_result)
         if share_search:
             planner.run_search(configuration)
             share_search(planner.search_results.serialize())

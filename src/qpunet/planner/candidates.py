@@ -311,7 +311,7 @@ class CandidateBuilder:
             circuit, assignment = problem.planning.restore_order(assignment)
             interactions = extract_interactions(circuit)
         routing = self.route_candidate(candidate, interactions, assignment)
-        return evaluate_routing(circuit, routing, self.hardware, options)
+        return evaluate_routing(circuit, routing, self.hardware, options, self.cache.call_directory)
 
     def run_trial(
         self,

@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
-from pathlib import Path
 
 import numpy as np
 
@@ -74,7 +73,6 @@ class Planner:
 
     Args:
         search_result: from `SearchResults.serialize`. It replaces the searches that it matches.
-        call_cache_directory: the `directory` of `call_cached`, for plans of the whole circuit.
     """
 
     def __init__(
@@ -84,10 +82,9 @@ class Planner:
         cache: StageCache,
         pool: ThreadPool,
         search_result: bytes | None,
-        call_cache_directory: Path | None = None,
     ) -> None:
         self._circuit, self._cache, self._pool = renumber_qubits(circuit), cache, pool
-        self._input_circuit, self._call_cache_directory = circuit, call_cache_directory
+        self._input_circuit = circuit
         coordinates = find_qubit_coordinates(circuit_text, self._circuit.qubit_labels)
         self._coordinates = None if coordinates is None else np.array(coordinates, np.float64).T
         self._has_gates = bool((circuit.operations["kind"] == GATE2).any())
@@ -245,7 +242,7 @@ class Planner:
     ) -> SelectedPlan:
         routing = restore_routing(routing, self._circuit)
         circuit = sort_products(self._input_circuit, routing.placement)
-        directory = self._call_cache_directory
+        directory = self._cache.call_directory
         evaluation = evaluate_routing(
             circuit, routing, builder.hardware, options, directory, self._pool
         )
