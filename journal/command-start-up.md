@@ -16,7 +16,7 @@ These phases were measured on a busy machine, before any change:
 | Programs and shots | 0.9 |
 | Stopping the cluster and writing the report | 1.4 |
 
-## Changes
+## The first pass
 
 | Change | Its own gain |
 |---|---|
@@ -28,13 +28,10 @@ These phases were measured on a busy machine, before any change:
 | The fork server no longer imports aiohttp | 0.3 s |
 | Smaller warm-up plans | 0.45 s instead of 1.3 s |
 
-Two designs were considered and not built, so they have no figures: searching in the client while the cluster starts,
-and a warm-up in two phases.
-
-## Result
+### Its result
 
 Ratios of the medians of three alternations of e535cc0 and c8cd5bd on an idle machine.
-The [benchmarks](../docs/benchmarks.md#commands) list the runs.
+The [benchmarks](../docs/benchmarks.md#commands) list the latest runs.
 
 | Command | Gain | Target |
 |---|---|---|
@@ -42,5 +39,40 @@ The [benchmarks](../docs/benchmarks.md#commands) list the runs.
 | A repeated `plan` | 8.1 | 4, met |
 | `run` of a finished sweep | 7.8 | 4, met |
 
-The first target allows 3.1 s on that machine. `run` takes 5.3 s, and still 4.5 s after `plan` has filled the cache,
-so a faster search alone cannot meet it.
+The first target allows 3.1 s on that machine. `run` took 5.3 s, and still 4.5 s after `plan` had filled the cache,
+so a faster search alone could not meet it.
+
+## The second pass
+
+A timeline of every process showed one chain: the client, the agents' imports, the compiler's fork server, the search,
+the shots and the stop. The figures are CPU seconds under a load of 40 to 110, about 1.5 times those of an idle machine.
+
+| Change | Its own gain |
+|---|---|
+| A cached kernel keeps its object code and a one-line stub instead of its bitcode, which only linking needs | 0.5 s for the compiler's 69 kernels |
+| Loading a kernel no longer refreshes Numba's registries or imports its array functions | 0.16 s in a noisy run. With both, the 69 kernels load in 0.3 s instead of 1.1 to 1.4 s |
+| The fork server loads every cached signature, and plans examples only on an empty cache | 0.6 to 0.8 s. Each task pays about 0.04 s instead, mostly for Numba to type its arguments |
+| SciPy's subpackages are imported on first use, or by the fork server some seconds after it is ready | About 0.6 s |
+| Those four together, for the compiler's fork server | 2.63, 3.39 and 3.99 s became 0.78, 1.34 and 0.93 s |
+| An agent starts etcd and its fork servers first, and imports aiohttp, Pydantic, FastAPI and SciPy in a thread meanwhile | etcd and the nodes start 0.4 s after the agent instead of 0.9 to 1.3 s |
+| `run` searches in a subprocess from its first moment, and the cluster finds the results in the plan cache | The search's 1.5 s overlap the cluster's start |
+| The client imports httpx and the report's modules while it waits for the hosts | About 0.9 s leave the critical path |
+| `plan` no longer imports the compiler in the parent too | Not isolated |
+| Agents, fork servers and the watchdog exit without freeing their objects | Not isolated |
+| `HWLOC_THISSYSTEM=0` keeps Mt-KaHyPar from migrating the process's pages | It starts in 0.01 s instead of 0.06 to 0.12 s |
+
+The kernel cache's key no longer has the installation's path, so equal sources share their machine code.
+The early start of the compiler's fork server, which needed a global variable, is gone: it now loads faster than etcd starts.
+
+### What failed
+
+- The fork server first imported SciPy one second after it was ready, which is when a small study's tasks arrive. It now waits four.
+- Without the example plans, each task imported `numpy.ma` for its first `np.unique`, in 0.03 s. The server now imports it.
+- Threads make the study's search slower: 2.2 s with four, against 1.4 s with one. Its kernel calls are too short for the GIL.
+
+### Result
+
+On the otherwise idle machine, `run` took 3.57 and 3.23 s at 86d4a7b, and 6.04 s at 70e37eb between them. That is 1.7 to 1.9 times
+as fast, but no run was within the 3.0 s of the target. In an earlier pair, `plan` took 2.9 s at 5d0d589 and 5.7 s at 70e37eb.
+
+What remains is mostly imports of libraries, which are about 2 s of an agent's CPU time, and the three etcd members' start in turn.
