@@ -44,6 +44,8 @@ so a faster search alone could not meet it.
 
 ## The second pass
 
+This was built in 07e0bb3, which 0.4 did not include. [The port](#the-port) says what differs now.
+
 A timeline of every process showed one chain: the client, the agents' imports, the compiler's fork server, the search,
 the shots and the stop. The figures are CPU seconds under a load of 40 to 110, about 1.5 times those of an idle machine.
 

@@ -9,6 +9,8 @@ configuration of a sweep.
 Unless stated, the figures are CPU seconds on a 32-vCPU machine under a load of 40 to 110, where one run varies by 30%
 and takes about 1.5 times as long as on the idle machine. The circuit is the X memory of distance 31 on 52 QPUs.
 
+The sections up to the result describe 07e0bb3, which 0.4 did not include. [The port](#the-port-onto-the-exact-schedule) says what holds now.
+
 ## The critical path at 70e37eb
 
 | Stage | CPU | Threads that it can use |
