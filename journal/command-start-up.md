@@ -78,3 +78,27 @@ On the otherwise idle machine, `run` took 3.57 and 3.23 s at 86d4a7b, and 6.04 s
 as fast, but no run was within the 3.0 s of the target. In an earlier pair, `plan` took 2.9 s at 5d0d589 and 5.7 s at 70e37eb.
 
 What remains is mostly imports of libraries, which are about 2 s of an agent's CPU time, and the three etcd members' start in turn.
+
+## The port
+
+All of the second pass was ported, with these differences:
+
+- The kernel cache also reads a read-only directory, and its key covers a kernel's closure.
+- The compiler's fork server still starts before the agent's imports, because it is the last process to become ready. It imports SciPy at once:
+  every new plan's prediction needs `scipy.sparse.csgraph`, which each task would otherwise import.
+- An early search takes only a circuit of up to 200,000 operations, instead of failing at a memory limit while the cluster waits for its lock.
+  It runs only with more than 10 cores, because its server's imports cost 1.7 CPU s, and ten other processes are importing meanwhile.
+
+The machine was never idle for these runs, so they do not show the gain of overlapping. Release 0.4 and the port ran alternately on 32 vCPUs.
+
+| Figure | Load | 0.4 | The port |
+|---|---|---|---|
+| `run` of the README's study, s | 20 to 30 | 8.2, 8.1 | 7.1, 5.4 |
+| The same, with the new planner | 80 | 8.8, 9.6, 8.8 | 7.7, 7.7, 8.1 |
+| Its CPU time, s | 80 | 30.1, 30.5, 30.5 | 33.7, 34.9, 34.7 |
+| The compiler's imports and kernels, CPU s | 95 | 4.6, 4.8, 4.8 | 3.1, 3.0, 3.1 |
+
+The target of half the time is **missed**. One traced run took 5.9 s: 1.0 s in the client before the watchdog starts, 0.25 s in the watchdog,
+2.7 s until the last agent and fork server have imported their modules, 0.9 s of compilation, 0.45 s of shots and 0.6 s to stop and report.
+Nine processes import nearly the same libraries. Forking them from one parent that starts with the command would save about 1.2 s, and
+over a third of the CPU time, by that trace. It was not built.

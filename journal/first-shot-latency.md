@@ -80,3 +80,63 @@ and 1.28 to 1.76 s after, so the cause of that row was not isolated. The decoder
 In one alternation on the otherwise idle machine, `python -m benchmarks.throughput.sweeps single` took 15.1 s at 70e37eb and 9.1 s at
 86d4a7b. Its first result came after 12.3 and 7.3 s. That is 1.66 times as fast, where the target needs 2.6, so it is **missed**.
 About 5 s remain in the search, over half of them in the four rungs of annealing, and about 2 s in the stages after it.
+
+## The port onto the exact schedule
+
+Exact schedules added the choice of a policy, which simulates two orders and samples about four schedules. With it, a new reference plan
+took 18.8 CPU s where 0.4 took 14.5, and `schedule_circuit` was a third of that, in 12 calls. All figures are CPU seconds on 32 vCPUs under
+a load of 20 to 100, where one run varies by 30%.
+
+Every change above was ported except the planner's, and the prediction from the decoder's model, which would have changed the summary.
+Plans, programs, models, summaries and exports had equal digests before and after, on nine circuits: surface, color and repetition codes and a random circuit.
+
+| Further change | Its own gain |
+|---|---|
+| `is_matchable` of the input circuit goes through `call_cached` | About 0.2 s for each further fidelity, by its share of a profile |
+| The trials' policies go through `call_cached`, and so do those of `plan` | Not isolated. Choosing them was 1.0 s of a further fidelity |
+| The clocks' kernels are inlined, and `select_clocks` is a kernel | 0.159 to 0.111 s a schedule |
+| One kernel merges and sorts the dependencies | `find_tasks` takes 0.083 s instead of 0.135 |
+| The two orders, and the trials that compare them, run in threads | No CPU time. The wall time was not measured on idle cores |
+| The dataflow's small kernels are inlined | Not isolated |
+
+### What failed
+
+- The order simulation slices arrays for each task, so the guess was that reference counting dominates it. With the tasks in a kernel
+  without reference counts, both orders took 0.461 s instead of 0.465. Even without pools a dependency takes 180 ns, which suggests cache misses.
+- The policy can travel with the decoder's model, so that a rebuild chooses nothing: see the commit "Send the policy with the decoder model, and choose it in threads".
+  It was removed unmeasured, because built-in decoders' models are no longer transferred. In the ledger's plan, the order alone would add 56 KB to 5 KB.
+- The malloc settings showed no gain with one thread: 19.3 s against 19.2.
+- 1,000 communication qubits were reported to plan 2.8 times slower than in 0.4. At distance 11 they took 2.3 s against 2.1, and at distance 21
+  10.5 s against 11.0, so that was not reproduced.
+
+### Result
+
+`python -m benchmarks.throughput.preparation`, with both versions running at the same time. The later one has the new planner, so its plans differ.
+
+| Task, CPU s | 0.4 | The port |
+|---|---|---|
+| A new plan at fidelity 0.97 | 17.9, 18.8, 18.7, 15.9 | 17.9, 19.9, 18.6, 15.7 |
+| Then 0.96 and 0.98, one run | 6.3 and 5.3 | 4.0 and 3.3 |
+| Then 0.99 | 7.4, 7.1, 7.5 | 6.6, 6.9, 6.5 |
+| The first rebuild | 3.4, 3.2, 3.6, 3.1 | 4.8, 4.4, 4.3, 4.2 |
+| Rebuilds at 0.96 and 0.98, one run | 2.7 and 2.0 | 2.1 and 1.6 |
+| A rebuild at 0.99 | 3.2, 2.8, 2.9 | 4.0, 4.4, 4.6 |
+
+Every target of half the time is **missed**, and a rebuild that misses the cache is slower than in 0.4. The search is about 60% of a new plan.
+The rest has no single hot spot: the largest kernels, those of the decoder's tables, the clocks, the orders and the error model, take 7 to 8% each.
+
+The next step for rebuilds is to store which order and which postponements won, which takes a few bytes. By the profile it saves one
+simulation and two sampled schedules, about 0.7 s. Halving a rebuild needs the whole policy in a file that travels by digest.
+
+Other inputs, in CPU seconds of one run each, before the new planner:
+
+| Circuit | `plan`, 0.4 | `plan` | Then `export`, 0.4 | Then `export` |
+|---|---|---|---|---|
+| Random, 600 qubits and 150 layers | 36.0 | 49.0 | 4.4 | 3.0 |
+| Color code, distance 9 | 35.3 | 32.3 | 2.8 | 1.5 |
+| Lattice surgery, distance 13 | 21.0 | 21.6 | 3.9 | 2.5 |
+| Repetition code, distance 101 and 3,000 rounds | 19.9 | 15.2 | 14.5 | 9.1 |
+| OpenQASM 2, 100,000 gates | 12.9 | 12.6 | 5.0 | 4.2 |
+| OpenQASM 3, 20,000 gates | 10.7 | 10.6 | 4.3 | 2.4 |
+
+The search is most of each `plan` but the repetition code's.

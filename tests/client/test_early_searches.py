@@ -15,7 +15,7 @@ def test_each_distinct_search_is_cached_first_and_gives_the_same_plan(monkeypatc
     ).submission
     configurations = submission.configurations
     expected = [compile_configuration(item, None).serialized_plan for item in configurations]
-    monkeypatch.setattr(early_searches, "count_cores", lambda: 8)
+    monkeypatch.setattr(early_searches, "count_cores", lambda: 16)
     with early_searches.open_search_pool(is_enabled=True) as start_searches:
         assert [error for _, _, error in start_searches(submission)] == [None, None]
     monkeypatch.delattr("qpunet.planner.selection.search_candidates")

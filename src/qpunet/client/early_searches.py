@@ -20,14 +20,15 @@ if TYPE_CHECKING:
     from qpunet.spec.submission import Submission
 
 _TASK_MODULE = "qpunet.client.plan_tasks"
-_CORES_PER_SEARCH = 4
+_BUSY_CORE_COUNT = 10
+"""The client, and the agent and the two fork servers of each of three hosts, are importing."""
 _MAX_CONFIGURATION_COUNT = 64
 
 
 @contextlib.contextmanager
 def open_search_pool(*, is_enabled: bool) -> Iterator[Callable[[Submission], Iterator[Reply]]]:
     """Load the compiler in a subprocess, and yield the function that starts a sweep's searches."""
-    if is_enabled and count_cores() >= _CORES_PER_SEARCH:
+    if is_enabled and count_cores() > _BUSY_CORE_COUNT:
         with open_pool(_TASK_MODULE, stderr=subprocess.DEVNULL) as send_tasks:
             yield functools.partial(_start_searches, send_tasks)
     else:
@@ -46,6 +47,6 @@ def _start_searches(send_tasks: TaskSender, submission: Submission) -> Iterator[
     search = LazyFunction(f"{_TASK_MODULE}:search_small_circuit")
     tasks = [
         functools.partial(search, x, submission.get_circuit_text(x), get_plan_cache_directory())
-        for x in list(configurations.values())[: count_cores() // _CORES_PER_SEARCH]
+        for x in list(configurations.values())[: count_cores() - _BUSY_CORE_COUNT]
     ]
     return send_tasks(tasks, max(len(tasks), 1))
