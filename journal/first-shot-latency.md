@@ -140,3 +140,16 @@ Other inputs, in CPU seconds of one run each, before the new planner:
 | OpenQASM 3, 20,000 gates | 10.7 | 10.6 | 4.3 | 2.4 |
 
 The search is most of each `plan` but the repetition code's.
+
+On a running cluster under a load of 80, one run each: `solve` at distance 5 took 8.9 s against 0.4's 6.0, `samples` of 100,000 shots at distance 15
+took 8.2 s against 8.8, and `report` 1.7 s against 2.2.
+
+Distance 101 with 50 rounds on 1,000 QPUs ran once at each state. Neither run had idle cores, so the second says nothing about its wall time on eight.
+
+| State | A new plan | A rebuild |
+|---|---|---|
+| Before the threads and the new planner, one thread | 301 CPU s, 5,043 MiB | 72 CPU s, 4,630 MiB |
+| The port, eight threads | 324 CPU s, 6,420 MiB | 81 CPU s, 4,730 MiB |
+
+The target of 6 GiB is **missed** with eight threads; the stage that peaks was not identified. In the first run the search took about 185 s, and the
+whole circuit's policy about 38 s, of which threads can overlap only the two orders and their two trials.
