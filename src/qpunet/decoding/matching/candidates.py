@@ -58,8 +58,9 @@ from qpunet.kernels.simd import (
     store,
 )
 
-_BLOCK_VERTEX_COUNT = 64
-"""The edges and lists of a block stay in the L1 cache until both ends have each edge."""
+_BLOCK_VERTEX_COUNT = LOOKAHEAD
+"""Three short loops run over each block, while the rows of the next one arrive."""
+_LIST_LOOKAHEAD = 16
 _COLUMN_BITS = 4
 
 _gather_near_row = create_gather(SHORT_LANES, NEAR_ROW_SIZE)
@@ -126,7 +127,6 @@ def _gather_near_rows(
         node, upcoming_node = nodes[vertex], nodes[vertex + LOOKAHEAD]
         prefetch(rows, upcoming_node)
         prefetch(syndrome.vertices, upcoming_node)
-        prefetch(state.candidates, vertex * LIST_CAPACITY)
         vertices = _gather_near_row(syndrome.vertices, node, cast_pointer(rows[node], np.int16), 0)
         store(edges.row_vertices, (vertex - first) * SHORT_LANES, vertices)
         syndrome.vertices[node] = vertex_base + vertex
@@ -152,6 +152,8 @@ def _start_lists(state: State, syndrome: Syndrome, edges: NearEdges, first: int,
         row = syndrome.tables.near_rows[syndrome.nodes[vertex]]
         offset = (vertex - first) * SHORT_LANES
         reach, limit, start = row.reach, row.limit, vertex * LIST_CAPACITY
+        prefetch(state.candidates, start + _LIST_LOOKAHEAD * LIST_CAPACITY)
+        prefetch(state.candidates, start + _LIST_LOOKAHEAD * LIST_CAPACITY + LINE_LANES)
         low = load_line(edges.row_vertices, offset) - vertex_base
         high = load_line(edges.row_vertices, offset + LINE_LANES) - vertex_base
         end = _append_defects(state.candidates, start, low, row, 0)
