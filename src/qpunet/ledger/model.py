@@ -120,7 +120,7 @@ class StoredSweep(msgspec.Struct, frozen=True):
     @property
     def is_sampling(self) -> bool:
         """Whether any configuration is queued or running."""
-        return any(state in self.state_counts for state in ACTIVE_STATES)
+        return not self.state_counts.keys().isdisjoint(ACTIVE_STATES)
 
     @property
     def is_active(self) -> bool:
