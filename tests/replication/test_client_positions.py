@@ -67,3 +67,14 @@ async def test_second_restore_of_a_backup_refuses_the_first_ones_position(tmp_pa
         await cluster.read(0, minimum=common_position)
         with pytest.raises(UnavailableError, match="which this ledger lacks"):
             await cluster.read(0, minimum=position)
+
+
+@run_async
+async def test_a_read_shares_only_a_confirmation_that_started_after_its_arrival(tmp_path):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        position = (await cluster.read(0)).position  # Confirmation 1.
+        cluster.kill(1, 2)
+        assert (await cluster.read(0, timeout=1, since=0)).position >= position
+        for since in (1, None):
+            with pytest.raises(UnavailableError):
+                await cluster.read(0, timeout=1, since=since)

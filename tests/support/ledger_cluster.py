@@ -158,8 +158,8 @@ class LedgerCluster:
     async def append(self, index, entry, blobs=(), timeout=TIMEOUT_S):
         return await self.call(index, methods.APPEND, (entry, list(blobs), timeout), timeout + 1)
 
-    async def read(self, index, timeout=TIMEOUT_S, minimum=None):
-        return await self.call(index, methods.READ, (minimum, timeout), timeout + 1)
+    async def read(self, index, timeout=TIMEOUT_S, minimum=None, since=None):
+        return await self.call(index, methods.READ, (minimum, timeout, since), timeout + 1)
 
     async def start_configuration(self, shots=10**9):
         """Commit a sweep with a circuit blob and a plan with a decoder blob, and return the key."""

@@ -33,7 +33,7 @@ class View(msgspec.Struct):
 
 GET_STATUS = Method("test.get_status", NoneType, HostStatus)
 APPEND = Method("test.append", tuple[Entry, list[bytes], float], Outcome)
-READ = Method("test.read", tuple[Position | None, float], View)
+READ = Method("test.read", tuple[Position | None, float, int | None], View)
 GET_BLOB = Method("test.get_blob", str, bytes)
 GET_SENT_BYTES = Method("test.get_sent_bytes", NoneType, dict[str, int])
 

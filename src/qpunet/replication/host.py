@@ -84,6 +84,10 @@ class LedgerHost:
         self._election = driver.machine.election
         self._changed = driver.changed
         self._part_lock = asyncio.Lock()
+        self.confirmation_count = 0
+        """The confirmations that `synchronize` has started."""
+        self._last_confirmation = 0, Position()
+        """The number and the position of the latest one that has succeeded."""
         self.register(messages.APPEND, self._serve_append)
         self.register(messages.APPEND_BATCH, self._serve_append)
         self.register(messages.CHANGE_MEMBER, self.change_member)
@@ -337,15 +341,24 @@ class LedgerHost:
                 return self.state.position
             delay_s = min(2 * delay_s, messages.POLL_TIMEOUT_S)
 
-    async def synchronize(self, minimum: Position | None = None, timeout: float = 5) -> Position:
+    async def synchronize(
+        self, minimum: Position | None = None, timeout: float = 5, since: int | None = None
+    ) -> Position:
         """Wait until `state` holds everything that any host showed or acknowledged before now.
 
-        `minimum` is a `client_position`, which the history must include.
+        Args:
+            minimum: a `client_position`, which the history must include.
+            since: the `confirmation_count` when a request arrived, which then stands for now.
         """
-        confirmations = [self._confirm_with_leader(timeout)]
-        if len(self.state.members) <= peer_confirmation.MAX_MEMBER_COUNT:
-            confirmations.append(self._confirm_with_peers())
-        position = await run_first(*confirmations)
+        number, position = self._last_confirmation
+        is_current = self.state.position >= position and not self._driver.replica.is_damaged
+        if since is None or number <= since or not is_current:
+            number = self.confirmation_count = self.confirmation_count + 1
+            confirmations = [self._confirm_with_leader(timeout)]
+            if len(self.state.members) <= peer_confirmation.MAX_MEMBER_COUNT:
+                confirmations.append(self._confirm_with_peers())
+            position = await run_first(*confirmations)
+            self._last_confirmation = max(self._last_confirmation, (number, position))
         if minimum and not self.state.includes_client_position(minimum):
             raise UnavailableError(
                 f"the client has seen position {minimum}, which this ledger lacks: the cluster was "

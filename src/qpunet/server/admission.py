@@ -224,6 +224,7 @@ class Admission:
             await send(message)
 
         scope["state"]["open_request"] = request
+        scope["state"]["confirmation_count"] = self._host.confirmation_count
         self._requests.add(request)
         try:
             async with request.run_in_slot():

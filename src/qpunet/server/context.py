@@ -67,8 +67,10 @@ async def _authenticate_user(
     """Catch up with the ledger first, so that neither the token nor the reply is stale.
 
     A host that repairs its replica starts again from an older state, which no read may return.
+    Queued reads share a confirmation. One for each would limit a user to a few a second under load.
     """
-    await agent.host.synchronize(minimum := Position.parse(position))
+    since = request.state.confirmation_count if request.method == "GET" else None
+    await agent.host.synchronize(minimum := Position.parse(position), since=since)
     request.state.checked_position = minimum
     request.state.open_request.needs_ledger = request.method != "GET"
     state = agent.host.state
