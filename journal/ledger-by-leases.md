@@ -86,6 +86,22 @@ The size of plans does not explain why release 0.4 committed only 12 a second. A
 
 A reply with a row for each configuration still takes time in proportion to them: 1.5 ms for the progress of 300.
 
+### Under load
+
+`many_workers --workers 500` ran on a machine with a load of 75 to 90 on 32 cores, so these are single, slow runs. The figures are for the period from 150 to 200 s.
+
+| Version | Reads: median and p99 | Timed out after 30 s |
+|---|---|--:|
+| With the changes above | 1.08 and 24.6 s | 0, and 163 in the next period |
+| Long reads get turns as long as the event loop's other work | 1.07 and 30.6 s | 206 |
+| That, and queued reads share a confirmation | 0.45 and 1.44 s | 0 |
+
+The first guess, that reads were starved of CPU time, was wrong: the longer turns gained nothing by themselves. A user has four slots for reads, and each read held one while a majority
+confirmed it, and for up to 0.5 s afterwards. That allowed the busiest user fewer reads than it sent. A read now accepts any confirmation that started after it arrived,
+which is still linearizable. The last row **misses** the target of 0.2 s. The agents held up to 762 MiB then, and were still growing; one had 1,156 MiB in the second run.
+
+### Memory
+
 With 12,000 configurations queued, a process with the ledger and the views, but no scheduler or workers, grew from 123 MiB to 255 MiB while its caches filled. It then took
 279 MiB after 42,000 completed configurations, all of which were read. Row checksums, at 16 bytes a row, are never released, so it is not quite flat.
 
