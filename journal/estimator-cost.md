@@ -3,10 +3,19 @@
 ## Problem
 
 Estimates were about half of the reference sweep's CPU time. The target was a third of release 0.4's, with the same sampler and interval.
-**It was missed.** Five reference estimates take 549 s instead of 993 s.
+**It was missed: the gain is 1.4 to 1.8 times.** These are CPU seconds and runs of `reference --indices`, once each, with each version's own plans.
+
+| Index | 51 | 144 | 164 | 268 | 275 | 12 | 86 | 199 | 255 |
+|---|---|---|---|---|---|---|---|---|---|
+| Release 0.4 | 248, 22 | 146, 12 | 211, 23 | 231, 16 | 157, 21 | 162, 21 | 179, 12 | 348, 27 | 105, 12 |
+| Before the shorter runs | 142, 22 | 106, 12 | 91, 17 | 168, 16 | 42, 17 | | | | |
+| With them, and a later planner | 92, 13 | 167, 24 | 71, 13 | 307, 40 | | 164, 40 | 130, 17 | 147, 16 | 123, 16 |
+
+The first five of the first two rows ran at the same time, and give 1.8. The last row gives 1.4. It ran at a load of 70 to 105, and 0.4's last four at 25 to 50.
+The number of runs varies too much to show whether shorter runs gain anything, and they may lose.
 
 Three profiled reference estimates spent 28 to 79% of a run in the levels, 15 to 63% in the start, and 0.8 s on planted paths. The pilot took 6 to 18 s.
-All times are from one AMD EPYC virtual machine at a load of 25 to 90 on 32 cores, and vary by a third.
+All times are from one AMD EPYC virtual machine at a load of 25 to 105 on 32 cores, and vary by a third.
 
 ## The bound
 
@@ -77,6 +86,11 @@ The pilot now takes about 150 s, and a run 60 s. A plan whose smallest run is pr
 
 **A test that passed by luck.** With new bits, hidden chains beyond the search's budget were not refused. Release 0.4 does the same with 2 of 6 pilot keys: the pilot's splitting
 sees the mode by chance, and its chains then seem not hidden. The median of three small populations refuses with 20 of 20 keys.
+
+## Coverage
+
+With new seeds after the last change, all intervals cover: 17 of `exact --seed 71001` (mean ratio 1.002), and the 9 of `hyperedges --seed 71004 --indices 1:10` (1.006).
+Planted paths and chains have most of these rates, so only four of them test splitting. The suites `sampled`, `pairs` and `large` were not repeated.
 
 ## Cores
 

@@ -148,7 +148,8 @@ def test_late_pair_that_cannot_be_sampled_is_refused(tmp_path, monkeypatch):
 
 
 @pytest.mark.xfail(reason="the check of listed chains cancels the rate", raises=AssertionError)
-def test_postselected_code_with_a_rare_hyperedge_has_a_useful_interval(tmp_path):
+def test_postselected_code_with_a_rare_hyperedge_has_a_useful_interval(tmp_path, monkeypatch):
+    """Only some pilots show the fault, so one alone would pass or fail with the random bits."""
     probabilities = [6e-4, 4e-3, 6e-5, 5e-4, 2e-5, 6e-3, 9e-3, 1.5e-3]
     lines = ["R 0 1 2 3 4 5 6 7", *(f"X_ERROR({p}) {i}" for i, p in enumerate(probabilities))]
     lines += ["E(2.5e-9) X0 X1 X2", "MZZ(4e-5) 3 2", "DETECTOR rec[-1]", "M(0.01) 0 1 2 3 4 5 6 7"]
@@ -161,7 +162,10 @@ def test_postselected_code_with_a_rare_hyperedge_has_a_useful_interval(tmp_path)
         "qpu": {"t1": math.inf, "t2": math.inf},
     }
     compiled = compile_text("\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]), sections)
-    estimator = create_estimator(compiled, tmp_path)
-    runs = [estimator.execute_run(5, index) for index in range(MIN_RUN_COUNT)]
-    low, high = decide_estimate(runs, EstimateInputs(precision=1.3)).document["confidence_interval"]
-    assert high < 100 * low
+    for key in range(8):
+        monkeypatch.setattr("qpunet.estimation.settings._PILOT_KEY", key)
+        estimator = create_estimator(compiled, tmp_path)
+        runs = [estimator.execute_run(5, index) for index in range(MIN_RUN_COUNT)]
+        estimate = decide_estimate(runs, EstimateInputs(precision=1.3)).document
+        low, high = estimate["confidence_interval"]
+        assert high < 100 * low

@@ -180,7 +180,7 @@ def predict_estimate_cpu_seconds(
     """
     fault_count: float = sum(plan_summary["expected_faults"].values())
     decades = -math.log10(min(max(1e-9 if rate is None else rate, RATE_FLOOR), 1e-3))
-    run_s = 0.3 + decades * decades * fault_count / 12000
+    run_s = 0.3 + decades * decades * fault_count / 10000
     run_count = _TYPICAL_RUN_COUNT * (math.log(1.3) / math.log(precision)) ** 2
     return run_s * min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT)
 
