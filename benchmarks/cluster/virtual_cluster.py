@@ -56,6 +56,7 @@ class VirtualHost:
     """What a dispatcher and a gateway use of a `LedgerHost`."""
 
     name, is_leader, membership_index = "host", True, 0
+    leader_name = name
     is_disk_hung, is_disk_writable = False, True
 
     def __init__(self, ledger):

@@ -110,6 +110,29 @@ async def test_a_host_that_answers_no_heartbeat_loses_its_leases_sooner(tmp_path
         assert ("other" in term.streams) != is_silent
 
 
+@run_async
+async def test_no_batch_is_leased_until_a_hosts_state_is_complete(tmp_path):
+    async with start_leader(tmp_path) as (host, dispatcher):
+        await host.append(sweep := create_sweep("a"))
+        await host.append(create_plan(get_key(sweep)))
+        info = ExecutorInfo("executor", "machine", 8, 8, 1 << 30)
+        events = (
+            SessionOpened(info, False),
+            Availability(True, True),
+            Prepared(get_key(sweep), "sample", 4),
+        )
+        update = HostUpdate(host.name, 1, 0, [(0, event) for event in events], is_partial=True)
+        assert not (await host.call_leader(UPDATE, update)).assignments
+        await host.call_leader(UPDATE, HostUpdate(host.name, 1, 1, []))
+        term = dispatcher._get_term()
+        await wait_until(
+            lambda: (
+                dispatcher._grant_leases(term, host.name)
+                or term.scheduler.get_status(0).leased_batch_counts
+            )
+        )
+
+
 def list_verdicts_after_failure(dispatcher, key, host_name, decoder=None):
     """Let the only executor, of `host_name`, lack `decoder` or else the memory for `key`."""
     term = dispatcher._get_term()

@@ -4,6 +4,7 @@ import pytest
 
 from qpunet.leases.reports import MemberFailed
 from qpunet.ledger.entries import CancelSweep
+from qpunet.scheduler import gateway
 from qpunet.scheduler.ledger_feed import LedgerFeed
 from qpunet.scheduler.protocol import AuditFinished, HoldEnded, Release, ResultsHeld
 from qpunet.scheduler.scheduler import Scheduler
@@ -43,6 +44,28 @@ async def test_the_batches_of_an_unfinished_lease_outlive_its_session(ledger):
         host.gateway.held_results.queue_state()  # As for a new leader.
         host.release_holds()
         assert host.list_committed_indices() == [[0]]
+
+
+@run_async
+async def test_holds_and_votes_reach_a_new_leader_before_the_rest_of_the_state(ledger, monkeypatch):
+    monkeypatch.setattr(gateway, "_STATE_EVENTS_PER_UPDATE", 1)
+    key = start_configuration(ledger)
+    async with open_gateway(ledger) as host:
+        host.finish_lease(await host.start_lease(key))
+        order = await host.start_lease(key, indices=(1,))
+        host.gateway._queue_state()
+        updates = [host.gateway._take_update(0, 0)]
+        host.finish_lease(await host.start_lease(key, is_audit=True))
+        host.finish_lease(order)
+        while updates[-1].is_partial:
+            updates.append(host.gateway._take_update(0, len(updates)))
+    names = [[type(event).__name__ for _, event in update.events] for update in updates]
+    assert names[:2] == [
+        ["SessionOpened", "Availability", "ResultsHeld"],
+        ["Assignment", "AuditFinished"],
+    ]
+    assert "ResultsHeld" in names[-1] and "LeaseEnded" in names[-1]
+    assert not any("LeaseEnded" in earlier for earlier in names[:-1])
 
 
 @pytest.mark.parametrize("seed", [0, 1])

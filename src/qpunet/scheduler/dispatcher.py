@@ -59,6 +59,7 @@ class _Stream:
     updated_at: float
     next_number: int = 0
     is_applying: bool = False
+    is_partial: bool = True
 
 
 @dataclass
@@ -160,8 +161,13 @@ class Dispatcher:
             - term.streams.keys()
             - {*self._host.list_silent_hosts()}
         )
-        is_adopting = any(x.is_applying and x.next_number == 1 for x in term.streams.values())
-        if has_all_hosts and not is_adopting and self._credit.begin_slice():
+        streams = term.streams.values()
+        has_sessions = has_all_hosts and not any(
+            x.is_applying and x.next_number == 1 for x in streams
+        )
+        if has_sessions and any(stream.is_partial for stream in streams):
+            scheduler.grant_audits(now)
+        elif has_sessions and self._credit.begin_slice():
             scheduler.grant_leases(now, self._credit.has_time)
             self._credit.end_slice()
         for name in scheduler.grants:
@@ -243,6 +249,7 @@ class Dispatcher:
         try:
             try:
                 await self._apply_events(term, stream, update)
+                stream.is_partial = update.is_partial
             finally:  # After a cancellation, the host starts a new stream or expires.
                 stream.updated_at, stream.is_applying = time.monotonic(), False
             is_current = self._term is term and term.streams.get(host) is stream

@@ -6,6 +6,7 @@ import itertools
 import logging
 import secrets
 import time
+from collections import deque
 from dataclasses import dataclass, field
 
 from qpunet.errors import UnavailableError
@@ -21,7 +22,16 @@ from qpunet.replication.host import LedgerHost
 from qpunet.scheduler.committer import Committer
 from qpunet.scheduler.held_results import HeldResults
 from qpunet.scheduler.lease_builder import build_programs
-from qpunet.scheduler.protocol import UPDATE, WAKE, Empty, Event, Grant, HostUpdate, SessionClosed
+from qpunet.scheduler.protocol import (
+    UPDATE,
+    WAKE,
+    AuditFinished,
+    Empty,
+    Event,
+    Grant,
+    HostUpdate,
+    SessionClosed,
+)
 from qpunet.scheduler.result_checks import list_expected_lengths
 from qpunet.scheduler.searches import create_search_cache
 from qpunet.scheduler.session import Session
@@ -38,6 +48,7 @@ _INTERVAL_S_PER_SESSION, _MAX_INTERVAL_S = 0.001, 0.04
 
 _USAGE_INTERVAL_S_PER_SESSION, _MAX_USAGE_INTERVAL_S = 0.015, 10.0
 _SEARCH_RESULTS_PER_UPDATE = 64
+_STATE_EVENTS_PER_UPDATE = 512
 
 
 @dataclass(slots=True)
@@ -83,6 +94,7 @@ class Gateway:
         self._tracked: dict[ConfigurationKey, _TrackedKey] = {}
         self._state: LedgerState | None = None
         self._events: list[tuple[int, Event]] = []
+        self._state_parts: deque[list[tuple[int, Event]]] = deque()
         self._unsent_search_keys: list[str] = []
         self._update_due = asyncio.Event()
         host.register(WAKE, self._handle_wake)
@@ -99,7 +111,7 @@ class Gateway:
         """Return a new session. The caller has authenticated its executor."""
         session = Session(self, next(self._session_ids), info, is_worker, audits_all)
         self._sessions[session.session_id] = session
-        session.queue_state()
+        session.queue_opening()
         return session
 
     def remove_session(self, session: Session) -> None:
@@ -114,8 +126,10 @@ class Gateway:
                 tasks.create_task(self._expire_sessions())
                 self._handle_ledger_change(None)
                 while True:
-                    with contextlib.suppress(UnavailableError):
-                        await self._serve_stream()
+                    if self.host.leader_name:  # Listing the state would slow down an election.
+                        with contextlib.suppress(UnavailableError):
+                            await self._serve_stream()
+                    self._events.clear()
                     await asyncio.sleep(_RETRY_DELAY_S)
         finally:
             await self.tasks.cancel()
@@ -175,11 +189,24 @@ class Gateway:
         while self.host.state.position < position:
             await asyncio.shield(self.tasks.start_once("synchronize", self.host.synchronize))
 
-    async def _serve_stream(self) -> None:
+    def _queue_state(self) -> None:
+        """Held batches come early, so that their audits start before the leader knows the rest."""
         self._events, self._unsent_search_keys = [], list(self.search_results)
         for session in self._sessions.values():
-            session.queue_state()
+            session.queue_opening()
+        opening_count = len(self._events)
         self.held_results.queue_state()
+        for session in self._sessions.values():
+            session.queue_state()
+        self.held_results.queue_state(is_plan=True)
+        events, self._events = self._events, []
+        ends = range(
+            opening_count + _STATE_EVENTS_PER_UPDATE, len(events), _STATE_EVENTS_PER_UPDATE
+        )
+        self._state_parts = deque(events[x:y] for x, y in itertools.pairwise([0, *ends, None]))
+
+    async def _serve_stream(self) -> None:
+        self._queue_state()
         stream_id = next(self._stream_ids)
         for sequence_number in itertools.count():
             # Without updates, the leader gives this host's work away.
@@ -199,11 +226,16 @@ class Gateway:
             lease.session.queue_event(lease.take_usage())
         keys = self._unsent_search_keys[-_SEARCH_RESULTS_PER_UPDATE:]
         del self._unsent_search_keys[-_SEARCH_RESULTS_PER_UPDATE:]
-        if not self._unsent_search_keys:
+        events = self._state_parts.popleft() if self._state_parts else []
+        if is_partial := bool(self._state_parts):  # Only votes can overtake the rest of the state.
+            events += [x for x in self._events if isinstance(x[1], AuditFinished)]
+            self._events = [x for x in self._events if not isinstance(x[1], AuditFinished)]
+        else:
+            events, self._events = events + self._events, []
+        if not (self._unsent_search_keys or is_partial):
             self._update_due.clear()
         results = {key: self.search_results[key] for key in keys if key in self.search_results}
-        events, self._events = self._events, []
-        return HostUpdate(self.host.name, stream_id, sequence_number, events, results)
+        return HostUpdate(self.host.name, stream_id, sequence_number, events, results, is_partial)
 
     def _handle_grant(self, grant: Grant) -> None:
         self.search_results.update(grant.search_results)

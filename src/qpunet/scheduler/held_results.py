@@ -73,11 +73,12 @@ class HeldResults:
         self._holds.setdefault(key, {})[lease_id] = _Hold(event, entries, handle_decision)
         self._gateway.queue_event(0, event)
 
-    def queue_state(self) -> None:
-        """Describe every hold to a leader that knows none."""
+    def queue_state(self, is_plan: bool = False) -> None:
+        """Describe the holds of plans, or the others, to a leader that knows none."""
         for holds in self._holds.values():
             for hold in holds.values():
-                self._gateway.queue_event(0, hold.event)
+                if hold.event.is_plan == is_plan:
+                    self._gateway.queue_event(0, hold.event)
 
     def release_hold(self, release: Release) -> None:
         """Commit a hold. If it contradicts the ledger, that result is first audited itself."""

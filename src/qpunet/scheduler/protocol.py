@@ -220,6 +220,7 @@ class HostUpdate(msgspec.Struct, frozen=True, array_like=True):
         sequence_number: 0 starts the stream `stream_id`, which replaces the host's previous one.
         events: each with the ID of its session.
         search_results: the confirmed ones, by search key.
+        is_partial: more of the stream's initial state follows. The first update has every session.
     """
 
     host: str
@@ -227,6 +228,7 @@ class HostUpdate(msgspec.Struct, frozen=True, array_like=True):
     sequence_number: int
     events: list[tuple[int, Event]]
     search_results: dict[str, bytes] = {}
+    is_partial: bool = False
 
 
 class Grant(msgspec.Struct, array_like=True):

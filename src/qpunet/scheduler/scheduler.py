@@ -97,9 +97,13 @@ class Scheduler:
 
     def grant_leases(self, now: float, has_time: Callable[[], bool] = lambda: True) -> None:
         """Add to `grants` while `has_time`. Audits come first, since results wait for them."""
+        self.grant_audits(now)
+        self._granter.grant_leases(has_time)
+
+    def grant_audits(self, now: float) -> None:
+        """Add only audits to `grants`. That needs every session, but not their leases."""
         self._placement.now = now
         self.audits.lease_audits(now)
-        self._granter.grant_leases(has_time)
 
     def add_work(
         self, key: ConfigurationKey, shot_count: int, phase: Phase, traits: WorkTraits

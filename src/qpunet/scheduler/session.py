@@ -134,14 +134,17 @@ class Session:
             self.queue_event(prepared)
         return prepared is not None
 
-    def queue_state(self) -> None:
-        """Describe this session to a leader that knows nothing of it."""
+    def queue_opening(self) -> None:
+        """Describe the executor to a leader that knows nothing of it."""
         self.queue_event(SessionOpened(self.info, self.is_worker))
         if self.capabilities:
             self.queue_event(Verified(frozenset(self.capabilities)))
+        self.queue_availability()
+
+    def queue_state(self) -> None:
+        """Describe the programs and leases, after `queue_opening`."""
         for prepared in self._prepared.values():
             self.queue_event(prepared)
-        self.queue_availability()
         for lease in self.leases.values():
             self.queue_event(lease.assignment)
             self.queue_event(lease.take_usage())
