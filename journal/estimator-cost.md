@@ -90,6 +90,7 @@ sees the mode by chance, and its chains then seem not hidden. The median of thre
 ## Coverage
 
 With new seeds after the last change, all intervals cover: 17 of `exact --seed 71001` (mean ratio 1.002), and the 9 of `hyperedges --seed 71004 --indices 1:10` (1.006).
+Index 0 was stopped after 4 CPU minutes: its pilot takes 25 s and a run 16 s, and the pilot of 0.4 had not ended after 70 s.
 Planted paths and chains have most of these rates, so only four of them test splitting. The suites `sampled`, `pairs` and `large` were not repeated.
 
 ## Cores
