@@ -16,7 +16,7 @@ the *conditions*, share faults with matched edges. Weights are integer multiples
     flip_offsets, flip_bits: a `SetTable` of what each node more likely flips than not, if it is a
         herald that fires. The bits are those of a syndrome, followed by those of a prediction.
 
-A small model also has the arrays of `ensemble.search`.
+A small model of a short code also has the arrays of `ensemble.search`.
 """
 
 from typing import Any, NamedTuple
@@ -33,7 +33,7 @@ from qpunet.decoding.ensemble.sectors import build_search_arrays, project_faults
 from qpunet.decoding.graph import MAX_WEIGHT as MAX_GRAPH_WEIGHT
 from qpunet.decoding.graph import WEIGHT_SCALE, remove_likely_faults
 from qpunet.error_model.detector_model import build_error_model
-from qpunet.error_model.graphs import label_nodes, list_edge_ends
+from qpunet.error_model.graphs import find_logical_graphs, label_nodes, list_edge_ends
 from qpunet.kernels.set_table import SetTable
 
 _MAX_UNITS_PER_NAT = 8
@@ -44,8 +44,8 @@ _MISS_RATE = 0.3
 _MAX_DROP_NATS = 5
 """One condition lowers several edges, although only one of them can share its fault. Without a
 bound, two of them could cost less than one other edge at low noise, and shorten the code."""
-_MAX_SEARCHED_FAULT_COUNT = 1 << 17
-"""Shots with two or three faults decide the error rate of no larger model."""
+_MAX_SEARCHED_FAULT_COUNT, _MAX_SEARCHED_DISTANCE = 1 << 17, 8
+"""Shots with two or three faults decide the error rate of no larger model or longer code."""
 
 
 class _Pairs(NamedTuple):
@@ -127,7 +127,7 @@ def build_weighted_model(
         "edge_observables": observables[layout.kept_edges[: layout.matched_edge_count]],
         **_build_weights(graph, layout),
     }
-    if len(faults.probabilities) <= _MAX_SEARCHED_FAULT_COUNT:
+    if len(faults.probabilities) <= _MAX_SEARCHED_FAULT_COUNT and _is_short_code(graph):
         arrays |= _build_searched_faults(circuit, arrays)
     return arrays
 
@@ -214,6 +214,12 @@ def _build_herald_tables(graph: _Graph, layout: _Layout, scale: float) -> dict[s
         "flip_offsets": flips.offsets,
         "flip_bits": flips.elements,
     }
+
+
+def _is_short_code(graph: _Graph) -> bool:
+    logical_graphs = find_logical_graphs(graph.ends.T + 1, graph.observables).values()
+    distances = filter(None, (part.measure_distance(part.cut_nodes) for part in logical_graphs))
+    return any(distance <= _MAX_SEARCHED_DISTANCE for distance in distances)
 
 
 def _build_searched_faults(circuit: Circuit, arrays: dict[str, Array]) -> dict[str, Array]:

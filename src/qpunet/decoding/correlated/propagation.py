@@ -19,16 +19,19 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.decoding.matching.state import map_pages
 from qpunet.kernels.hints import keep_code_compact, keep_loops_rolled
 from qpunet.kernels.jit import inline_int64_kernel, int64_kernel
-from qpunet.kernels.lanes import add_saturating, unpack_word
+from qpunet.kernels.lanes import add_saturating, count_set_bits, unpack_word
 from qpunet.kernels.set_table import SetTable
 from qpunet.kernels.simd import (
+    LINE_LANES,
     VECTOR_LANES,
     Vector,
     allocate_aligned,
     broadcast,
     count_trailing_zeros,
+    get_lane_indices,
     load,
     pack_mask,
+    prefetch,
     select,
     store,
 )
@@ -43,7 +46,8 @@ WEIGHT_BITS, SLOT_BITS = 8, 28
 """A *change* is an edge's two slots and then a weight, in one int64."""
 
 _SWEEP_COUNT = 4
-_STEP_NODE_COUNT = 64
+_STEP_NODE_COUNT = _TARGETS_PER_PASS = 64
+_SHOT_BITS, _HITS_PER_GROUP = 6, 4
 
 # `message` and `prior` are offsets into `Propagation.messages` and `Propagation.priors`.
 _ARC = np.dtype([("message", "i4"), ("prior", "i4")])
@@ -81,7 +85,8 @@ class Propagation(NamedTuple):
     words: Array  # uint64, by node of the model: the shots in which it fired
     messages: Array  # int8[ring size + 1, SHOT_COUNT]
     priors: Array  # int8[MAX_PRIOR + 1 + erasure_count, SHOT_COUNT]: first each constant
-    inputs: Array  # int8[degree, SHOT_COUNT]
+    inputs: Array  # int8[..., SHOT_COUNT]: a node's inputs, or the weights of a pass's targets
+    hits: Array  # int16: the indices of the lowered ones among those weights
     changes: Array  # int64[SHOT_COUNT, capacity]
     capacity: int
     change_stops: Array  # int64, by shot: the end of its part of `changes`
@@ -103,7 +108,8 @@ def build_schedule(model: ArrayBundle, edge_slots: Array) -> dict[str, Array]:
     edge_steps = np.zeros(joints.set_count, np.int64)
     np.maximum.at(edge_steps, joint_edges, ready_steps[conditions])
     lowered = np.flatnonzero(joints.sizes + heralds.sizes[: joints.set_count])
-    lowered = lowered[np.argsort(edge_steps[lowered], stable=True)]
+    # In this order, the processor predicts the length of each loop over conditions.
+    lowered = lowered[np.lexsort((joints.sizes[lowered], edge_steps[lowered]))]
     step_count = int(ready_steps.max(initial=0)) + 1
     np.maximum.at(ready_steps, conditions, edge_steps[joint_edges])
     lifetimes = np.searchsorted(end_steps[:, 0], ready_steps, "right") - np.arange(len(ends))
@@ -181,7 +187,8 @@ def allocate_propagation(tables: ArrayBundle) -> Propagation:
         words=np.zeros(len(tables["node_detectors"]), np.uint64),
         messages=allocate_aligned((ring_size + 1) * SHOT_COUNT, np.int8),
         priors=priors,
-        inputs=allocate_aligned((max_degree + 1) * SHOT_COUNT, np.int8),
+        inputs=allocate_aligned(max(max_degree, _TARGETS_PER_PASS) * SHOT_COUNT, np.int8),
+        hits=np.empty(_TARGETS_PER_PASS * SHOT_COUNT + _HITS_PER_GROUP, np.int16),
         changes=map_pages(8 * SHOT_COUNT * capacity).view(np.int64),
         capacity=capacity,
         change_stops=np.zeros(SHOT_COUNT, np.int64),
@@ -246,29 +253,53 @@ def _update_nodes(propagation: Propagation, step: int, sweep: int) -> None:
         _update_node(propagation, index, sweep)
 
 
-@int64_kernel
-def _list_changes(propagation: Propagation, step: int, active_lanes: int) -> None:
-    """Append the lowered weights of a step's targets to each shot's changes."""
-    keep_code_compact()
-    stops, inputs = propagation.change_stops, propagation.inputs
-    for index in range(propagation.step_targets[step], propagation.step_targets[step + 1]):
-        target, following = propagation.targets[index], propagation.targets[index + 1]
-        weights = broadcast(np.int8(MAX_PRIOR))
-        for entry in range(target.joint_start, following.joint_start):
-            beliefs = load(propagation.messages, propagation.target_messages[entry])
-            weights = min(
-                weights, add_saturating(beliefs, broadcast(propagation.target_weights[entry]))
-            )
-        weights = _apply_heralds(propagation, weights, target.herald_start, following.herald_start)
-        lanes, change = (
-            np.int64(pack_mask(weights < target.threshold)) & active_lanes,
-            target.change,
+@inline_int64_kernel
+def _compute_weights(propagation: Propagation, index: int) -> Vector:
+    target, following = propagation.targets[index], propagation.targets[index + 1]
+    weights = broadcast(np.int8(MAX_PRIOR))
+    for entry in range(target.joint_start, following.joint_start):
+        beliefs = load(propagation.messages, propagation.target_messages[entry])
+        weights = min(
+            weights, add_saturating(beliefs, broadcast(propagation.target_weights[entry]))
         )
-        store(inputs, 0, max(weights, 1))
-        while lanes:
-            shot, lanes = count_trailing_zeros(lanes), lanes & lanes - 1
-            position = stops[shot]
-            propagation.changes[position], stops[shot] = change | inputs[shot], position + 1
+    return _apply_heralds(propagation, weights, target.herald_start, following.herald_start)
+
+
+@inline_int64_kernel
+def _append_hits(hits: Array, count: int, offset: int, mask: Vector) -> int:
+    """Append `offset` plus each set lane, in whole groups to keep the branch predictable."""
+    lanes: Any = np.int64(pack_mask(mask))
+    stop: int = count + count_set_bits(lanes)
+    while True:
+        for position in range(_HITS_PER_GROUP):
+            hits[count + position], lanes = offset + count_trailing_zeros(lanes), lanes & lanes - 1
+        count += _HITS_PER_GROUP
+        if count >= stop:
+            return stop
+
+
+@int64_kernel
+def _list_changes(propagation: Propagation, first: int, stop: int, shot_count: int) -> None:
+    """Append the lowered weights of at most `_TARGETS_PER_PASS` targets to each shot's changes."""
+    keep_code_compact()
+    targets, weights, hits = propagation.targets, propagation.inputs, propagation.hits
+    for index in range(first, stop):
+        store(weights, (index - first) * SHOT_COUNT, max(_compute_weights(propagation, index), 1))
+    hit_count, limits = (
+        0,
+        select(get_lane_indices(np.int8) < shot_count, broadcast(np.int8(MAX_PRIOR)), 0),
+    )
+    for index in range(first, stop):
+        offset = (index - first) * SHOT_COUNT
+        is_lowered = load(weights, offset) < min(limits, targets[index].threshold)
+        hit_count = _append_hits(hits, hit_count, offset, is_lowered)
+    for index in range(hit_count):
+        hit = np.int64(hits[index])
+        shot, change = hit & SHOT_COUNT - 1, targets[first + (hit >> _SHOT_BITS)].change
+        position = propagation.change_stops[shot]
+        prefetch(propagation.changes, position + 2 * LINE_LANES)
+        propagation.changes[position] = change | weights[hit]
+        propagation.change_stops[shot] = position + 1
 
 
 @inline_int64_kernel
@@ -285,4 +316,7 @@ def find_changes(propagation: Propagation, shot_count: int) -> None:
     for step in range(propagation.step_count):
         for sweep in range(_SWEEP_COUNT):
             _update_nodes(propagation, step - sweep * propagation.lag, sweep)
-        _list_changes(propagation, step, (2 << shot_count - 1) - 1)
+        start, stop = propagation.step_targets[step], propagation.step_targets[step + 1]
+        for first in range(start, stop, _TARGETS_PER_PASS):
+            last = min(first + _TARGETS_PER_PASS, stop)
+            _list_changes(propagation, first, last, shot_count)
