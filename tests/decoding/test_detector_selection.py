@@ -139,8 +139,7 @@ def test_redundant_detectors_do_not_change_the_graph_of_a_cut(packing):
 
 
 @pytest.mark.parametrize("spell", [str, spell_heralds_with_flags])
-def test_auto_matches_with_heralds_where_a_model_exceeds_the_limit(spell, monkeypatch):
-    monkeypatch.setattr("qpunet.decoding.models.MAX_ENTRY_COUNT", 100)
+def test_auto_matches_with_heralds(spell):
     text = ERASURE_CIRCUITS["surface"]
     shots = sample_shots(text, 3000)
     assert get_decoder_name(create_model(spell(text), "auto")) == "matching-correlated"

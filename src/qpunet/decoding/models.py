@@ -168,11 +168,11 @@ def _choose_decoder(
     """Apply the rule of `auto`. It judges the input circuit, so that its cuts share a decoder."""
     if input_circuit is not None and not check_matchable(input_circuit):
         return "bp-ensemble"
-    if analysis.is_herald.any() or (input_circuit is not None and is_y_biased(input_circuit)):
+    if input_circuit is not None and is_y_biased(input_circuit):
         whole = build_error_model(analysis.circuit, should_decompose=False)
         is_within_limit = len(whole.faults.elements) <= MAX_ENTRY_COUNT
         return "bp-ensemble" if is_within_limit else "matching-correlated"
-    return "matching"
+    return "matching-correlated" if analysis.is_herald.any() else "matching"
 
 
 def _build_arrays(name: str, analysis: _Analysis, options: DecoderOptions) -> dict[str, Array]:
