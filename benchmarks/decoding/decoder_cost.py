@@ -1,64 +1,86 @@
-"""Checks and refits the power laws of `qpunet.decoding.cost` on random uncut circuits.
+"""Checks the decoders' advertised CPU times on random circuits, half of them cut.
 
-python -m benchmarks.decoding.decoder_cost --seed 1 --circuits 80 --workers 4
+python -m benchmarks.decoding.decoder_cost --seed 1 --circuits 120 --workers 4
 """
 
 import argparse
 import itertools
 import random
 from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import stim
 
-from benchmarks.decoding.hypergraph_decoders import load_product_decoder, measure_decoder
+from benchmarks.decoding.hypergraph_decoders import compile_cut, pack_bits
 from qpunet.circuit import codes
+from qpunet.circuit.generators import generate_circuit_text
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.cost import count_entries, estimate_decoder_cost
+from qpunet.decoding.decoders import load_decoder
 from qpunet.decoding.models import add_lookup_tables, build_decoder_model
+from qpunet.decoding.packed_rows import convert_to_words
+from qpunet.decoding.timing import measure_decoder_seconds, time_shots
 from qpunet.spec.decoder_options import DEFAULT_OPTIONS, DecoderOptions
 
-_MATCHERS = ["matching", "pymatching", "pymatching-correlated"]
+_MATCHERS = ["matching", "matching-correlated", "pymatching", "pymatching-correlated"]
 _HYPERGRAPH_DECODERS = ["bp-ensemble", "bposd", "bplsd", "relay-bp", "tesseract"]
+_SHOT_COUNT = 4096
 
 
 def draw_circuit(rng: random.Random) -> tuple[str, list[str]]:
     """Return a circuit and the decoders that suit it."""
-    noise = 10 ** rng.uniform(-3.4, -1.9)
+    noise = 10 ** rng.uniform(-3.4, -2.2)
     distance, rounds = rng.choice([3, 5, 7, 9]), rng.choice([2, 4, 8, 12])
-    if rng.random() < 0.25:
+    family = rng.choice(["memory", "memory", "surgery", "cnot", "bicycle", "color"])
+    if family == "memory":
+        distance = rng.randrange(5, 32, 2)
+        generator, rounds = "surface_code:rotated_memory_x", rng.randint(distance // 2, distance)
+        return generate_circuit_text(generator, distance, rounds, noise), _MATCHERS
+    if family == "surgery":
+        generator = "surface_code:lattice_surgery_x"
+        return generate_circuit_text(generator, distance + 2, rounds, noise), _MATCHERS
+    if family == "cnot":
         code = codes.build_surface_code(distance)
         return codes.generate_transversal_cnot(code, rounds // 2, noise), _HYPERGRAPH_DECODERS
-    code, names = rng.choice(
-        [
-            (codes.build_bicycle_code(rng.choice([6, 12])), _HYPERGRAPH_DECODERS),
-            (codes.build_color_code(distance), [*_HYPERGRAPH_DECODERS, "chromobius"]),
-            (codes.build_surface_code(2 * distance + 1), _MATCHERS),
-        ]
-    )
-    return codes.generate_code_memory(code, rounds, noise), names
+    if family == "bicycle":
+        code = codes.build_bicycle_code(rng.choice([6, 12]))
+        return codes.generate_code_memory(code, rounds, noise), _HYPERGRAPH_DECODERS
+    text = codes.generate_code_memory(codes.build_color_code(distance), rounds, noise)
+    return text, [*_HYPERGRAPH_DECODERS, "chromobius"]
 
 
 def measure_circuit(seed: str) -> list[dict]:
-    text, names = draw_circuit(random.Random(seed))
+    rng = random.Random(seed)
+    text, names = draw_circuit(rng)
+    if is_cut := rng.random() < 0.5:
+        qpu_count = max(stim.Circuit(text).num_qubits // 50, 2)
+        fidelity = rng.uniform(0.95 if names is _MATCHERS else 0.985, 0.999)
+        text = compile_cut(text, qpu_count, fidelity, "600 s").export(should_order_faults=False)
     sampler = stim.Circuit(text).compile_detector_sampler(seed=0)
-    events, flips = sampler.sample(8000, separate_observables=True)
-    rows = []
+    events, flips = sampler.sample(_SHOT_COUNT, separate_observables=True)
+    rows, circuit = [], parse_circuit(text)
     for name in names:
         options = DecoderOptions(detectors="auto" if DEFAULT_OPTIONS[name] else None)
-        model = build_decoder_model(name, parse_circuit(text), lambda: text, options=options)
-        decode = load_product_decoder(add_lookup_tables(model), flips.shape[1])
+        model = build_decoder_model(name, circuit, lambda: text, options=options)
+        predict = load_decoder(add_lookup_tables(model), flips.shape[1])
+        nodes = model["node_detectors"]
+        syndromes = convert_to_words(pack_bits(events.take(nodes, axis=1)), len(nodes))
         if name in (*_MATCHERS, "bp-ensemble"):
-            decode(events[-64:])  # Loads the kernels.
-        failures, cpu_s = measure_decoder(decode, events, flips, 0.7)
+            predict(syndromes[np.argsort(events.sum(axis=1))[-16:]])  # Loads the kernels.
+        predicted_s = estimate_decoder_cost(model).shot_s
         rows.append(
             {
+                "seed": seed,
+                "is_cut": is_cut,
                 "decoder": name,
                 "entries": count_entries(model),
+                "nodes": len(nodes),
                 "defects": model["defect_count"][0],
-                "shot_s": cpu_s / len(failures),
-                "predicted_s": estimate_decoder_cost(model).shot_s,
+                "shot_s": time_shots(predict, syndromes),
+                "predicted_s": predicted_s,
+                "plan_s": measure_decoder_seconds(circuit, model) or predicted_s,
             }
         )
     return rows
@@ -67,22 +89,23 @@ def measure_circuit(seed: str) -> list[dict]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=1, help="the current laws are fitted to 0")
-    parser.add_argument("--circuits", type=int, default=80)
+    parser.add_argument("--circuits", type=int, default=120)
     parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--output", type=Path, help="a CSV file for the measurements")
     options = parser.parse_args()
     with ProcessPoolExecutor(options.workers) as pool:
         results = pool.map(
             measure_circuit, [f"{options.seed} {i}" for i in range(options.circuits)]
         )
-    for name, rows in pd.DataFrame(itertools.chain(*results)).groupby("decoder"):
-        sizes = np.log(np.maximum(rows[["entries", "defects"]], 1))
-        times = np.log(rows["shot_s"] / np.minimum(rows["defects"], 1))
-        law = np.linalg.lstsq(np.column_stack((np.ones(len(rows)), sizes)), times)[0]
-        ratios = np.percentile(rows["shot_s"] / rows["predicted_s"], [0, 10, 50, 90, 100])
-        print(
-            f"{name}: {len(rows)} circuits, fit ({np.exp(law[0]):.2g}, {law[1]:.2f}, {law[2]:.2f}),"
-            f" measured / predicted at 0, 10, 50, 90 and 100%: {ratios.round(2).tolist()}"
-        )
+    table = pd.DataFrame(itertools.chain(*results))
+    table["ratio"] = table["shot_s"] / table["predicted_s"]
+    table["plan_ratio"] = table["shot_s"] / table["plan_s"]
+    if options.output:
+        table.to_csv(options.output, index=False)
+    print("Measured / predicted at 0, 10, 50, 90 and 100%, for shots of at least 2 us")
+    for name, rows in table[table["shot_s"] >= 2e-6].groupby("decoder"):
+        law, plan = np.percentile(rows[["ratio", "plan_ratio"]], [0, 10, 50, 90, 100], axis=0).T
+        print(f"{name}: {len(rows)} circuits, law {law.round(2)}, plan {plan.round(2)}")
 
 
 if __name__ == "__main__":

@@ -21,7 +21,7 @@ def test_slow_decoder_gets_small_batches_of_the_same_streams(decoder):
 
 
 def test_matching_decoders_share_a_batch_size():
-    names = ("none", "matching", "pymatching", "pymatching-correlated")
+    names = ("none", "matching", "matching-correlated", "pymatching", "pymatching-correlated")
     assert len({compile_text(MEMORY, SECTIONS, {"decoder": n}).batch_size for n in names}) == 1
 
 

@@ -6,6 +6,7 @@ from qpunet.analysis.output_files import write_output_file
 from qpunet.circuit.model import Circuit
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding.models import get_decoder_name
+from qpunet.decoding.timing import measure_decoder_seconds
 from qpunet.error_model.distance import compute_distance
 from qpunet.errors import InvalidInputError, RefusalError
 from qpunet.pipeline.compilation import compile_configuration, get_circuit_text, run_search
@@ -67,11 +68,12 @@ def plan_configuration(
         raise InvalidInputError(f"configuration {index}: {error}") from None
     if write_plan:
         write_output_file(write_plan, compiled.export_plan(resolve_policy=resolve_policy))
-    plan = dict(compiled.summary)
+    plan, distributed = dict(compiled.summary), compiled.plan.evaluation.distributed.circuit
+    if shot_s := measure_decoder_seconds(distributed, compiled.decoder_model):
+        plan["cpu_s_per_shot"] = plan["cpu_s_per_shot"] | {"decoding": shot_s}
     if with_suggestions:
         plan["suggestions"] = list_suggestions(compiled, cache_directory)
     if with_distance:
-        distributed = compiled.plan.evaluation.distributed.circuit
         plan["circuit_distance"] = _find_distances(
             {"before": compiled.circuit, "after": distributed}
         )

@@ -11,19 +11,36 @@ from qpunet.arrays import ArrayBundle
 from qpunet.decoding.bundles import decode_text, get_options
 from qpunet.spec.decoder_options import DEFAULT_OPTIONS, PLUGIN_PREFIX
 
-_POWER_LAWS = {
-    "matching": (8e-8, 0, 1),
-    "matching-correlated": (1.2e-7, 0, 1),
-    "pymatching": (8e-7, 0, 1),
-    "pymatching-correlated": (1.5e-6, 0, 1.1),
-    "chromobius": (2.2e-6, 0, 1.15),
-    "bp-ensemble": (2e-7, 0.25, 1.15),
-    "bposd": (1.2e-7, 1.06, 0.82),
-    "bplsd": (1.2e-8, 1.32, 0.44),
-    "relay-bp": (5.9e-7, 0.77, 1.24),
-    "tesseract": (6.6e-8, 0.75, 1.02),
+
+class _Law(NamedTuple):
+    """A shot takes `seconds` times the powers of the check matrix's entries and of its defects.
+
+    Attributes:
+        node_s: the time for each node of the model, even far from any defect.
+        dense_share: with defects on this share of the nodes, each takes twice as long.
+    """
+
+    seconds: float
+    entry_exponent: float
+    defect_exponent: float
+    node_s: float = 0.0
+    dense_share: float = math.inf
+
+
+_LAWS = {
+    "matching": _Law(2.8e-8, 0, 1, dense_share=0.065),
+    "matching-correlated": _Law(3.5e-8, 0, 1, node_s=2.7e-9, dense_share=0.065),
+    "pymatching": _Law(2.2e-7, 0, 1.28),
+    "pymatching-correlated": _Law(3.5e-7, 0, 1.4),
+    "chromobius": _Law(1.7e-6, 0, 1.2),
+    "bp-ensemble": _Law(2e-7, 0.25, 1.15),
+    "bposd": _Law(1.2e-7, 1.06, 0.82),
+    "bplsd": _Law(1.2e-8, 1.32, 0.44),
+    "relay-bp": _Law(5.9e-7, 0.77, 1.24),
+    "tesseract": _Law(6.6e-8, 0.75, 1.02),
 }
-"""By decoder: seconds, and the exponents of the check matrix's entries and of a shot's defects."""
+_MAX_DEFECT_SHARE = 0.15
+"""About the threshold, beyond which a defect's time no longer grows with their density."""
 
 _WORK_OPTIONS = ("max_iter", "num_sets", "set_max_iter", "stop_nconv", "det_beam", "num_det_orders")
 """Limits that only some shots reach. Time is taken to grow with their square roots."""
@@ -38,7 +55,7 @@ class DecoderCost(NamedTuple):
 
     Attributes:
         is_upper_bound: whether `shot_s` is only presumed, as for a plug-in.
-        is_matcher: whether the time is proportional to the number of defects.
+        is_matcher: whether the time follows from the number of defects, even if a shot fails.
     """
 
     shot_s: float
@@ -60,8 +77,10 @@ def estimate_decoder_cost(model: ArrayBundle) -> DecoderCost:
     if not node_count:
         return DecoderCost(0.0)
     defect_count = float(model["defect_count"][0])
-    shot_s, entry_exponent, defect_exponent = _POWER_LAWS[name]
-    shot_s *= count_entries(model) ** entry_exponent * max(defect_count, 1) ** defect_exponent
+    law, defect_share = _LAWS[name], min(defect_count / node_count, _MAX_DEFECT_SHARE)
+    shot_s = law.seconds * count_entries(model) ** law.entry_exponent
+    shot_s *= max(defect_count, 1) ** law.defect_exponent
+    shot_s += shot_s * (defect_share / law.dense_share) ** 2 + law.node_s * node_count
     shot_s *= min(defect_count, 1)  # A shot without a defect is not decoded.
     options, defaults = get_options(model), DEFAULT_OPTIONS[name]
     if options.get("max_iter") == 0:  # ldpc then takes the number of columns.
@@ -70,4 +89,4 @@ def estimate_decoder_cost(model: ArrayBundle) -> DecoderCost:
         if isinstance(defaults.get(key), int):
             shot_s *= math.sqrt(max(options[key] / defaults[key], 1))
     # Two digits hide the last bits of the probabilities, which may differ between processors.
-    return DecoderCost(float(f"{shot_s:.2g}"), is_matcher=not entry_exponent)
+    return DecoderCost(float(f"{shot_s:.2g}"), is_matcher=not law.entry_exponent)
