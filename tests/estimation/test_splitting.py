@@ -29,7 +29,7 @@ def compute_mean_rate(estimator, run_count):
     return np.mean(rates)
 
 
-@pytest.mark.parametrize("decoder", ["matching", "pymatching-correlated"])
+@pytest.mark.parametrize("decoder", ["matching", "matching-correlated", "pymatching-correlated"])
 @pytest.mark.parametrize(
     "codes",
     [[(9, 1e-3)], [(4, 1e-4)] * 12, [(5, 1e-3)] * 6],

@@ -78,9 +78,11 @@ class ChainSearch:
         self._members = np.vstack((faults, by_size))[:, self._groups.offsets[:-1]]
         self._lengths = compute_lengths(self._intensities)
         self._search = LocalSearch(self._graph, self._lengths)
-        singles = np.flatnonzero(model.intensities > 0)
-        keys = hash_sets(SetTable(model.bit_offsets, model.bits))[singles]
-        self._singles = singles[self._find_failures(singles[:, None], keys)]
+        outcomes, is_possible = sampler.single_fault_outcomes, model.intensities > 0
+        untested = np.flatnonzero(is_possible & (outcomes < 0))
+        keys = hash_sets(SetTable(model.bit_offsets, model.bits))[untested]
+        outcomes[untested] = self._find_failures(untested[:, None], keys)
+        self._singles = np.flatnonzero(is_possible & (outcomes > 0))
 
     def find_chains(self, budget_s: float) -> FoundChains:
         """Spend a predicted `budget_s` on each of the pairs, the search and its results."""

@@ -18,7 +18,7 @@ from qpunet.arrays import Array, ArrayBundle
 from qpunet.circuit.model import CORRELATED, LINK_SAMPLED, NOISE1, Circuit, Parities
 from qpunet.error_model.detector_model import propagate_deterministic
 from qpunet.error_model.fault_sites import FaultSites, list_fault_sites
-from qpunet.error_model.graphs import label_components
+from qpunet.error_model.graphs import label_components, label_nodes
 from qpunet.estimation.random_numbers import compute_hazard
 from qpunet.kernels.jit import inline_kernel, kernel, leaf_kernel
 from qpunet.kernels.set_pool import (
@@ -76,6 +76,15 @@ class FaultModel(NamedTuple):
         """Return each fault's bits from `start` to before `stop`."""
         is_kept = (self.bits >= start) & (self.bits < stop)
         return SetTable(self.bit_offsets, self.bits).keep_elements(is_kept)
+
+    def label_edge_components(self) -> Array:
+        """Return the component of each bit below `detector_stop`, under the faults with two.
+
+        A Y error between a boundary of each basis has two as well, and joins nothing.
+        """
+        nodes = self.list_bits(0, self.detector_stop)
+        ends = nodes.select(np.flatnonzero(nodes.sizes == 2)).elements.reshape(-1, 2).T
+        return label_nodes(ends[:, np.equal(*self.bit_sectors[ends])], self.detector_stop)
 
 
 class TimelineFaults(NamedTuple):

@@ -159,7 +159,7 @@ def _find_unbounded_faults(sampler: Sampler) -> Array:
 def _find_hyperedges(model: FaultModel) -> Array:
     """Return a mask of the faults that are more than one edge in each component of the edges."""
     nodes, stop = model.list_bits(0, model.detector_stop), model.detector_stop
-    components = label_components(nodes.select(np.flatnonzero(nodes.sizes == 2)), stop)
+    components = model.label_edge_components()
     keys = nodes.list_rows().astype(np.int64) * stop + components[nodes.elements]
     part_keys, sizes = np.unique(keys, return_counts=True)
     parts = SetTable.from_sizes(sizes, nodes.elements[np.argsort(keys, kind="stable")])

@@ -18,7 +18,6 @@ from qpunet.error_model.graphs import (
     LogicalGraph,
     compute_lengths,
     find_logical_graph,
-    label_components,
     label_nodes,
     list_edge_ends,
 )
@@ -156,21 +155,22 @@ def _iterate_observable_edges(model: FaultModel) -> Iterator[tuple[_Edges, float
     nodes = model.list_bits(0, model.detector_stop)
     observables = model.list_bits(model.observable_start, 64 * len(model.base_row))
     bits, rows = np.unique(observables.elements), observables.list_rows()
-    inner_edges = nodes.select(np.flatnonzero(nodes.sizes == 2))
-    components = label_components(inner_edges, model.detector_stop)
+    components = model.label_edge_components()
     for bit in bits:
         flips = np.bincount(rows[observables.elements == bit], minlength=nodes.set_count)
-        if edges := _list_edges(nodes, components, flips, model.intensities):
+        flipped = nodes.select(np.flatnonzero((nodes.sizes <= 2) & (flips > 0))).elements
+        flipped = flipped[model.bit_sectors[flipped] == model.bit_sectors[bit]]
+        is_relevant = np.isin(components, components[flipped])
+        if edges := _list_edges(nodes, is_relevant, flips, model.intensities):
             yield edges, 1 / len(bits)
 
 
 def _list_edges(
-    nodes: SetTable, components: Array, flips: Array, intensities: Array
+    nodes: SetTable, is_relevant: Array, flips: Array, intensities: Array
 ) -> _Edges | None:
     """Ignore the nodes that cannot matter to the observable, so that a Y error acts as an X."""
     is_graphlike = nodes.sizes <= 2
-    relevant = components[nodes.select(np.flatnonzero(is_graphlike & (flips > 0))).elements]
-    nodes = nodes.keep_elements(np.isin(components, relevant)[nodes.elements])
+    nodes = nodes.keep_elements(is_relevant[nodes.elements])
     ends = list_edge_ends(nodes)
     keys = (ends[0] << 32 | ends[1] << 1 | flips) * (nodes.sizes <= 2)
     faults = np.flatnonzero(np.isin(keys, keys[is_graphlike]) & (keys > 0))

@@ -47,6 +47,8 @@ class Sampler:
         generator: the only source of random numbers.
         timelines: independent timelines, of which each new shot gets a random one.
         restriction: applies to all noise that `build_noise` returns.
+        single_fault_outcomes: by fault, 1 if it fails alone, 0 if not and -1 until a pilot tests
+            it. Restricted samplers share the array.
         decode_count: the shots decoded since `restart`.
     """
 
@@ -56,6 +58,7 @@ class Sampler:
         self.decoder_model, self.timeline_sampler = decoder_model, TimelineSampler(arrays)
         self._predict = load_decoder(decoder_model, self.model.observable_count)
         self.restriction = NO_RESTRICTION
+        self.single_fault_outcomes = np.full(len(self.model.intensities), -1, np.int8)
 
     def _load_model(self, arrays: ArrayBundle) -> None:
         self.model = FaultModel.from_arrays(arrays)

@@ -24,6 +24,7 @@ LIMIT_RATIO = 4.0
 
 _MIN_RUN_S, _BLOCK_RUN_S, _SINGLE_RUN_S = 0.4, 20.0, 14.0
 """The latter two limit a run's size. With longer ones, 12 runs are often more than enough."""
+_MAX_SINGLE_FAULTS_S = 600.0
 _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 8, 128
 _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT = 256, 8192
 _MIN_LIMIT_FACTOR = 32
@@ -150,6 +151,8 @@ def choose_splitting(sampler: Sampler) -> RunSettings | None:
     variance = level_count * level_variance
     min_count = max(variance / _MAX_RUN_VARIANCE, _MIN_PARTICLE_COUNT)
     _check_run_seconds(sampler, decoder_s / decode_s * particle_s * min_count)
+    if start_scale > 1:
+        _check_single_fault_seconds(sampler)
     run_s = np.clip(variance / _TARGET_RUN_VARIANCE * particle_s, _MIN_RUN_S, max_run_s)
     particle_count = int(max(min(run_s / particle_s, _MAX_PARTICLE_COUNT), min_count))
     weight_s = _WEIGHT_S_PER_ARC * (sampler.planter.arc_count + 1)
@@ -202,6 +205,18 @@ def _check_run_seconds(sampler: Sampler, seconds: float) -> None:
         )
 
 
+def _check_single_fault_seconds(sampler: Sampler) -> None:
+    """Refuse a matcher that would use most of the pilot's time limit on the single faults."""
+    cost = estimate_decoder_cost({**sampler.decoder_model, "defect_count": np.ones(1)})
+    fault_count = np.count_nonzero(sampler.model.intensities)
+    if cost.is_matcher and (seconds := fault_count * cost.shot_s) > _MAX_SINGLE_FAULTS_S:
+        raise RefusalError(
+            f'decoder "{get_decoder_name(sampler.decoder_model)}" would take {seconds:,.0f} s to '
+            f"test each of {fault_count:,} faults, and the limit is {_MAX_SINGLE_FAULTS_S:g} s; "
+            'use decoder = "matching" or a smaller circuit'
+        )
+
+
 def _find_start(sampler: Sampler, decoder_s: float) -> tuple[Noise, FaultShots, int] | None:
     """Return the result of `_raise_noise`, and the `shot_count` that it needed."""
     shot_count = min(int(0.02 / (decoder_s + 1e-9)) + 16, _PILOT_SHOT_COUNT)
@@ -229,8 +244,12 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] 
     # Failures may need a few rare faults, which saturate long after the others.
     usual = np.where(medians > 0, medians, noise.envelope)
     stop_scale = 9 / usual.min(initial=np.inf, where=usual > 0)
-    failures, retry_fault_count = sampler.draw_shots(noise, 0), 0
+    failures, retry_fault_count, seconds = sampler.draw_shots(noise, 0), 0, 0.0
     while True:
+        if shot_count <= _PILOT_SHOT_COUNT and not can_move_single_faults(sampler):
+            # A run that starts at this scale decodes at least twice as many shots as this search.
+            seconds += shot_count * _predict_decoder_seconds(sampler, noise.scale)
+            _check_run_seconds(sampler, 2 * seconds)
         shots = sampler.draw_shots(noise, shot_count)
         is_kept, is_failing = sampler.classify_shots(shots)
         failures = FaultShots.from_parts([failures, shots.select(np.flatnonzero(is_failing))])

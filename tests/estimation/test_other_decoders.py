@@ -1,0 +1,42 @@
+"""Estimates with a decoder that sees both bases, or that is too slow."""
+
+import pytest
+
+from qpunet.circuit.parser import parse_circuit
+from qpunet.decoding import cost
+from qpunet.errors import RefusalError
+from qpunet.estimation.model_file import write_uncut_model
+from qpunet.estimation.runs import Estimator
+from qpunet.estimation.sampler import Sampler
+from tests.support.decoding import generate_memory
+
+NAME = "matching-correlated"
+
+
+def test_planted_paths_have_the_y_errors_too(tmp_path):
+    """Otherwise they bound no wait, and the search for late pairs follows every one."""
+    write_uncut_model(parse_circuit(generate_memory(distance=5, noise=1e-4)), NAME, tmp_path)
+    sampler = Estimator(tmp_path).sampler
+    model, nodes = sampler.model, sampler.model.list_bits(0, sampler.model.node_count)
+    is_matched = nodes.elements < sampler.decoder_model["node_ranges"][1]
+    expected = (nodes.count_marked(is_matched) > 0) & (model.intensities > 0)
+    assert set(sampler.planter.list_path_faults()) == set(expected.nonzero()[0])
+
+
+@pytest.mark.parametrize(
+    ("shot_s", "rounds", "message"), [(0.2, 20, "for each run"), (0.012, 200, "to test each of")]
+)
+def test_refusal_comes_early(shot_s, rounds, message, tmp_path, monkeypatch):
+    text, shot_counts = generate_memory(distance=5, rounds=rounds, noise=2e-4), []
+    node_s = shot_s / (24 * rounds)
+    monkeypatch.setitem(cost._LAWS, NAME, cost._Law(0, 0, 1, node_s=node_s))
+    classify_shots = Sampler.classify_shots
+
+    def count_shots(sampler, shots):
+        shot_counts.append(shots.shot_count)
+        return classify_shots(sampler, shots)
+
+    monkeypatch.setattr(Sampler, "classify_shots", count_shots)
+    with pytest.raises(RefusalError, match=f'"{NAME}" would take .* {message}'):
+        write_uncut_model(parse_circuit(text), NAME, tmp_path)
+    assert 0 < sum(shot_counts) * shot_s < 60
