@@ -12,10 +12,11 @@ EXAMPLE_SETTINGS = tuple(
     {
         "circuit": EXAMPLE_CIRCUIT | {"generator": generator},
         "network": {"qpu_count": 3, "topology": "line"},
+        "link": {"fidelity": fidelity},
         "plan": {"partition": partition, "remote_gate": remote_gate, "effort": 0.1},
     }
-    for generator, partition, remote_gate in (
-        ("repetition_code:memory", "tiles", "state"),
-        ("color_code:memory_xyz", "graph", "gate"),
+    for generator, partition, remote_gate, fidelity in (
+        ("repetition_code:memory", "tiles", "state", 0.85),
+        ("color_code:memory_xyz", "graph", "gate", 0.97),
     )
 )

@@ -44,7 +44,7 @@ class _Rung(NamedTuple):
 
 _RUNGS = (
     _Rung(8, 2, 0.14, (0.2, 0.3)),
-    _Rung(2, 2, 0.54, (0.26, 0.45)),
+    _Rung(2, 2, 0.54, (0.36, 0.26)),
     _Rung(2, 0, 0.2, (0.14, 0.3), True),
 )
 _LAST_RUNG = _Rung(1, 1, 0.04, (0.08, 0.2), True)
@@ -234,8 +234,7 @@ class Search:
                 seed=self._run_index * _MAX_REPLICA_COUNT + replica,
                 is_final=rung.is_final,
                 keeps_placement=rung is _LAST_RUNG or (rung.is_final and replica % 2 == 1),
-                mixes_modes=rung.is_final
-                or (may_mix and replica % 2 == 1 and candidate.refinement_count > 0),
+                mixes_modes=rung.is_final or (may_mix and replica % 2 == 0),
             )
             return self.builder.refine_candidate(candidate, refinement)
 

@@ -84,7 +84,7 @@ class CostModel:
         self._compound_weight = compound_weight
         rates = 0.5 / np.stack([hardware.qpu_table["t1"], hardware.qpu_table["t2"]])
         self._waiting_rates = rates.min(axis=1)
-        slots = hardware.data_qubits.astype(np.int64)
+        self._slots = slots = hardware.data_qubits.astype(np.int64)
         self._qpus = qpus = np.zeros(len(slots), QPU)
         # Refinement can fill a QPU up to its share, so none counts as emptier than that.
         free_counts = slots - np.bincount(placement, minlength=len(slots))
@@ -122,8 +122,9 @@ class CostModel:
         """Return shape (n, 2): the pairs of QPUs whose exchange can change the objective."""
         links = self.routes["cost"] + self.routes["load"] + self.routes["flip"]
         np.fill_diagonal(links, links.max(axis=1))
-        values = (self._qpus[name] for name in QPU.names or ())
-        rows = np.column_stack([links, self._resources["scale"][self._loads], *values])
+        # `scarcity` follows the qubits, so only the slots count.
+        values = (self._qpus[name] for name in ("stall_count", "x_excess", "z_excess"))
+        rows = np.column_stack([links, self._slots, *values])
         kinds = np.unique(rows, axis=0, return_inverse=True)[1]
         return np.argwhere(kinds[:, None] < kinds)
 
