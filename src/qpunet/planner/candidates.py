@@ -19,6 +19,7 @@ from qpunet.compiler.hardware import Hardware
 from qpunet.compiler.routing_actions import Routing
 from qpunet.compiler.schedule import ScheduleOptions
 from qpunet.errors import RefusalError
+from qpunet.estimation.prediction import NOISY_WALKS
 from qpunet.planner.generators import MODES, PHASES, Generator, Placer, create_solution, list_modes
 from qpunet.planner.interactions import SAME_GROUP, SAME_SEGMENT, Interactions, extract_interactions
 from qpunet.planner.layers import describe_gates, mix_bits
@@ -239,6 +240,8 @@ class CandidateBuilder:
         limits = self.placer.compute_limits(solution.placement, int(is_fine), mode)
         modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
         seed = xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode(), seed)
+        if problem.faults.select_walks(self.hardware) is NOISY_WALKS:
+            temperature /= 2  # A few chains hold most of the price, so most moves cost far less.
         for level in levels[:1]:
             solution = exchange_qpus(level, solution, costs, limits, work // 4, seed)
         for level in levels:
