@@ -67,6 +67,20 @@ def test_race_orders_the_finalists_of_a_graph(monkeypatch):
     assert first["partition"] == "graph" and first["objective"] > second["objective"]
 
 
+@pytest.mark.parametrize(("objective", "expected"), [(0.97e-9, "graph"), (0.94e-9, "random")])
+def test_small_gain_does_not_replace_the_first_finalist(objective, expected, monkeypatch):
+    objectives = iter([1e-9, objective])
+    monkeypatch.setattr(candidates, "compute_objective", lambda *_: next(objectives))
+    generators = [Generator(None, name, UNSHARED) for name in ("graph", "random")]
+    monkeypatch.setattr(
+        "qpunet.planner.selection.search_candidates",
+        lambda builders, _: (list(map(builders[0].start_candidate, generators)), {}),
+    )
+    text = codes.generate_code_memory(codes.build_surface_code(3), 4, 0.001)
+    plan = compile_text(text, {"network": {"qpu_count": 2}, "plan": {"prefetch_depth": 0}}).plan
+    assert plan.alternatives[0]["partition"] == expected
+
+
 def test_low_rates_are_not_raced(monkeypatch):
     monkeypatch.delattr(race, "ErrorSampler")
     text = generate_circuit_text("surface_code:rotated_memory_x", 7, 7, 0.0001)

@@ -12,6 +12,8 @@ from qpunet.errors import RefusalError
 from qpunet.planner.candidates import Candidate, CandidateBuilder, Trial
 from qpunet.planner.sampling import ErrorSampler
 from qpunet.planner.search import Search
+from qpunet.spec.configuration import Configuration
+from qpunet.spec.search_keys import describe_search_inputs
 from qpunet.threads import ThreadPool
 
 _ROUND_SECONDS = (0.02, 0.04, 0.08, 0.16)
@@ -21,6 +23,8 @@ _MIN_OBJECTIVE_PER_OPERATION = 1e-7
 _GRAPH_ERROR_COUNT, _HYPERGRAPH_ERROR_COUNT = 12, 3
 """The objective ranks finalists about as well as this many sampled errors of each."""
 _SIGNIFICANCE = 2
+_MIN_GAIN = 1.05
+"""Without a race, another finalist replaces the first only if it is better by this factor."""
 
 
 def estimate_rates(objectives: Array, counts: Array, prior_count: float) -> tuple[Array, Array]:
@@ -69,6 +73,25 @@ def _race_trials(builder: CandidateBuilder, trials: list[Trial], pool: ThreadPoo
     return [trials[index] for index in np.argsort(rates, kind="stable")]
 
 
+def _prefer_first_finalist(
+    configuration: Configuration, trials: list[Trial], first: Candidate
+) -> list[Trial]:
+    """Keep one plan along a sweep of fidelities, for one timeline and a smooth curve."""
+    if len(list_search_fidelities(configuration)) == 1:
+        return trials
+    limit = trials[0].objective * _MIN_GAIN
+    return sorted(
+        trials,
+        key=lambda x: not (x.candidate is first and x.objective <= limit and not x.violation),
+    )
+
+
+def list_search_fidelities(configuration: Configuration) -> tuple[float, ...]:
+    """Return the values of `link.fidelity` from which the finalists of `configuration` come."""
+    count = None if configuration.plan.objective in ("accuracy", "measured") else 1
+    return tuple(describe_search_inputs(configuration.model_dump())["link"]["fidelity"][:count])
+
+
 def race_finalists(search: Search, finalists: list[Candidate], pool: ThreadPool) -> list[Trial]:
     """Return the trials of `finalists` from the best. Reserves take part only in a race."""
     builder = search.builder
@@ -77,7 +100,7 @@ def race_finalists(search: Search, finalists: list[Candidate], pool: ThreadPool)
         search.run_trials(search.vary_purification(), in_input_order=True)
     trials = search.list_trials()
     if trials and not trials[0].violation and not _can_race(builder, trials[0]):
-        return trials
+        return _prefer_first_finalist(builder.configuration, trials, finalists[0])
     search.run_trials([item for item in finalists if item.is_reserve], in_input_order=True)
     trials = search.list_trials()
     racers = [item for item in trials if not item.violation and 0 < item.objective < np.inf]

@@ -22,7 +22,7 @@ from qpunet.planner.interactions import extract_interactions
 from qpunet.planner.network import find_connected_qpus
 from qpunet.planner.planning_circuit import PlanningCircuit, build_planning_circuit
 from qpunet.planner.qubit_order import renumber_qubits, restore_routing
-from qpunet.planner.race import race_finalists
+from qpunet.planner.race import list_search_fidelities, race_finalists
 from qpunet.planner.refinement.problem import Problem
 from qpunet.planner.search import Search, search_candidates
 from qpunet.planner.search_results import Ranking, SearchResults, decode_ranking, encode_ranking
@@ -173,8 +173,7 @@ class Planner:
     def _search_finalists(self, builder: CandidateBuilder) -> Ranking:
         configuration = builder.configuration
         inputs = describe_search_inputs(configuration.model_dump())
-        count = None if configuration.plan.objective in ("accuracy", "measured") else 1
-        fidelities = inputs["link"]["fidelity"][:count]
+        fidelities = list_search_fidelities(configuration)
         variants = [update_section(configuration, "link", fidelity=x) for x in fidelities]
 
         def search_finalists() -> Ranking:

@@ -14,7 +14,7 @@ NOISY_FIDELITY = 0.9
 """Below this `link.fidelity`, the best cuts have other shapes, so they have their own search."""
 _SEARCH_FIDELITIES, _NOISY_SEARCH_FIDELITIES = (0.97, 0.995, 0.9), (0.84, 0.76, 0.89)
 """A `link.fidelity` chooses among the finalists of these. A sweep therefore searches at most twice,
-and within a range the objective cannot rise with the fidelity. See journal/planner-search.md."""
+and its curves are smooth within each range. See journal/planner-search.md."""
 
 
 def describe_plan_inputs(configuration: Document) -> Document:
