@@ -74,7 +74,7 @@ the plans brought the rates of `test_prediction_orders_cuts_whose_rates_differ_b
 although the prediction is no better. Expected to fail: `test_prediction_orders_cuts_with_and_without_shared_copies`, whose cuts have predictions
 of 1.0e-4 and 1.6e-4, and sampled rates of 1.3e-4 and 0.9e-4.
 
-With exact timing the plans changed again, and `test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two` shows the misordering once more: predictions
-2.4e-8 (hypergraph, gate) and 1.7e-8 (graph, state), means of 10 runs 0.9e-8 and 3.3e-8. It is a strict expected failure again, with its bound unchanged.
-On 0.4.0 the same two configurations give 0.9e-8 and 1.1e-8, so that `state` plan has become three times worse. Its waiting faults rose only from 10.2 to 11.5,
-and it has 2,215 pairs instead of 2,199, so it is another plan. Whether this is the known scatter of `graph` with `state` or the policy has not been traced.
+With exact timing, `test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two` failed again, and was marked as a fault of the prediction. That was wrong.
+Its `graph` plan with `state` had 3.3e-8, against 1.1e-8 in release 0.4.0, and was another plan: 2,215 pairs instead of 2,199. Such plans scattered by several times
+with any small change of the search's input, and the new timing was such a change. The [ported planner](planner-slots.md) removes that scatter, and the test
+passes without a mark. The test of shared copies now pins its earlier `graph` cut, because the annealed cut no longer shows the misordering.
