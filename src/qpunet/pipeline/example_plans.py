@@ -8,7 +8,7 @@ EXAMPLE_CIRCUIT: dict[str, Any] = {
     "rounds": 3,
     "noise": 1e-3,
 }
-EXAMPLE_SETTINGS = tuple(
+EXAMPLE_SETTINGS: tuple[dict[str, Any], ...] = tuple(
     {
         "circuit": EXAMPLE_CIRCUIT | {"generator": generator},
         "network": {"qpu_count": 3, "topology": "line"},
