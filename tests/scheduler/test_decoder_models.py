@@ -33,7 +33,9 @@ async def release_plan(host, ledger, key, decoder):
     host.gateway.host.put_compressed_blob = AsyncMock()
     host.gateway.committer = Committer(host.gateway.host)
     order = await host.start_lease(key, kind="plan", indices=())
-    plan = create_plan(key, decoder=b"model", serialized_plan=b"2" + zstandard.compress(b"")).plan
+    plan = create_plan(
+        key, decoder=b"model", serialized_plan=b"2" + zstandard.compress(b"plan")
+    ).plan
     plan = replace(plan, summary_json=json.dumps({"decoder": decoder}))
     host.session.send_reports([PlanFound(order.lease_id, plan), LeaseEnded(order.lease_id)])
     [event] = await wait_until(lambda: host.take_events(ResultsHeld))

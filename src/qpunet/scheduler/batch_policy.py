@@ -81,7 +81,7 @@ def _choose_batch_count(machine: Machine, works: list[Work], core_count: int) ->
         return 1
     seconds = sum(work.batch_seconds if work.is_measured else math.inf for work in works)
     lease_core_count = machine.core_count * min(len(works) * machine.get_batch_load(works[0]), 1)
-    min_seconds = _MIN_LEASE_SECONDS * (max(2 * lease_core_count, 1) if machine.is_worker else 1)
+    min_seconds = _MIN_LEASE_SECONDS * (1.5 * lease_core_count if machine.is_worker else 1)
     lease_seconds = min(
         max(len(works) * core_count / _MEMBERS_PER_SECOND, min_seconds),
         _MAX_LEASE_WALL_SECONDS * max(lease_core_count, 1),

@@ -19,7 +19,7 @@ from qpunet.spec.plans import ConfigurationKey
 
 MAX_WINDOW_SIZE = 64
 _MAX_OPEN_S = 300.0
-_PROGRESS_INTERVAL_S, _MIN_PROGRESS_SIZE = 2.0, 8
+_PROGRESS_INTERVAL_S, _MIN_PROGRESS_SIZE = 1.0, 8
 """After this long without any, a sweep closes its oldest window of this size, to show progress.
 
 Before its first result, any size will do.
