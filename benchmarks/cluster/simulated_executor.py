@@ -20,6 +20,7 @@ import zstandard
 from msgspec.structs import replace
 
 from benchmarks.cluster.simulated_cores import KINDS, Account, SimulatedCores
+from qpunet.errors import UnavailableError
 from qpunet.leases import orders, reports
 from qpunet.leases.channel import REPORT_INTERVAL_S, LeaseChannel
 from qpunet.network.compression import compute_digest
@@ -199,6 +200,8 @@ class SimulatedExecutor:
     def _start_lease(self, order: orders.Lease) -> None:
         def end_lease(task: asyncio.Task[None]) -> None:
             self._queue_progress(order.lease_id)
+            if not task.cancelled() and not isinstance(task.exception(), UnavailableError):
+                task.result()
             del self._leases[order.lease_id]
             self._queue_report(reports.LeaseEnded(order.lease_id))
 

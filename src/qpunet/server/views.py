@@ -91,19 +91,31 @@ class SweepViews:
             **_describe_succession(sweep),
         }
 
-    async def _refresh_scheduler_status(self, max_age_s: float = _SCHEDULER_STATUS_AGE_S) -> None:
-        """Ask for a recent status, but wait only briefly: a later read gets a slow answer."""
+    def _has_recent_status(self, max_age_s: float) -> bool:
+        """A large status costs the leader more, so it is kept for longer."""
         status = self._scheduler_status
         parts = status.compiling, status.uncommitted_shots, status.held_shots, status.wait_reasons
         max_age_s = max(max_age_s, _SCHEDULER_STATUS_AGE_S_PER_KEY * sum(map(len, parts)))
-        if time.monotonic() > self._scheduler_status_time + max_age_s:
+        return time.monotonic() < self._scheduler_status_time + max_age_s
+
+    async def _refresh_scheduler_status(self, max_age_s: float = _SCHEDULER_STATUS_AGE_S) -> None:
+        """Ask for a recent status, but wait only briefly: a later read gets a slow answer."""
+        if not self._has_recent_status(max_age_s):
             self._scheduler_status_time = time.monotonic()
-            fetch = self.fetch_scheduler_status(_SCHEDULER_STATUS_AGE_S)
-            self._status_task = asyncio.create_task(fetch)
+            self._status_task = asyncio.create_task(self._request_status(_SCHEDULER_STATUS_AGE_S))
             await asyncio.wait([self._status_task], timeout=_SCHEDULER_STATUS_WAIT_S)
 
     async def fetch_scheduler_status(self, timeout: float) -> SchedulerStatus:
-        """Return the leader's current status, or the last one after `timeout` seconds."""
+        """Return the leader's current status, or the last one after `timeout` seconds.
+
+        A large one may be a few seconds old.
+        """
+        if self._has_recent_status(0):
+            return self._scheduler_status
+        self._scheduler_status_time = time.monotonic()
+        return await self._request_status(timeout)
+
+    async def _request_status(self, timeout: float) -> SchedulerStatus:
         with contextlib.suppress(UnavailableError):
             self._scheduler_status = await self._host.call_leader(
                 GET_SCHEDULER_STATUS, Empty(), timeout=timeout
