@@ -182,3 +182,13 @@ async def test_estimate_without_its_decoder_can_be_requested_again(tmp_path):
         assert not host.state.get_estimate(key).is_active
         await host.append(RequestEstimates(key.sweep_id, [0], 1.3, host.state.position.index))
         assert host.state.get_estimate(key).is_active
+
+
+@run_async
+async def test_a_leader_leaves_most_workers_of_a_large_cluster_to_its_followers(tmp_path):
+    async with start_leader(tmp_path) as (host, dispatcher):
+        assert not dispatcher.has_share_of_workers(1000)
+        infos = (ExecutorInfo(f"{x}:1", f"{x}:1", 1, 1, 1) for x in range(400))
+        events = [(index, SessionOpened(info, is_worker=True)) for index, info in enumerate(infos)]
+        await host.call_leader(UPDATE, HostUpdate("other", 0, 0, events))
+        assert [dispatcher.has_share_of_workers(x) for x in (100, 200)] == [False, True]

@@ -102,7 +102,7 @@ class Agent:
         self._history = ProcessHistory(directory.get_log_file(name).with_suffix(".events"))
         self._dispatcher = Dispatcher(self.host)
         self._gateway = Gateway(self.host)
-        self.workers = WorkerEndpoint(self.host, self._gateway, self.runtime)
+        self.workers = WorkerEndpoint(self.host, self._gateway, self.runtime, self._dispatcher)
         self.host.register(_GET_STATUS, self._handle_get_status)
         self.host.register(_LIST_NODES, self._handle_list_nodes)
 

@@ -26,6 +26,7 @@ from qpunet.network.streams import MessageStream
 from qpunet.network.transfer import receive_file, split_chunks
 from qpunet.replication.host import LedgerHost
 from qpunet.resource_limits import WORKER_FILE_FRACTION, get_limit
+from qpunet.scheduler.dispatcher import Dispatcher
 from qpunet.scheduler.gateway import Gateway
 from qpunet.scheduler.session import Session
 from qpunet.worker import protocol
@@ -86,11 +87,14 @@ class WorkerEndpoint:
         event_counts: how many workers were `connected`, `disconnected` and `refused`.
     """
 
-    def __init__(self, host: LedgerHost, gateway: Gateway, runtime: ComputeRuntime) -> None:
+    def __init__(
+        self, host: LedgerHost, gateway: Gateway, runtime: ComputeRuntime, dispatcher: Dispatcher
+    ) -> None:
         self.event_counts = Counter(dict.fromkeys(("connected", "disconnected", "refused"), 0))
         self._host = host
         self._gateway = gateway
         self._runtime = runtime
+        self._dispatcher = dispatcher
         self._versions = protocol.collect_versions()
         self._known_batch: asyncio.Task[str] | None = None
         self._workers: dict[str, _Worker] = {}
@@ -192,6 +196,10 @@ class WorkerEndpoint:
             raise RefusalError(
                 f"the worker lacks the cluster's version: it has {', '.join(differences)}"
             )
+        if protocol.ALTERNATIVES_HEADER in headers and self._dispatcher.has_share_of_workers(
+            len(self._streams) // 2
+        ):
+            raise UnavailableError(f"host {status.name} leads, so it leaves this worker to another")
         if len(self._streams) >= WORKER_FILE_FRACTION * get_limit(resource.RLIMIT_NOFILE):
             raise UnavailableError(
                 f"host {status.name} has {len(self._workers)} workers, which is as many as its "

@@ -11,7 +11,7 @@ from qpunet.spec.plans import ConfigurationKey
 _MIN_LEASE_SECONDS = 1.0
 """The CPU time to which a lease of short batches is filled in a small cluster."""
 
-_MEMBERS_PER_SECOND = 400
+_MEMBERS_PER_SECOND = 300
 """Leases grow with the cluster, so that about this many members end in a second."""
 
 _MAX_LEASE_WALL_SECONDS = 15.0

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import time
 from dataclasses import dataclass, field
@@ -45,6 +46,9 @@ _OFFER_DUTY_CYCLE = 0.2
 _REVIEW_INTERVAL_S = 0.5
 _ADOPTION_TIMEOUT_S = 0.3
 """How long a new leader waits for the other hosts' leases before it grants any."""
+
+_MIN_DEFERRING_SESSION_COUNT, _LEADER_SESSION_RATIO = 50, 0.35
+"""Scheduling takes the rest of the time that a follower has for workers."""
 
 _SILENT_HOST_TIMEOUT_S = 1.5
 """Replaces `HOST_TIMEOUT_S` for a host that answers no heartbeat either."""
@@ -107,6 +111,14 @@ class Dispatcher:
                     await asyncio.sleep((time.thread_time() - started_at) / _OFFER_DUTY_CYCLE)
         finally:
             await self._tasks.cancel()
+
+    def has_share_of_workers(self, worker_count: int) -> bool:
+        """Return whether this host leads, and another one should take the next worker."""
+        if self._term is None or worker_count < _MIN_DEFERRING_SESSION_COUNT:
+            return False
+        names = self._term.streams.keys() - {self._host.name}
+        max_count = max(map(self._term.scheduler.count_sessions, names), default=math.inf)
+        return worker_count > _LEADER_SESSION_RATIO * max_count
 
     def _load_slice(self) -> None:
         """Load deferred configurations for one time slice."""

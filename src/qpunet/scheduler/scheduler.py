@@ -49,6 +49,9 @@ _DECODER_VERSION_TIMEOUT_S = 30.0
 _TOLERATED_FAILURE_COUNT = 3
 """After more consecutive failures in a sweep, a worker leaves it to others for a growing time."""
 
+_MAX_BACKLOG_FOR_PROGRESS = 32
+"""While more machines await an offer, a lease's progress earns its machine none."""
+
 _QUEUE_SUM_AGE_S_PER_WORK = 2e-4
 """Summing the queue visits every configuration, so the sum is kept for this long for each."""
 
@@ -184,8 +187,8 @@ class Scheduler:
         self, sessions: dict[int, Executor], session_id: int, event: Event, now: float
     ) -> None:
         executor = sessions[session_id]
-        machine = executor.machine
-        self._machines.changed[machine] = None
+        machine, changed = executor.machine, self._machines.changed
+        load = machine.load
         if isinstance(event, LeaseEvent):
             if lease := executor.leases.get(event.lease_id):
                 self._handle_lease_event(lease, event, now)
@@ -206,6 +209,13 @@ class Scheduler:
             self._adopt_lease(executor, event, now)
         else:
             self._close_session(sessions.pop(session_id))
+        is_progress = isinstance(event, LeaseUsage) and machine.load == load
+        if machine.executors and not (is_progress and len(changed) > _MAX_BACKLOG_FOR_PROGRESS):
+            changed[machine] = None
+
+    def count_sessions(self, host: str) -> int:
+        """Return the number of the open sessions of `host`."""
+        return len(self._sessions.get(host, ()))
 
     def has_executor(self, host: str) -> bool:
         """Return whether `host` has stated its own cores, memory and decoders."""

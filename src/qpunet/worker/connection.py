@@ -165,7 +165,14 @@ class HostConnector:
 
     async def open_session(self, request: protocol.OpenSession) -> RemoteChannel:
         """Return a new session. The host of the previous one is tried last."""
-        return await self._try_hosts(lambda endpoint: self._open_session(endpoint, request))
+        untried = set(self._endpoints)
+
+        async def connect(endpoint: str) -> RemoteChannel:
+            untried.discard(endpoint)
+            header = f"{protocol.ALTERNATIVES_HEADER}: true\r\n" if untried else ""
+            return await self._open_session(endpoint, request, header)
+
+        return await self._try_hosts(connect)
 
     async def _try_hosts(self, connect: Callable[[str], Awaitable[_Result]]) -> _Result:
         backoff_s, timeout_s = _MIN_BACKOFF_S, _CONNECT_TIMEOUT_S
@@ -190,9 +197,12 @@ class HostConnector:
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
             timeout_s = min(2 * timeout_s, _MAX_CONNECT_TIMEOUT_S)
 
-    async def _open_session(self, endpoint: str, request: protocol.OpenSession) -> RemoteChannel:
+    async def _open_session(
+        self, endpoint: str, request: protocol.OpenSession, header: str
+    ) -> RemoteChannel:
         with contextlib.ExitStack() as cleanup:
-            files = cleanup.enter_context(contextlib.closing(await self._open_stream(endpoint)))
+            files = await self._open_stream(endpoint, header)
+            cleanup.enter_context(contextlib.closing(files))
             messages = cleanup.enter_context(contextlib.closing(await self._open_stream(endpoint)))
             messages.send(request)
             reply = await messages.receive(_SESSION_REPLY)

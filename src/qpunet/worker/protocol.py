@@ -23,6 +23,9 @@ SILENT_HOST_HEADER = "qpunet-silent-host"
 HEARTBEAT_INTERVAL_S = 0.5
 """Of a host's messages to a worker."""
 
+ALTERNATIVES_HEADER = "qpunet-has-alternatives"
+"""Marks the request for a session's first stream, if the worker has yet to try other hosts."""
+
 MAX_MESSAGE_BYTES = 64 << 20
 
 
