@@ -11,11 +11,17 @@ import os
 import sys
 from pathlib import Path
 
+import msgspec
 import zstandard
 from msgspec.structs import replace
 
 BAD_PLAN_FAULTS = ("invalid-summary", "wrong-program-digest", "truncated-plan", "truncated-search")
 """The correct worker plans after the faulty one, since it could win the repetition of a lease."""
+
+
+def encode_summary(summary):
+    """Audits compare bytes, so any other encoder would reveal every fault by its spaces."""
+    return msgspec.json.encode(summary).decode()
 
 
 def get_fault_directory(source):
@@ -68,30 +74,30 @@ def corrupt_report(report, directory):
             return replace(report, plan=replace(plan, stream_key=plan.stream_key ^ 1))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-time-unit":
             summary = json.loads(plan.summary_json) | {"sum_unit_s": 0.5}
-            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+            return replace(report, plan=replace(plan, summary_json=encode_summary(summary)))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-gate-count":
             summary = json.loads(plan.summary_json)
             summary["remote_gate_count"] += 1
-            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+            return replace(report, plan=replace(plan, summary_json=encode_summary(summary)))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-decoder-name":
             summary = json.loads(plan.summary_json) | {"decoder": "chromobius"}
-            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+            return replace(report, plan=replace(plan, summary_json=encode_summary(summary)))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-partition":
             summary = json.loads(plan.summary_json)
             summary["partition"] = [qpu and 0 for qpu in summary["partition"]]
-            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+            return replace(report, plan=replace(plan, summary_json=encode_summary(summary)))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-prediction":
             summary = json.loads(plan.summary_json)
             summary["predicted"]["mean_duration_s"] *= 2
-            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+            return replace(report, plan=replace(plan, summary_json=encode_summary(summary)))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-alternatives":
             summary = json.loads(plan.summary_json)
             summary["alternatives"][0]["objective"] *= 2
-            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+            return replace(report, plan=replace(plan, summary_json=encode_summary(summary)))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-ebit-count":
             summary = json.loads(plan.summary_json)
             summary["ebits_per_shot"] -= 1
-            return replace(report, plan=replace(plan, summary_json=json.dumps(summary)))
+            return replace(report, plan=replace(plan, summary_json=encode_summary(summary)))
         case reports.PlanFound(plan=plan) if is_faulty and fault == "wrong-batch-size":
             return replace(report, plan=replace(plan, batch_size=3000))
         case reports.RunFinished(result=result) if is_faulty and fault == "wrong-runs":

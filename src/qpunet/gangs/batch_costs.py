@@ -10,7 +10,7 @@ from qpunet.nodes.messages import ROLES, WORD_SHOTS, Role
 TILE_SHOTS = 4096
 """Equals `engine.streams.TILE_SHOTS`, whose module an agent does not import: it loads Numba."""
 
-_INITIAL_RECORD_NS: dict[Role, float] = {"link": 1.0, "qpu": 0.5, "decoder": 10.0}
+_INITIAL_RECORD_NS: dict[Role, float] = {"link": 2.0, "qpu": 0.5, "decoder": 10.0}
 """CPU time per shot and measurement record, until a measurement replaces it."""
 
 _LONG_STEP_NS = 0.5e9
@@ -27,11 +27,16 @@ _TIMELINE_FRACTION = 0.9
 _CONTROL_LATENCY_NS = 5e6
 _QPU_WAIT_FACTOR = 3
 _OVERSUBSCRIPTION = 3
-_MAX_UNMEASURED_BATCHES = 8
+_PIPELINE_DEPTH = 4
+"""Batches in flight, as a multiple of what fills the cores. A group's stages end in bursts."""
+_MAX_UNPREDICTED_BATCHES = 8
 
 
 class BatchCostModel:
     """Running estimates for one program.
+
+    Args:
+        link_group_size: a guess of how many programs share its timelines.
 
     Attributes:
         shot_ns: CPU time per shot by role. For links it is the share in a group like the latest.
@@ -39,15 +44,20 @@ class BatchCostModel:
         has_blocked_node: whether a decoder node has been seen in a long step of the program.
     """
 
-    def __init__(self, program: BatchProgram) -> None:
+    def __init__(self, program: BatchProgram, link_group_size: int = 1) -> None:
         record_count = max(sum(program.qpu_record_counts), 1)
         self.shot_ns = {role: _INITIAL_RECORD_NS[role] * record_count for role in ROLES}
+        self._is_predicted = program.decoder_shot_s is not None
+        if program.decoder_shot_s:
+            self.shot_ns["decoder"] = 1e9 * program.decoder_shot_s
         self.measured_roles: set[Role] = set()
         self.has_blocked_node = False
         required_ns = min(_MIN_SLICE_NS_PER_QPU * program.qpu_count, _MAX_REQUIRED_SLICE_NS)
         self.min_slice_ns = max(_MIN_SLICE_NS, required_ns)
         self._batch_size = program.batch_size
         self._link_group_size = 1
+        self.shot_ns["link"] = self.estimate_link_shot_ns(link_group_size)
+        self._link_group_size = link_group_size
 
     @property
     def may_have_long_steps(self) -> bool:
@@ -103,8 +113,8 @@ class BatchCostModel:
             latency_ns += work_ns / min(
                 unit_count, core_count, max(work_ns // self.min_slice_ns, 1)
             )
-        batch_count = _OVERSUBSCRIPTION * core_count * latency_ns / sum(cpu_ns.values())
+        batch_count = _PIPELINE_DEPTH * core_count * latency_ns / sum(cpu_ns.values())
         max_count = _OVERSUBSCRIPTION * core_count
-        if "decoder" not in self.measured_roles:
-            max_count = min(max_count, _MAX_UNMEASURED_BATCHES)
+        if "decoder" not in self.measured_roles and not self._is_predicted:
+            max_count = min(max_count, _MAX_UNPREDICTED_BATCHES)
         return min(math.ceil(batch_count), max_count)

@@ -25,6 +25,7 @@ class BatchProgram:
         qpu_shot_bytes: the memory per shot of all QPUs' link events, frames and ports.
         link_shot_bytes: the part of that for the link events.
         timeline_digest: programs with one non-empty value can share their link nodes' timeline.
+        decoder_shot_s: the predicted CPU time for decoding a shot, or None if it is unknown.
     """
 
     key: str
@@ -36,6 +37,7 @@ class BatchProgram:
     qpu_shot_bytes: float
     link_shot_bytes: float
     timeline_digest: str = ""
+    decoder_shot_s: float | None = None
 
     @property
     def qpu_count(self) -> int:

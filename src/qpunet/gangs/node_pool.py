@@ -102,6 +102,7 @@ class NodePool:
         self._machine_core_count = count_cores()
         self._in_flight_bytes = int(_IN_FLIGHT_MEMORY_FRACTION * get_memory_bytes())
         self._local_only_until_s = 0.0
+        self._latest_group_size = 1
         self._node_poll: asyncio.Task[None] | None = None
 
     @property
@@ -191,7 +192,7 @@ class NodePool:
             Batch(program, batch_index, count, user, priority_ns) for program, count in members
         ]
         sizes = [program.estimate_memory_bytes(count) for program, count in members]
-        waiting = deque(batches)
+        waiting, self._latest_group_size = deque(batches), max(len(batches), 1)
 
         def grant_memory() -> None:
             if waiting:
@@ -347,7 +348,7 @@ class NodePool:
     def _get_cost_model(self, program: BatchProgram) -> BatchCostModel:
         models = self._cost_models
         if program.key not in models:
-            models[program.key] = BatchCostModel(program)
+            models[program.key] = BatchCostModel(program, self._latest_group_size)
         return models[program.key]
 
     def _list_own_nodes(self) -> list[NodeHandle]:

@@ -29,12 +29,14 @@ class Programs(msgspec.Struct, frozen=True, array_like=True):
         plan: with an empty `summary_json` and `serialized_plan`, which are large.
         serialized_plan_digest: the file with the serialized plan.
         has_decoder_file: whether `plan.decoder_digest` can be fetched. Otherwise it is rebuilt.
+        decoder_shot_s: the summary's CPU time for decoding a shot, if it has one.
     """
 
     source: Source
     plan: Plan
     serialized_plan_digest: str
     has_decoder_file: bool
+    decoder_shot_s: float | None = None
 
 
 class _Lease(_Order, frozen=True):

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 from qpunet.leases.orders import Programs, Source
 from qpunet.ledger.state import LedgerState
 from qpunet.network.compression import compute_digest
-from qpunet.spec.plans import ConfigurationKey
+from qpunet.spec.plans import ConfigurationKey, get_shot_costs
 
 
 def build_source(state: LedgerState, key: ConfigurationKey) -> Source:
@@ -23,4 +23,5 @@ def build_programs(state: LedgerState, key: ConfigurationKey) -> Programs:
         replace(plan, serialized_plan=b"", summary_json=""),
         compute_digest(plan.serialized_plan),
         plan.model_blob_digest in state.blob_references.rows,
+        get_shot_costs(plan).get("decoding"),
     )

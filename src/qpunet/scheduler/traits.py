@@ -1,7 +1,5 @@
 """What the scheduler reads from a configuration and from its plan."""
 
-from typing import Annotated
-
 import msgspec
 import xxhash
 
@@ -11,7 +9,7 @@ from qpunet.scheduler.reuse_keys import compute_input_digest
 from qpunet.scheduler.work import WorkTraits
 from qpunet.spec.aliases import Document
 from qpunet.spec.optional_decoders import is_optional_decoder
-from qpunet.spec.plans import ConfigurationKey, Plan
+from qpunet.spec.plans import ConfigurationKey, Plan, get_shot_costs
 from qpunet.spec.search_keys import compute_plan_key, compute_search_key
 
 _NOISE_KEYS = {
@@ -24,18 +22,13 @@ _NOISE_KEYS = {
 """By section, the keys that seldom change a timeline. Two files may be one circuit's two bases."""
 
 
-class _PlanCosts(msgspec.Struct):
-    cpu_s_per_shot: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None] = {}
-
-
 class _DecoderChoice(msgspec.Struct):
     decoder: str = ""
 
 
 def predict_shot_seconds(plan: Plan) -> float:
     """Return the compiler's prediction of a shot's CPU time, without any part that it lacks."""
-    costs = msgspec.json.decode(plan.summary_json, type=_PlanCosts).cpu_s_per_shot
-    return sum(filter(None, costs.values()))
+    return sum(filter(None, get_shot_costs(plan).values()))
 
 
 def get_decoder_name(configuration_json: str) -> str:

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep
 from qpunet.ledger.state import LedgerState
 from qpunet.replication.host import LedgerHost
+from qpunet.spec.plans import get_shot_costs
 
 _WINDOW_S = 60.0
 _SAMPLE_COUNT = 6
@@ -26,10 +27,6 @@ _MIN_DURATION_S = 1.0
 _MAX_SWEEP_COUNT = 1024
 _IDLE_TIMEOUT_S = 3600.0
 _SIZE_SAMPLE_COUNT = 64
-
-
-class _PlanCosts(msgspec.Struct):
-    cpu_s_per_shot: dict[str, float | None] = {}
 
 
 class _Work(NamedTuple):
@@ -104,7 +101,7 @@ class SweepForecast:
             self._cpu_s += cpu_s - work.cpu_s
             self._predicted_s += (shot_count - work.shot_count) * work.predicted_shot_s
         elif status.is_active and (plan := state.get_stored_plan(key)):
-            costs = msgspec.json.decode(plan.summary_json, type=_PlanCosts).cpu_s_per_shot
+            costs = get_shot_costs(plan)
             work = _Work(_read_circuit_size(state, key), sum(filter(None, costs.values())))
             self._planned_shot_s += work.predicted_shot_s
             self._planned_size += work.size

@@ -1,6 +1,6 @@
 """A configuration's key and its committed plan, which the ledger stores and leases name."""
 
-from typing import Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -47,3 +47,12 @@ class Plan(msgspec.Struct, frozen=True):
     def model_blob_digest(self) -> str | None:
         """The blob with the decoder model, which is kept until the configuration ends."""
         return None if self.is_model_portable else self.decoder_digest
+
+
+class _PlanCosts(msgspec.Struct):
+    cpu_s_per_shot: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None] = {}
+
+
+def get_shot_costs(plan: Plan) -> dict[str, float | None]:
+    """Return the predicted CPU seconds of a shot for `sampling` and `decoding`, where known."""
+    return msgspec.json.decode(plan.summary_json, type=_PlanCosts).cpu_s_per_shot

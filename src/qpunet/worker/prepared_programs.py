@@ -33,8 +33,10 @@ class OpenPrograms:
     is_for_audit: bool = True
 
 
-def load_batch_program(plan: Plan, directory: ProgramDirectory) -> BatchProgram:
-    """Describe the programs of `plan` in `directory` for a node pool."""
+def load_batch_program(
+    plan: Plan, directory: ProgramDirectory, decoder_shot_s: float | None = None
+) -> BatchProgram:
+    """Describe the programs of `plan` in `directory` for a node pool. See also `Programs`."""
     manifest = msgspec.json.decode(
         (directory.path / MANIFEST_FILE_NAME).read_bytes(), type=Manifest
     )
@@ -44,6 +46,7 @@ def load_batch_program(plan: Plan, directory: ProgramDirectory) -> BatchProgram:
         stream_key=plan.stream_key,
         batch_size=plan.batch_size,
         timeline_digest=plan.timeline_digest or "",
+        decoder_shot_s=decoder_shot_s,
         **msgspec.structs.asdict(manifest),
     )
 
@@ -79,7 +82,8 @@ class PreparedPrograms:
         """Take over the open `directory`."""
         key, plan = programs.source.key, programs.plan
         self.retain(key, directory)
-        entry = OpenPrograms(directory, load_batch_program(plan, directory), plan, phase)
+        program = load_batch_program(plan, directory, programs.decoder_shot_s)
+        entry = OpenPrograms(directory, program, plan, phase)
         del self._retained[key]
         self.entries[key] = entry
         return entry
