@@ -88,6 +88,20 @@ def test_auto_uses_heralds(family, spell):
     assert 0 < auto <= 1.2 * count_correlated_errors(text, shots) < matching / 2
 
 
+@pytest.mark.parametrize("decoder_name", ["auto", "matching-correlated"])
+@pytest.mark.parametrize("readout", ["X_ERROR(1) 99\nMR 99", "MR(0.999) 99"])
+def test_flag_that_noise_inverts_is_not_misread(readout, decoder_name):
+    lines = []
+    for qubit in range(3):
+        lines += [f"E(0.1) X{qubit} X99\nELSE_CORRELATED_ERROR(0.1) X99", readout]
+        lines.append("DETECTOR rec[-1]")
+    lines += ["M 0 1 2\nDETECTOR rec[-1] rec[-2]\nDETECTOR rec[-2] rec[-3]"]
+    text = "\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"])
+    shots = sample_shots(text, 20_000)
+    expected = tally_shots(text, "bp-ensemble", shots).errors
+    assert 0 < tally_shots(text, decoder_name, shots).errors <= 1.5 * expected
+
+
 def test_herald_of_no_fault_keeps_matching():
     text = generate_memory() + "\nHERALDED_ERASE(0.1) 99\nDETECTOR rec[-1]"
     assert get_decoder_name(create_model(text, "auto")) == "matching"

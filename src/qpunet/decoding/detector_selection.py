@@ -37,7 +37,8 @@ def find_heralds(circuit: Circuit) -> Array:
     """Return, by detector, whether it announces a fault that flips other targets.
 
     Such a detector reads only heralded channels, or one flag: the result of a qubit that has no
-    two-qubit gate, which is part of no other parity and never flips with another herald.
+    two-qubit gate, which is part of no other parity and never flips with another herald. Nor is it
+    flipped by a fault with p > 1/2, since its firing could then mean that no other fault occurred.
     """
     detectors = _get_records(circuit.detectors)
     kinds = np.ascontiguousarray(circuit.operations["kind"])
@@ -59,9 +60,10 @@ def find_heralds(circuit: Circuit) -> Array:
     if is_herald.any():
         error_model = build_error_model(circuit, should_decompose=False)
         faults = error_model.list_detectors()
-        shared = faults.select(np.flatnonzero(faults.count_marked(is_herald[faults.elements]) > 1))
+        is_shared = faults.count_marked(is_herald[faults.elements]) > 1
+        ambiguous = faults.select(np.flatnonzero(is_shared | (error_model.probabilities > 0.5)))
         announced = faults.select(np.flatnonzero(error_model.faults.sizes > 1))
-        is_herald[shared.elements] &= ~reads_flag[shared.elements]
+        is_herald[ambiguous.elements] &= ~reads_flag[ambiguous.elements]
         is_herald &= np.bincount(announced.elements, minlength=len(is_herald)) > 0
     return is_herald
 
