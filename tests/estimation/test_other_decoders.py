@@ -1,6 +1,7 @@
 """Estimates with a decoder that sees both bases, or that is too slow."""
 
 import pytest
+from scipy.stats import binom
 
 from qpunet.circuit.parser import parse_circuit
 from qpunet.decoding import cost
@@ -40,3 +41,15 @@ def test_refusal_comes_early(shot_s, rounds, message, tmp_path, monkeypatch):
     with pytest.raises(RefusalError, match=f'"{NAME}" would take .* {message}'):
         write_uncut_model(parse_circuit(text), NAME, tmp_path)
     assert 0 < sum(shot_counts) * shot_s < 60
+
+
+@pytest.mark.parametrize("decoder_name", ["matching", NAME])
+def test_saturated_faults_do_not_make_a_small_code_too_slow(decoder_name, tmp_path):
+    """A failure needs one of the two reliable qubits, and five of the nine others."""
+    lines = ["X_ERROR(0.01) 1 2 3 4 5 6 7 8 9\nX_ERROR(1e-12) 0 10\nM 0 1 2 3 4 5 6 7 8 9 10"]
+    lines += [f"DETECTOR rec[-{index}] rec[-{index + 1}]" for index in range(1, 11)]
+    circuit = parse_circuit("\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-5]"]))
+    write_uncut_model(circuit, decoder_name, tmp_path)
+    estimator = Estimator(tmp_path)
+    rate = sum(estimator.execute_run(1, index).rate for index in range(4)) / 4
+    assert rate / (2e-12 * binom.sf(4, 9, 0.01)) == pytest.approx(1, abs=0.2)

@@ -190,7 +190,9 @@ def _predict_decoder_seconds(sampler: Sampler, scale: float, defect_count: int =
         scale = math.fsum(scale_intensities(intensities[fault_mask], scale)) / math.fsum(
             intensities
         )
-    model["defect_count"] = model.get("defect_count", np.zeros(1)) * scale + defect_count
+    # Likely faults saturate long before the scale that the rarest ones need.
+    scaled_count = model.get("defect_count", np.zeros(1)) * scale
+    model["defect_count"] = np.minimum(scaled_count, len(model["node_detectors"])) + defect_count
     cost = estimate_decoder_cost(model)
     if cost.is_upper_bound:
         return _PLUGIN_SHOT_S
