@@ -85,11 +85,8 @@ A randomized test of 150 schedules with hostnames, plug-ins, transient failures 
 
 ## Open
 
-- 0.4 replaced all batches of a refuted worker. Now those that it committed before its exclusion stay, unflagged. They are right if its fault lasted from its start.
-  Disputing them all would flag mostly correct results, and repeating them needs leases for ended configurations.
 - A worker that is wrong only now and then passes sampled audits, and two verified workers that get one fault during a sweep confirm each other until a host's next audit.
   [No sample can close these](bug-workers-confirm-shared-fault.md). Both have expected failures in `tests/scheduler/test_audits.py`.
-- Two workers that differ wait for a third machine. Nothing else can tell which is right.
-- Decoder models that await an audit are bounded only by two plans for each compile slot. Counting them towards the host's 512 MiB for models was tried and removed:
-  an upload that waits for space blocks that worker's downloads, which its audits need. Models should be uploaded after the audit.
-- Throughput was not measured. A hold carries one fingerprint for each batch, and a new leader starts all running audits and all trust again.
+
+Later entries close the other gaps of this design: [an excluded worker's committed results](audit-repetition.md), and
+[the cost of audits](audit-cost.md), which also changes the windows and the spread of trust. Two workers that differ now wait 10 minutes for a third machine, not for ever.

@@ -221,6 +221,16 @@ def test_a_configuration_never_mixes_decoder_versions():
     assert job.verdict == SupersessionCause.DECODER_CHANGED
 
 
+def test_a_plan_whose_model_no_machine_rebuilds_is_superseded():
+    simulation, _ = create_cluster(1, 1)
+    [job] = simulation.submit("ada", 1, 1000, 0.5, 0.5)
+    simulation.run(5)
+    for [executor] in simulation.machines.values():
+        executor.run_failure = "unsupported", "it builds another model", 0, True
+    simulation.run(40)
+    assert job.verdict == SupersessionCause.PLAN_UNUSABLE
+
+
 def test_an_uninstalled_decoder_makes_no_plan_obsolete():
     simulation, [worker] = create_cluster(0, 1, decoders=["tesseract"])
     [job] = simulation.submit("ada", 1, 1000, 0.5, 0.5, traits=WorkTraits(decoder="tesseract"))

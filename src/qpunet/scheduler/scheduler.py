@@ -255,7 +255,7 @@ class Scheduler:
             self._wait_reasons[work.key] = reason
             if any(map(restriction.has_other_version, machines)):
                 self._await_plan_machine(work, restriction, SupersessionCause.DECODER_CHANGED)
-            elif work.phase == "estimate" and restriction.has_other_model():
+            elif restriction.has_other_model():
                 self._await_plan_machine(work, restriction, SupersessionCause.PLAN_UNUSABLE)
             elif hosts and not may_gain_machines and restriction.host_reason:
                 if work.request_index <= membership_index:
