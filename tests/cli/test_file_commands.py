@@ -130,7 +130,7 @@ def test_explain_suggests_alternating_rounds(write_sweep):
     path = write_sweep(
         'circuit = { generator = "surface_code:rotated_memory_x", distance = 15, rounds = 6, '
         "noise = 0.001 }\nnetwork.qpu_count = 12\nlink.purification_rounds = 0\n"
-        'plan = { partition = "graph", remote_gate = "gate", packing = "full", effort = 0.1 }'
+        'plan = { partition = "tiles", remote_gate = "gate", packing = "full", effort = 0.1 }'
     )
     text = run_qpunet("plan", path, "--explain").stdout
     assert re.findall(r"Suggestion +(.*) predicts", text) == ["circuit.alternate_rounds = true"]

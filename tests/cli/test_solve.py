@@ -61,7 +61,9 @@ def test_color_code_distance_is_odd_and_has_its_own_rounds(shared_cluster):
 
 @pytest.mark.xdist_group("shared_cluster")
 def test_boundary_of_both_bases_resumes_and_is_drawn(shared_cluster, tmp_path):
-    (tmp_path / "study.toml").write_text(SWEEP)
+    # The default cut meets the target even at the lowest fidelity. Slow links make T2 matter.
+    plan = 'plan = { partition = "columns", remote_gate = "gate", packing = "none" }'
+    (tmp_path / "study.toml").write_text(f"{plan}\nlink.success_probability = 0.01{SWEEP}")
     command = ["solve", tmp_path / "study.toml", "--vary", "link.fidelity=0.7:0.999"]
     command += ["--target", "0.01", "--output", tmp_path]
     document = read_json_output(*command, config=shared_cluster.directory.client_file)

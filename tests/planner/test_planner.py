@@ -193,3 +193,17 @@ def test_plan_does_not_depend_on_evictions_from_the_cache_of_sorted_products(mon
         "qpunet.planner.refinement.problem.lru_cache", lambda _: lambda build: build
     )
     assert compile_text(text, sections).serialized_plan == expected
+
+
+def test_balanced_cut_in_the_cache_does_not_change_the_plan_of_another_imbalance(tmp_path):
+    text = generate_circuit_text("surface_code:rotated_memory_x", 5, 3, 0.001)
+    network = {"qpu_count": 4, "data_qubits": [8, 8, 16, 22]}
+
+    def compile_plan(max_imbalance, directory):
+        plan = {"partition": "graph", "remote_gate": "state", "effort": 0.1}
+        sections = {"network": network, "plan": plan | {"max_imbalance": max_imbalance}}
+        configuration = build_configuration(text, sections)
+        return compile_configuration(configuration, text, directory).serialized_plan
+
+    compile_plan(0.1, tmp_path)
+    assert compile_plan(0, tmp_path) == compile_plan(0, None)

@@ -275,7 +275,9 @@ class Placer:
 
         def get_cut(key: str, build_cut: Callable[[], Array]) -> Array:
             with self._cut_locks.setdefault(key, threading.Lock()):
-                arrays = self._cache.get_arrays((key, *shape), lambda: {"blocks": build_cut()})
+                arrays = self._cache.get_arrays(
+                    (key, *shape, slot_qpus), lambda: {"blocks": build_cut()}
+                )
             return arrays["blocks"]
 
         return get_cut(partition.replace(_BALANCED_PREFIX, ""), cut_circuit)
