@@ -1,5 +1,8 @@
 # Preemption for first results
 
+The figures up to the last section are from a development version without audits. Its `busy_worker` benchmark is now `busy_workers`, and its
+`simulated_load` is in commit 07e0bb3.
+
 ## Problem
 
 On full workers of 2 cores, a planned reference configuration's first result took 37 s at the median, and a new one's 63 s
