@@ -108,14 +108,19 @@ def test_timeline_moves_reach_waits_that_are_never_sampled(tmp_path):
     assert compute_mean_rate(estimator, 10) / expected_rate == pytest.approx(1, abs=0.35)
 
 
-def test_timeline_moves_reach_waits_that_consist_of_many_expired_pairs(tmp_path):
+def test_runs_reach_waits_that_consist_of_many_expired_pairs(tmp_path):
     """The failures come from waits near 20 times the mean, with hundreds of elementary pairs."""
     text, sections, expected_rate = build_waiting_code(41, 6, hop_count=2, has_cutoff=True)
     estimator = create_estimator(compile_text(text, sections), tmp_path)
     rates = [estimator.execute_run(1, index).rate for index in range(4)]
     assert np.mean(rates) / expected_rate == pytest.approx(1, abs=0.5)
-    # Splitting alone must reach these waits too, but no move enters a stratum of late timelines.
-    estimator.sampler.timeline_sampler.tests.clear()
+
+
+def test_timeline_moves_reach_waits_that_consist_of_many_expired_pairs(tmp_path, monkeypatch):
+    """No move enters a stratum of late timelines, so the pilot skips its slow search for them."""
+    monkeypatch.setattr("qpunet.estimation.strata._StratumSearch.list_strata", lambda *_: [])
+    text, sections, expected_rate = build_waiting_code(41, 6, hop_count=2, has_cutoff=True)
+    estimator = create_estimator(compile_text(text, sections), tmp_path)
     assert compute_mean_rate(estimator, 96) / expected_rate == pytest.approx(1, abs=0.4)
 
 

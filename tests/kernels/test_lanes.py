@@ -7,8 +7,14 @@ import sys
 import numba
 import numpy as np
 
-from qpunet.kernels.lanes import compress_words, find_row_minima, list_set_bits
-from qpunet.kernels.simd import load_line, store
+from qpunet.kernels.lanes import (
+    add_saturating,
+    compress_words,
+    find_row_minima,
+    list_set_bits,
+    unpack_word,
+)
+from qpunet.kernels.simd import VECTOR_LANES, load, load_line, select, store
 
 
 @numba.njit
@@ -24,6 +30,14 @@ def reduce_rows(rows, firsts, seconds):
         first, second = find_row_minima(rows, 8 * index)
         store(firsts, index, first)
         store(seconds, index, second)
+
+
+@numba.njit
+def add_where_set(words, first, second, sums):
+    for index, word in enumerate(words):
+        start = index * VECTOR_LANES
+        total = add_saturating(load(first, start), load(second, start))
+        store(sums, start, select(unpack_word(word), total, load(first, start)))
 
 
 def test_every_mask_moves_its_lanes_to_the_front():
@@ -48,6 +62,15 @@ def test_row_minima_are_the_first_two_of_each_sorted_row():
     np.testing.assert_array_equal(minima.T, np.sort(rows)[:, :2])
 
 
+def test_masked_sums_saturate_for_every_pair_of_bytes():
+    first, second = np.indices((256, 256)).reshape(2, -1).astype(np.int8)
+    mask, sums = np.random.default_rng(0).random(len(first)) < 0.5, np.empty_like(first)
+    expected = np.clip(first.astype(int) + second, -128, 127)
+    for is_set in (mask, ~mask):
+        add_where_set(np.packbits(is_set, bitorder="little").view(np.uint64), first, second, sums)
+        np.testing.assert_array_equal(sums, np.where(is_set, expected, first))
+
+
 def test_generic_processor_gives_the_same_lanes():
     environment = os.environ | {"NUMBA_CPU_NAME": "generic", "NUMBA_CPU_FEATURES": ""}
     subprocess.run([sys.executable, __file__], env=environment, check=True)
@@ -56,3 +79,4 @@ def test_generic_processor_gives_the_same_lanes():
 if __name__ == "__main__":
     test_every_mask_moves_its_lanes_to_the_front()
     test_row_minima_are_the_first_two_of_each_sorted_row()
+    test_masked_sums_saturate_for_every_pair_of_bytes()
