@@ -50,7 +50,7 @@ def compute_fresh_results(shots, max_errors):
 def advance_configuration(ledger, key, first_index, max_batch_count=1, step=1):
     """Reuse or run some batches, as a host would. They may overlap committed ones."""
     if reuse.find_batch(ledger.state, key, first_index):
-        ledger.apply(ReuseBatches(key, (first_index,)))
+        assert ledger.apply(ReuseBatches(key, (first_index,))) == APPLIED
         return
     status, entries = ledger.state.get_status(key), []
     for index in range(first_index, status.batch_count, step)[:max_batch_count]:
@@ -59,7 +59,11 @@ def advance_configuration(ledger, key, first_index, max_batch_count=1, step=1):
         if entries and can_share_sums(status, entries[-1].sums.batches[-1], *entry.sums.batches):
             entry = replace(entry, sums=entries.pop().sums.merge(entry.sums))
         entries.append(entry)
+    new_sums = [x.sums for x in entries if not any(map(status.has_batch, x.sums.indices))]
     assert ledger.apply(CommitResults(entries)) == APPLIED
+    # That outcome hides the rejection of a single result.
+    if (status := ledger.state.get_status(key)).is_active:
+        assert all(status.has_batch(index) for sums in new_sums for index in sums.indices)
 
 
 def run_configuration(ledger, name, **options):

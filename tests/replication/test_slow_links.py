@@ -81,3 +81,24 @@ async def test_a_large_submission_is_replicated_in_small_records(tmp_path):
     assert 64 << 10 < max(len(record.payload) for record in records) < 256 << 10
     assert replica.state.get_spec(get_key(sweep)) == sweep.configurations[0]
     await replica.close()
+
+
+@run_async
+async def test_a_large_submission_survives_the_loss_of_the_leader_between_its_parts(tmp_path):
+    sweep = create_large_sweep("large", 3 << 20, circuit=b"H 0")
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        leader = await cluster.find_leader()
+        followers = [index for index in range(3) if index != leader]
+        start_index = (await cluster.read(leader)).position.index
+        appends = asyncio.gather(*(cluster.append(x, sweep, [b"H 0"]) for x in followers))
+        while not appends.done() and (await cluster.read(leader)).position.index < start_index + 3:
+            pass
+        cluster.kill(leader)
+        assert {outcome.status for outcome in await appends} <= {"applied", "duplicate"}
+        await cluster.read(followers[0])
+    replica = Replica(cluster.identities[followers[0]].ledger_directory)
+    await replica.open()
+    replica.apply_through(replica.head.position.index)
+    assert [stored.sweep_id for stored in replica.state.list_sweeps()] == [sweep.sweep_id]
+    assert replica.state.get_spec(get_key(sweep)) == sweep.configurations[0]
+    await replica.close()
