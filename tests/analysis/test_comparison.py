@@ -93,6 +93,16 @@ def test_cost_of_an_estimate_is_given_only_for_the_decoders_of_its_model():
     assert "(with bp-ensemble, that can take core-hours or be refused)" in str(results)
 
 
+def test_cost_of_a_correlated_estimate_follows_the_decoders_time():
+    """The reference circuit at fidelity 0.95 took 6 to 7 core-minutes at this rate and time."""
+    results = build_results(build_sweep(PARTITIONS, decoder="matching-correlated"), [(2,)] * 4)
+    for result in results.configurations:
+        result |= {"decoder": "matching-correlated", "logical_error_rate": 2e-5}
+        result["plan"]["cpu_s_per_shot"] = {"sampling": 1.7e-4, "decoding": 5e-4}
+    minutes = float(re.search(r"about ([\d.]+) core-minutes", str(results))[1])
+    assert 4 * 6 / 2 < minutes < 4 * 6 * 2
+
+
 @pytest.mark.parametrize(
     ("key", "values", "expected"),
     [

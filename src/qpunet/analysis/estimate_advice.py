@@ -7,9 +7,15 @@ from qpunet.analysis.identity import Result, get_engine_version
 from qpunet.analysis.rows import Point, Row, are_distinguishable, build_row
 from qpunet.spec.configuration import DEFAULT_PRECISION
 from qpunet.spec.engine_version import ENGINE_VERSION
-from qpunet.spec.estimates import RATE_FLOOR, needs_estimate, predict_estimate_cpu_seconds
+from qpunet.spec.estimates import (
+    RATE_FLOOR,
+    needs_estimate,
+    predict_correlated_estimate_seconds,
+    predict_estimate_cpu_seconds,
+)
 
-_COST_MODEL_DECODERS = ("matching", "pymatching")
+_CORRELATED_MATCHERS = ("matching-correlated", "pymatching-correlated")
+_COST_MODEL_DECODERS = ("matching", "pymatching", *_CORRELATED_MATCHERS)
 
 
 def lacks_estimate(result: Result) -> bool:
@@ -56,12 +62,13 @@ def describe_estimate_command(results: Iterable[Result], sweep_argument: str | N
     results = [*filter(lacks_estimate, results)]
     if decoders := sorted({result["decoder"] for result in results} - {*_COST_MODEL_DECODERS}):
         return f"{action} (with {format_list(decoders)}, that can take core-hours or be refused)"
-    seconds = sum(
-        predict_estimate_cpu_seconds(
-            result["plan"],
-            result["logical_error_rate"] or result.get("predicted_error_rate"),
-            DEFAULT_PRECISION,
-        )
-        for result in results
-    )
+    seconds = sum(map(_predict_seconds, results))
     return f"{action} (about {format_cpu_time(seconds)} for the sweep)"
+
+
+def _predict_seconds(result: Result) -> float:
+    plan, rate = result["plan"], result["logical_error_rate"]
+    if result["decoder"] in _CORRELATED_MATCHERS:
+        return predict_correlated_estimate_seconds(plan, rate, DEFAULT_PRECISION)
+    rate = rate or result.get("predicted_error_rate")
+    return predict_estimate_cpu_seconds(plan, rate, DEFAULT_PRECISION)

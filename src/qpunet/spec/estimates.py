@@ -181,8 +181,28 @@ def predict_estimate_cpu_seconds(
     fault_count: float = sum(plan_summary["expected_faults"].values())
     decades = -math.log10(min(max(1e-9 if rate is None else rate, RATE_FLOOR), 1e-3))
     run_s = 0.3 + decades * decades * fault_count / 10000
+    return run_s * _predict_run_count(precision)
+
+
+def predict_correlated_estimate_seconds(
+    plan_summary: Mapping[str, Any], rate: float | None, precision: float
+) -> float:
+    """Like `predict_estimate_cpu_seconds`, for a correlated matcher, which decodes whole shots.
+
+    Args:
+        rate: the sampled logical error rate, if a shot has failed.
+    """
+    # The prediction is for plain matching. See journal/correlated-matching.md for the fit.
+    rate = rate or (plan_summary.get("predicted_error_rate") or 1e-9) ** 1.3
+    decades = -math.log10(min(max(rate, RATE_FLOOR), 1e-3))
+    decoding_s = plan_summary.get("cpu_s_per_shot", {}).get("decoding") or 0.0
+    run_s: float = 100 * decades * decades * decoding_s**0.6
+    return run_s * _predict_run_count(precision)
+
+
+def _predict_run_count(precision: float) -> float:
     run_count = _TYPICAL_RUN_COUNT * (math.log(1.3) / math.log(precision)) ** 2
-    return run_s * min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT)
+    return min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT)
 
 
 def _iterate_moments(values: Iterable[float]) -> Iterator[tuple[float, float]]:
