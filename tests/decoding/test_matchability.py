@@ -103,6 +103,18 @@ def test_auto_reads_both_bases_under_y_biased_noise(generator, channel, expected
         assert 0 < 2 * errors < matching_errors
 
 
+def test_auto_uses_correlated_matching_where_a_y_biased_model_exceeds_the_limit(monkeypatch):
+    monkeypatch.setattr("qpunet.decoding.models.MAX_ENTRY_COUNT", 100)
+    memory = stim.Circuit.generated(
+        "surface_code:rotated_memory_z", distance=5, rounds=5, before_round_data_depolarization=0.03
+    )
+    text = str(memory).replace("DEPOLARIZE1", "Y_ERROR")
+    assert get_decoder_name(create_model(text, "auto")) == "matching-correlated"
+    shots = sample_shots(text, 5000)
+    errors, matching_errors = (tally_shots(text, n, shots).errors for n in ("auto", "matching"))
+    assert 0 < 2 * errors < matching_errors
+
+
 @pytest.mark.parametrize(("size", "expected"), [(2, "matching"), (3, "bp-ensemble")])
 def test_auto_corrects_two_correlated_errors_that_split_into_edges(size, expected):
     """Two errors on three qubits each flip the majority of 11 qubits."""
