@@ -92,3 +92,21 @@ The rows differ in load and in the planner, so they do not isolate the change. T
 when the backlog's first batches ran together, in the 8 s after the leader's death, and in a stall of 3 s whose cause was not found.
 The program cache grew to 22 GiB in that run, so writeback is a suspect. The machine was also 9% idle. Subprocesses exchange turns
 only every 40 ms, which may explain a part of that.
+
+## With audits
+
+The arbiter was carried over with two changes. A batch's priority ends after a time that its tasks carry, so no further message to the nodes is needed.
+The audits of a first plan and a first batch have priority too, from the same user's budget. Its least capacity went from 60 to 120 CPU seconds,
+because a reference plan's audit got 15 s of priority and needed 16 to 20.
+
+| `busy_workers`, one run each, before that last change; median and largest wait in seconds | Small | Planned | New |
+|---|--:|--:|--:|
+| 16 workers on 32 vCPUs of an AMD EPYC | | 28, 42 (4 jobs) | |
+| 3 workers and the hosts on 6 vCPUs, beside a load of 70 | 4.1, 6.3 (16 jobs) | 23, 42 (3 jobs) | 52 (1 job) |
+| Target | 3 | 15 | 25 |
+
+The first run reached its timeout before it printed the other columns. **Every measured figure misses its target**, and no run without preemption was made beside them.
+
+In the second run's trace, an urgent lease took 1 to 2.6 times its CPU time, so most of each wait was the job's own work on that slow machine: 2 to 3 CPU seconds
+to compile a small job, 16 for a reference plan, and 5 to 6 for one of its batches. The batch's audit then comes after the batch. A host takes a sweep's first one,
+in one process, and must first rebuild the programs unless it audited the plan. Starting that audit together with the batch is the next step.

@@ -6,7 +6,9 @@ from collections.abc import Hashable
 _MAX_BURST_S = 10.0
 """For how long a user's first results may preempt the whole cluster."""
 
-_MIN_PRIORITY_CAPACITY_SECONDS = 60.0
+_MIN_PRIORITY_CAPACITY_SECONDS = 120.0
+"""Enough for a reference plan and its audit, which each get half of what is free."""
+
 _MAX_LEASE_PRIORITY_SECONDS = 40.0
 
 
