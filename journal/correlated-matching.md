@@ -66,3 +66,5 @@ It is under a third of the extrapolated cost at 3e-13, where a run's relative va
 
 Laws in a model's entries, nodes and defects put only 60 to 88% of the hypergraph decoders' times within a factor of 2, even on the circuits of the fit. `plan` therefore
 times them. Batch sizes still follow the laws, because they select the shots. The matchers' laws got a term for the density of defects and one for each node.
+On new circuits (the first of `decoder_cost --seed 1`), 97 of 102 times of at least 2 us were within a factor of 2 of what `plan` shows. The others were 0.47 times it for `pymatching`
+at worst, 0.34 for `tesseract` and 2.5 for `relay-bp`.

@@ -12,8 +12,12 @@ import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
 from qpunet.arrays import pack_arrays
+from qpunet.circuit.codes import build_surface_code, generate_code_memory
 from qpunet.circuit.generators import generate_circuit_text
+from qpunet.decoding.correlated.matcher import CorrelatedMatcher
 from qpunet.decoding.models import build_decoder_model
+from qpunet.decoding.packed_rows import convert_to_words
+from tests.support.decoding import create_model
 from tests.support.random_circuits import generate_random_circuit
 from tests.support.simulation import compile_text, simulate_batch
 
@@ -35,6 +39,9 @@ CASES = [
 ]
 
 
+DECODERS = ("matching", "matching-correlated", "pymatching-correlated", "bp-ensemble", "bposd")
+
+
 def compute_fingerprints():
     batches = [simulate_batch(compile_text(*case), 5000, batch_index=3) for case in CASES]
     return [[b.compiled.program_digest, b.digest, repr(b.statistics)] for b in batches]
@@ -45,10 +52,19 @@ def compute_model_digests():
     for noise in (0.0005, 0.001, 0.002, 0.005):
         text = generate_circuit_text("surface_code:rotated_memory_x", 3, 3, noise)
         circuit = compile_text(text, SMALL_NETWORK).plan.evaluation.distributed.circuit
-        for name in ("matching", "pymatching-correlated", "bp-ensemble", "bposd"):
+        for name in DECODERS:
             model = pack_arrays(build_decoder_model(name, circuit))
             digests[f"{name} {noise}"] = hashlib.sha256(model).hexdigest()
     return digests
+
+
+def compute_correlated_matchings():
+    """Stim's shots depend on its vector width, so random bits are the syndromes."""
+    text = generate_code_memory(build_surface_code(9), 4, 0.003, erasure=0.01)
+    model = create_model(text, "matching-correlated")
+    bits = np.random.default_rng(0).random((300, len(model["node_detectors"]))) < 0.05
+    syndromes = convert_to_words(np.packbits(bits, axis=1, bitorder="little"), bits.shape[1])
+    return [values.tolist() for values in CorrelatedMatcher(model).decode(syndromes)]
 
 
 def call_without_vector_extensions(function):
@@ -76,6 +92,11 @@ def test_plans_and_shots_are_identical_on_a_processor_without_vector_extensions(
 def test_decoder_models_are_identical_on_a_processor_without_vector_extensions(monkeypatch):
     monkeypatch.setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-FMA,-AVX2")
     assert call_without_vector_extensions(compute_model_digests) == compute_model_digests()
+
+
+def test_correlated_matchings_are_identical_on_a_processor_without_vector_extensions():
+    expected = compute_correlated_matchings()
+    assert call_without_vector_extensions(compute_correlated_matchings) == expected
 
 
 @pytest.mark.parametrize("case", CASES, ids=["auto", "state", "repeaters"])
