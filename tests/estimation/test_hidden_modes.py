@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from scipy.stats import binom, nbinom
 
+from benchmarks.estimation.estimator_cases import draw_sampled_case
 from benchmarks.estimation.exact_rates import (
     build_late_code,
     build_repetition_codes,
@@ -169,3 +170,12 @@ def test_postselected_code_with_a_rare_hyperedge_has_a_useful_interval(tmp_path,
         estimate = decide_estimate(runs, EstimateInputs(precision=1.3)).document
         low, high = estimate["confidence_interval"]
         assert high < 100 * low
+
+
+@pytest.mark.xfail(reason="five late pairs at once are sampled too rarely", raises=RefusalError)
+def test_toric_code_with_ageing_pairs_is_not_refused(tmp_path, monkeypatch):
+    """Only some pilots are refused, so one alone would pass or fail with the random bits."""
+    compiled = draw_sampled_case(4243, 35)[2](0.3)
+    for key in range(1, 17):
+        monkeypatch.setattr("qpunet.estimation.strata._PILOT_KEY", key)
+        assert create_estimator(compiled, tmp_path).settings.path_rate > 0
