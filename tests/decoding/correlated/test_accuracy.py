@@ -86,6 +86,11 @@ def test_corrects_the_few_faults_that_matching_corrects(distance, fault_count, q
     assert not (failures & ~plain_failures).any()
 
 
+@pytest.mark.xfail(reason="it prefers the likeliest error", raises=AssertionError, strict=True)
+def test_corrects_the_pairs_that_matching_corrects_at_distance_3():
+    test_corrects_the_few_faults_that_matching_corrects(3, 2, 3)
+
+
 def test_weights_alone_keep_the_distance_at_low_noise(has_search):
     problem = Problem("surgery", 5, 1, 1e-8)
     assert ("fault_nodes" in create_model(generate_memory(), NAME)) == has_search
