@@ -77,4 +77,4 @@ of 1.0e-4 and 1.6e-4, and sampled rates of 1.3e-4 and 0.9e-4.
 With exact timing, `test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two` failed again, and was marked as a fault of the prediction. That was wrong.
 Its `graph` plan with `state` had 3.3e-8, against 1.1e-8 in release 0.4.0, and was another plan: 2,215 pairs instead of 2,199. Such plans scattered by several times
 with any small change of the search's input, and the new timing was such a change. The [ported planner](planner-slots.md) removes that scatter, and the test
-passes without a mark. The test of shared copies now pins its earlier `graph` cut, because the annealed cut no longer shows the misordering.
+passes without a mark. Its two cuts now differ by less than 2 times, as in 0.4.0, so it guards that plan and no longer the order. The test of shared copies now pins its earlier `graph` cut, because the annealed cut no longer shows the misordering.

@@ -80,3 +80,32 @@ The objective on 40, 46, 52 and 64 QPUs at fidelity 0.97, over 4 to 8 runs. One 
 
 Four of six searches on 52 QPUs switched finalist at fidelity 0.99, three of them for under 2.5% of the objective. A switch costs a second timeline.
 Another finalist now needs a gain of 5%.
+
+## Results
+
+These cases were drawn after the last change of plans. Here the engine samples the rates, or they are estimates. The machine's load was 70 to 150.
+
+| Figure | Measured | Target |
+|---|---|---|
+| Default over the best restricted option | **Missed**: 1.07 in the mean of 24 cases, at most 1.40, none significantly above 1.3 | 1.05 over 100 cases |
+| Ten shuffles, by `predicted_error_rate` | 1.05 for the default. **Missed** for `graph` with `state` on 40 QPUs: 1.30 | 1.2 |
+| Reference circuit at 0.95, release 0.4 over this one, with the new policy | **Missed**: 0.98, 1.35, 1.14, 1.14 and 1.17 on 40 to 64 QPUs, each ±13% | 1.3 |
+| Two-QPU threshold study: a distance over the mean of its neighbours | **Missed** at distance 9: 1.62 at fidelity 0.76, 1.78 at 0.8. Elsewhere at most 1.38 | 1.5 |
+| CPU seconds of a new reference plan with its outputs, in three alternations | **Missed**: 14.6, 15.7, 13.3 against 14.5, 16.9, 15.3 in 0.4 | Half |
+| The same at distance 11 on 6 QPUs | 2.3 to 2.8 against 1.9 to 2.0 | |
+| The same at distance 7 and fidelity 0.84, with a race | 2.5 to 3.0 against 1.0 to 1.1 | |
+
+The first row lacks the slowest cases, which had not finished. The best of 17 noisy rates is biased low by a few percent. Its largest losses were to
+`auto` with one protocol, mostly at rates too low for a race: they are the scatter of the search.
+
+The threshold study's rates at fidelity 0.76 are now 6e-3 to 1e-2 at every distance, where distance 9 had 2.7e-2. But each distance is another search,
+and two seeds differ by up to 2 times. `partition = "columns"` has no such scatter.
+
+The shuffled `state` plans have equal finalists, and differ only in the order in which the router meets a layer's gates. Sorting the compiled circuit would end that,
+but plan files and stored plans number gates in the input's order.
+
+Of a reference plan's 13 s, annealing takes 4.2, six trials 2.7, Mt-KaHyPar 1.0, annealing its cuts 1.0, and the whole circuit's policy 2.9. Exact timing and
+the annealed cuts took back what fewer trials saved. Distance 101 on 1,000 QPUs searches for 189 CPU seconds: 36% annealing, 17% trials, 15% walk sums,
+12% cuts, and 10% finding the logical classes, which is serial.
+
+**A bug that a reviewer (a model) found.** The cache's key of an even cut lacked the loads that it was built from, so on unequal QPUs a plan could depend on an earlier one.

@@ -147,21 +147,20 @@ def test_undetectable_fault_adds_its_probability_to_objective_and_estimate(code)
 
 
 def test_each_purification_value_is_calibrated_by_its_own_pilot(monkeypatch):
-    """Both runs may end in one plan, which `search_candidates` then returns only once."""
-    finalists, find_finalists = [], Search.find_finalists
+    refined, refine_candidates = [], Search.refine_candidates
 
-    def record_finalists(*arguments):
-        finalists.extend(candidates := find_finalists(*arguments))
+    def record_refinements(*arguments):
+        refined.extend(candidates := refine_candidates(*arguments))
         return candidates
 
-    monkeypatch.setattr(Search, "find_finalists", record_finalists)
-    sections = {"network": {"qpu_count": 3}, "link": {"purification_rounds": "auto"}}
-    builder = create_builder(
-        MEMORY, "graph", sections, {"plan": {"objective": "duration", "effort": 0.1}}
-    )
+    monkeypatch.setattr(Search, "refine_candidates", record_refinements)
+    link = {"purification_rounds": "auto", "fidelity": 0.85, "memory_t2": "inf"}
+    sections = {"network": {"qpu_count": 3}, "link": link, "qpu": {"t2": "inf"}}
+    plan = {"remote_gate": "gate", "packing": "none", "effort": 0.1}  # The pair count is fixed.
+    builder = create_builder(MEMORY, "graph", sections, {"plan": plan})
     search_candidates([builder], ThreadPool())
-    assert {item.generator.purification_rounds for item in finalists} == {1}
-    for item in finalists:
+    assert {item.generator.purification_rounds for item in refined} == {1, 2}
+    for item in refined:
         start = builder.run_trial(
             builder.start_candidate(item.generator), [ScheduleOptions()], ThreadPool()
         )

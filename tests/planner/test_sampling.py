@@ -36,9 +36,12 @@ def test_unprepared_repetition_code_fails_as_majority_voting_does(decoder_name, 
     assert sampler.error_count / sampler.shot_count == pytest.approx(expected, rel=0.05)
 
 
-@pytest.mark.parametrize(("error_count", "expected"), [(98, 0), (60, 2)])
-def test_only_a_clear_gain_overrules_the_objective(error_count, expected):
-    counts = np.array([(100, 1000), (100, 500), (error_count, 1000)])
+@pytest.mark.parametrize(
+    ("error_counts", "expected"), [((100, 100), 0), ((10, 7), 0), ((100, 70), 2), ((1000, 950), 2)]
+)
+def test_objective_decides_only_while_the_samples_are_few_or_equal(error_counts, expected):
+    first, third = error_counts
+    counts = np.array([(first, 10_000), (2 * first, 10_000), (third, 10_000)])
     assert estimate_rates(np.array([1, 2, 1.5]), counts, 12)[0].argmin() == expected
 
 
