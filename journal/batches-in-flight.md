@@ -16,3 +16,11 @@ A trace of each batch's stages, for 20 configurations, showed three causes.
 Five times that number, with 60% of the memory instead of 25%, took 62.7, 60.6 and 58.2 s against 67.2, 60.5 and 63.4 s. That does not pay for the memory.
 
 Cutting a link task below one tile of 4,096 shots would shorten the link stage itself. It was not built, because each QPU gets one buffer for each tile.
+
+## Result
+
+The 60 configurations then took [90 to 97 s](../docs/benchmarks.md#against-release-04), with 23.6 cores on shots instead of 20.3, and about 8% of the cores idle after the start.
+That comparison also includes a faster matcher (111 us instead of 120) and new cuts, so the three changes were not measured apart.
+
+Links still take 50 us. In the trace, a timeline cost about 245 us with all cores busy and each member 18, against 180 and 10 on one core. The likely cause is the 19 MB of tables
+that every 64 shots stream through the caches. The first 11 s, in which most cores idle during the searches, are 12% of this run and would be 3% with 1,000,000 shots.
