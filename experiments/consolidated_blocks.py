@@ -11,8 +11,8 @@ from qiskit.circuit import Gate
 from qiskit.transpiler import PassManager
 from qiskit.transpiler.passes import Collect1qRuns, Collect2qBlocks, ConsolidateBlocks
 
-from qpunet.circuit.importers.matrices import convert_gate, has_rotation
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.importers.matrices import convert_gate, has_rotation
+from qpunet.support.errors import InvalidInputError
 from tests.circuit import test_transpiled_circuits as cases
 from tests.support.distributions import assert_same_support
 

@@ -14,8 +14,8 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.estimation.estimator_cases import compile_large_case
-from qpunet.estimation.single_moves import PerturbedMatcher
-from qpunet.estimation.splitting import sample_failures
+from qpunet.simulation.estimation.single_moves import PerturbedMatcher
+from qpunet.simulation.estimation.splitting import sample_failures
 from tests.support.estimates import create_estimator
 
 STEP = 1e-4

@@ -14,9 +14,9 @@ import time
 import numba
 import numpy as np
 
-from qpunet.estimation.prediction import predict_error_rate
-from qpunet.kernels.sorting import sort_by_key
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.estimation.prediction import predict_error_rate
+from qpunet.simulation.kernels.sorting import sort_by_key
+from qpunet.simulation.pipeline.compilation import compile_configuration
 from qpunet.spec.configuration import Configuration, Link, Qpu
 
 LINK, QPU = Link(), Qpu()

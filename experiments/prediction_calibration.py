@@ -15,11 +15,11 @@ import pymatching
 import stim
 
 import qpunet
-from qpunet.error_model.decomposition import split_hyperedges
-from qpunet.error_model.detector_model import build_error_model
-from qpunet.error_model.graphs import list_edge_ends
-from qpunet.estimation.prediction import DetectorGraph
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.error_model.decomposition import split_hyperedges
+from qpunet.simulation.error_model.detector_model import build_error_model
+from qpunet.simulation.error_model.graphs import list_edge_ends
+from qpunet.simulation.estimation.prediction import DetectorGraph
+from qpunet.simulation.pipeline.compilation import compile_configuration
 
 PLANS = [
     {"partition": "graph", "remote_gate": "gate", "packing": "none"},

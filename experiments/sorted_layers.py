@@ -10,11 +10,19 @@ import dataclasses
 
 import numpy as np
 
-from qpunet.arrays import Array
-from qpunet.circuit.model import CONTINUES, GATE1, GATE2, HAS_SECOND_QUBIT, NOISE1, NOISE2, Circuit
-from qpunet.kernels.jit import leaf_kernel
-from qpunet.planner.interactions import extract_interactions
-from qpunet.planner.layers import find_period
+from qpunet.simulation.circuit.model import (
+    CONTINUES,
+    GATE1,
+    GATE2,
+    HAS_SECOND_QUBIT,
+    NOISE1,
+    NOISE2,
+    Circuit,
+)
+from qpunet.simulation.kernels.jit import leaf_kernel
+from qpunet.simulation.planner.interactions import extract_interactions
+from qpunet.simulation.planner.layers import find_period
+from qpunet.support.arrays import Array
 
 # The categories of native operations, in their order within a sorted layer.
 _SINGLE_QUBIT_GATE, _MULTI_QUBIT_GATE, _TWO_QUBIT_NOISE, _SINGLE_QUBIT_NOISE, _FIXED = range(5)

@@ -21,8 +21,8 @@ import numpy as np
 import uvloop
 import zmq
 
-from qpunet.nodes.connection import Connection, retain_payload
-from qpunet.nodes.messages import FRAME_HEADER
+from qpunet.compute.nodes.connection import Connection, retain_payload
+from qpunet.compute.nodes.messages import FRAME_HEADER
 
 FRAME_COUNTS = {2048: 20_000, 65_536: 8000, 1 << 19: 1500}
 _LABEL = (1, 0, 0, 0)

@@ -27,7 +27,7 @@ from faults.runner import (
     run_scenario,
 )
 from faults.scenarios import CAMPAIGN_SCENARIOS, SCENARIOS, Scenario
-from qpunet.deployment.client_file import read_client_file
+from qpunet.operations.client_file import read_client_file
 
 _EXPECTED_RESULTS_FILE_NAME = "expected_results.json"
 _SHOWN_VIOLATION_COUNT = 5

@@ -13,8 +13,8 @@ from pathlib import Path
 from faults.scenario_steps import Run
 from faults.workload import wait_until
 from qpunet import Client
-from qpunet.deployment.client_file import ClientSettings
-from qpunet.processes.linux import exit_with_parent
+from qpunet.operations.client_file import ClientSettings
+from qpunet.support.processes.linux import exit_with_parent
 
 _CLIENTS_PER_PROCESS = 100
 

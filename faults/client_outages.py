@@ -16,7 +16,7 @@ from faults.scenario_steps import Run, create_fault
 from faults.session import open_http_client
 from faults.workload import LIVENESS_TIMEOUT_S, wait_until
 from qpunet import Client
-from qpunet.nodes.sockets import raise_descriptor_limit
+from qpunet.compute.nodes.sockets import raise_descriptor_limit
 
 FILE_LIMIT = 512
 """The limit on open files of a cluster that gets idle connections."""

@@ -13,7 +13,7 @@ from faults.scenario_steps import Run, create_fault
 from faults.session import open_http_client
 from faults.workload import wait_until
 from qpunet import Client, Sweep
-from qpunet.deployment.client_file import IDEMPOTENCY_HEADER
+from qpunet.operations.client_file import IDEMPOTENCY_HEADER
 
 _ATTEMPT_TIMEOUT_S = 1.0
 _OBSERVATION_S = 2.0

@@ -21,10 +21,10 @@ from prometheus_client.parser import text_string_to_metric_families
 from faults.network import FAKETIME_LIBRARY, Network
 from faults.session import open_http_client
 from faults.workload import LivenessError, wait_until
-from qpunet.deployment.client_file import ClientSettings, read_client_file
-from qpunet.deployment.machine import LOADING_KERNELS, DataDirectory
-from qpunet.network.identity import load_identity
-from qpunet.replication.protocol.etcd_layout import get_client_url
+from qpunet.control.replication.protocol.etcd_layout import get_client_url
+from qpunet.operations.client_file import ClientSettings, read_client_file
+from qpunet.operations.machine import LOADING_KERNELS, DataDirectory
+from qpunet.support.network.identity import load_identity
 
 _PORT = 7420
 _MAX_ETCD_MEMBER_COUNT = 5
@@ -126,7 +126,7 @@ class Host:
         """Return the agent, then its descendants."""
         for agent in (child for w in self.machine.list_watchdogs() for child in w.children()):
             with contextlib.suppress(psutil.NoSuchProcess):
-                if "qpunet.server.main" in (command := agent.cmdline()) and self.name in command:
+                if "qpunet.host.main" in (command := agent.cmdline()) and self.name in command:
                     return list_process_tree(agent)
         return []
 

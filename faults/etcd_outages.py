@@ -9,8 +9,8 @@ from pathlib import Path
 from faults.deployment import Deployment, Host
 from faults.scenario_steps import Run
 from faults.workload import wait_until
-from qpunet.paths import get_cache_directory
-from qpunet.replication.etcd.binary import find_etcd, read_etcd_version
+from qpunet.control.replication.etcd.binary import find_etcd, read_etcd_version
+from qpunet.support.paths import get_cache_directory
 
 NEWER_ETCD_VARIABLE = "FAULTS_NEWER_ETCD"
 """Names an etcd of the next minor version. Without it, `mix_etcd_versions` emulates one."""

@@ -10,23 +10,23 @@ from typing import Any
 
 import msgspec
 
-from qpunet.arrays import map_arrays
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.decoding.readout import extract_samples
-from qpunet.decoding.tally import Tallier
-from qpunet.engine.local import run_batch
-from qpunet.engine.streams import derive_batch_key
-from qpunet.errors import RefusalError
-from qpunet.estimation.runs import Estimator
-from qpunet.pipeline.compilation import (
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.decoding.readout import extract_samples
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.simulation.engine.local import run_batch
+from qpunet.simulation.engine.streams import derive_batch_key
+from qpunet.simulation.estimation.runs import Estimator
+from qpunet.simulation.pipeline.compilation import (
     CompiledConfiguration,
     compile_configuration,
     write_decoder_file,
 )
-from qpunet.pipeline.estimation_file import write_estimation_file
+from qpunet.simulation.pipeline.estimation_file import write_estimation_file
 from qpunet.spec.batches import INFIDELITY_SCALE, combine_digests
 from qpunet.spec.configuration import Configuration, hash_circuit_text
 from qpunet.spec.estimates import EstimateInputs, decide_estimate, needs_estimate
+from qpunet.support.arrays import map_arrays
+from qpunet.support.errors import RefusalError
 
 BATCH_SIZE = 32_768
 BATCH_COUNT = 12

@@ -16,8 +16,8 @@ import psutil
 from faults.deployment import Deployment, Host, kill_processes, send_signal
 from faults.history import History
 from faults.workload import wait_until
-from qpunet.network.identity import load_identity
-from qpunet.replication.high_water_mark import get_mark_path
+from qpunet.control.replication.high_water_mark import get_mark_path
+from qpunet.support.network.identity import load_identity
 
 _THROTTLE_PERIOD_S = 0.1
 _SLOWDOWN = 10

@@ -17,7 +17,7 @@ from faults.history import History
 from faults.injector import Injector
 from faults.workload import wait_until
 from qpunet import Client, LocalCluster, Sweep
-from qpunet.ledger.replica import DATABASE_NAME
+from qpunet.control.ledger.replica import DATABASE_NAME
 
 ENDLESS_SHOTS = 10**10
 _POLL_INTERVAL_S = 0.02

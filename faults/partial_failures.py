@@ -9,7 +9,7 @@ from faults.history import BACKUP_CLIENT, History
 from faults.scenario_steps import Run
 from faults.session import Session, open_http_client
 from faults.workload import LIVENESS_TIMEOUT_S, wait_until
-from qpunet.deployment.machine import DataDirectory
+from qpunet.operations.machine import DataDirectory
 
 
 def enable_disk_stalls(deployment: Deployment) -> None:

@@ -15,7 +15,7 @@ from faults.scenario_steps import (
     save_disks,
 )
 from faults.workload import wait_until
-from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S, RELAY_SYNC
+from qpunet.control.replication.protocol.messages import HEARTBEAT_INTERVAL_S, RELAY_SYNC
 
 _ROLES = ("relays", "members", "leader and relays")
 _FAULT_KINDS = (

@@ -11,7 +11,7 @@ from faults.measurements import ENDLESS_SHOTS
 from faults.scenario_steps import Run
 from faults.workload import LIVENESS_TIMEOUT_S, wait_until
 from qpunet import Client
-from qpunet.deployment.launcher import is_local_cluster_running
+from qpunet.operations.launcher import is_local_cluster_running
 
 _SWEEP = """
 circuit = {{ generator = "repetition_code:memory", distance = 3, rounds = 2, noise = 0.01 }}

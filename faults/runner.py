@@ -19,8 +19,8 @@ from faults.network import Network
 from faults.scenario_steps import Run
 from faults.scenarios import Scenario
 from faults.workload import LivenessError, Workload
-from qpunet.deployment.client_file import ClientSettings
-from qpunet.errors import QpunetError
+from qpunet.operations.client_file import ClientSettings
+from qpunet.support.errors import QpunetError
 
 HISTORY_FILE_NAME = "history.jsonl"
 REPORT_FILE_NAME = "report.json"

@@ -35,8 +35,8 @@ from faults.scenario_steps import (
 from faults.session import Session, open_http_client
 from faults.worker_scenarios import add_worker_faults, inject_worker_faults
 from faults.workload import wait_until
-from qpunet.replication.etcd.binary import find_etcd
-from qpunet.replication.storage import StorageSettings
+from qpunet.control.replication.etcd.binary import find_etcd
+from qpunet.control.replication.storage import StorageSettings
 
 _REPETITION_COUNT = 8
 _CLOCK_OFFSETS_S = (-3600, -60, -5, 0, 5, 60, 3600, 400 * 86_400)

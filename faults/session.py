@@ -11,7 +11,7 @@ import httpx
 
 from faults.expected_results import ESTIMATE_PRECISION, build_submission, extract_counts
 from faults.history import NO_REPLY, Call, History, SweepSummary
-from qpunet.deployment.client_file import IDEMPOTENCY_HEADER, POSITION_HEADER, ClientSettings
+from qpunet.operations.client_file import IDEMPOTENCY_HEADER, POSITION_HEADER, ClientSettings
 
 _AVOIDANCE_TIME_S = 5
 _COMMON_KEYS = ("state", "reason", "disputed", "successor", "reused_shots", "estimate")

@@ -26,8 +26,8 @@ from faults.session import open_http_client
 from faults.worker_pool import Worker, WorkerPool
 from faults.workload import wait_until
 from qpunet import Client
-from qpunet.worker import protocol
-from qpunet.worker.worker_file import read_worker_file
+from qpunet.compute.worker import protocol
+from qpunet.compute.worker.worker_file import read_worker_file
 
 WORKER_ACTIONS = (
     "kill",

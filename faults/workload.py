@@ -12,7 +12,7 @@ from faults.expected_results import CONFIGURATION_NAMES, SHARING_NAMES, TOP_UP_N
 from faults.history import Call, History
 from faults.order_checker import ACTIVE_STATES, FINAL_STATES
 from faults.session import Session, open_http_client
-from qpunet.deployment.client_file import ClientSettings
+from qpunet.operations.client_file import ClientSettings
 
 LIVENESS_TIMEOUT_S = 120
 """How long a cluster may take for anything that the injected faults must not prevent."""

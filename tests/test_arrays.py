@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from qpunet.arrays import map_arrays, pack_arrays, unpack_arrays
+from qpunet.support.arrays import map_arrays, pack_arrays, unpack_arrays
 
 
 def test_bundle_round_trips_through_a_file(tmp_path):

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 import qpunet
-from qpunet.file_locks import FileLock, FileLockError
+from qpunet.support.file_locks import FileLock, FileLockError
 from tests.support.file_systems import mock_missing_locks, mock_nfs
 
 

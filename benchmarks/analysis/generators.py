@@ -12,8 +12,8 @@ import stim
 
 from benchmarks.support.comparison import connect_client
 from qpunet import Client, Sweep
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.noise_model import NoiseProbabilities, add_channels
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.noise_model import NoiseProbabilities, add_channels
 
 _CASES = [
     ("toric_code:memory", (5, 9), "uniform", (0.005, 0.006, 0.007, 0.008), 20_000),

@@ -26,15 +26,21 @@ from benchmarks.cluster import simulated_host
 from benchmarks.cluster.ledger_costs import measure_costs
 from benchmarks.cluster.ledger_workload import SWEEP_SIZE, Workload, build_workload
 from benchmarks.cluster.simulated_executor import Costs, Simulation
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.durable_files import copy_directory_durably
-from qpunet.ledger.entries import CancelSweep, CommitBatches, CommitPlan, CommitResults, Entry
-from qpunet.ledger.model import ConfigurationKey
-from qpunet.ledger.plan_details import extract_details
-from qpunet.ledger.records import Record
-from qpunet.ledger.replica import DATABASE_NAME, Replica
-from qpunet.ledger.state import format_row_key
+from qpunet.control.ledger.entries import (
+    CancelSweep,
+    CommitBatches,
+    CommitPlan,
+    CommitResults,
+    Entry,
+)
+from qpunet.control.ledger.model import ConfigurationKey
+from qpunet.control.ledger.plan_details import extract_details
+from qpunet.control.ledger.records import Record
+from qpunet.control.ledger.replica import DATABASE_NAME, Replica
+from qpunet.control.ledger.state import format_row_key
+from qpunet.operations.hosts import create_local_hosts
 from qpunet.spec.batch_sums import BatchSums
+from qpunet.support.durable_files import copy_directory_durably
 from tests.support.ledger_cluster import LedgerCluster
 
 

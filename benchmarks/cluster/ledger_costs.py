@@ -22,19 +22,19 @@ from msgspec.structs import replace
 
 from benchmarks.cluster.ledger_workload import SWEEP_SIZE, Workload
 from benchmarks.cluster.simulated_executor import perturb_result
-from qpunet.leases.reports import BatchFinished
-from qpunet.ledger.database import Database
-from qpunet.ledger.entries import CommitBatches, CommitPlan, CommitResults, Entry
-from qpunet.ledger.model import ConfigurationKey, Position
-from qpunet.ledger.records import Record, RecordId
-from qpunet.ledger.state import LedgerState
-from qpunet.ledger.tables import Checkpoint
-from qpunet.ledger.transitions import apply_record
-from qpunet.scheduler.fingerprints import compute_result_fingerprint
-from qpunet.scheduler.result_checks import build_checked_sums, list_expected_lengths
-from qpunet.scheduler.status import SchedulerStatus
-from qpunet.server.views import SweepViews
+from qpunet.control.ledger.database import Database
+from qpunet.control.ledger.entries import CommitBatches, CommitPlan, CommitResults, Entry
+from qpunet.control.ledger.model import ConfigurationKey, Position
+from qpunet.control.ledger.records import Record, RecordId
+from qpunet.control.ledger.state import LedgerState
+from qpunet.control.ledger.tables import Checkpoint
+from qpunet.control.ledger.transitions import apply_record
+from qpunet.control.scheduler.fingerprints import compute_result_fingerprint
+from qpunet.control.scheduler.result_checks import build_checked_sums, list_expected_lengths
+from qpunet.control.scheduler.status import SchedulerStatus
+from qpunet.host.server.views import SweepViews
 from qpunet.spec.batch_sums import BatchSums
+from qpunet.support.leases.reports import BatchFinished
 
 _BATCH_COUNT, _FAMILY_SIZE = 64, 10
 _ENTRY_DECODER = msgspec.json.Decoder[Any](Entry)

@@ -8,8 +8,8 @@ import msgspec
 from msgspec.structs import replace
 
 from benchmarks.cluster.simulated_executor import build_samples, perturb_result
-from qpunet.ledger.entries import CommitBatches, CommitPlan, SubmitSweep
-from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
+from qpunet.control.ledger.entries import CommitBatches, CommitPlan, SubmitSweep
+from qpunet.control.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration

@@ -34,7 +34,7 @@ from benchmarks.cluster.simulated_executor import Costs, Simulation, build_sampl
 from benchmarks.cluster.user_traffic import Traffic, create_sweep
 from benchmarks.support.cluster_runs import add_user
 from qpunet import Client
-from qpunet.deployment import launcher
+from qpunet.operations import launcher
 from tests.support.cluster import run_command
 
 _PROCESS_COUNT = 10

@@ -21,7 +21,7 @@ import psutil
 from msgspec.structs import replace
 
 import qpunet
-from qpunet.worker.worker_file import read_worker_file
+from qpunet.compute.worker.worker_file import read_worker_file
 
 
 def create_sweep(distance, qpu_count, **keys):

@@ -32,7 +32,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from benchmarks.support.cluster_runs import ROLES, add_user
 from benchmarks.traffic.load_sweeps import create_sweep
 from qpunet import Client, Sweep
-from qpunet.errors import QpunetError
+from qpunet.support.errors import QpunetError
 
 _METRICS = {
     "qpunet_leader": "is_leader",

@@ -21,13 +21,13 @@ from msgspec.structs import replace
 from benchmarks.support.cluster_runs import add_user
 from benchmarks.traffic.load_sweeps import create_reference_sweep, create_sweep
 from qpunet import Client, Sweep
-from qpunet.deployment import launcher
-from qpunet.deployment.machine import DataDirectory
-from qpunet.durable_files import copy_directory_durably
-from qpunet.ledger.model import ConfigurationKey
-from qpunet.ledger.records import Record
-from qpunet.ledger.replica import DATABASE_NAME, Replica
-from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.control.ledger.model import ConfigurationKey
+from qpunet.control.ledger.records import Record
+from qpunet.control.ledger.replica import DATABASE_NAME, Replica
+from qpunet.control.ledger.state import LedgerState, format_row_key
+from qpunet.operations import launcher
+from qpunet.operations.machine import DataDirectory
+from qpunet.support.durable_files import copy_directory_durably
 
 SWEEP_SIZE = 300
 USER_COUNT = 40

@@ -20,13 +20,13 @@ import zstandard
 from msgspec.structs import replace
 
 from benchmarks.cluster.simulated_cores import KINDS, Account, SimulatedCores
-from qpunet.errors import UnavailableError
-from qpunet.leases import orders, reports
-from qpunet.leases.channel import REPORT_INTERVAL_S, LeaseChannel
-from qpunet.network.compression import compute_digest
 from qpunet.spec.batches import BatchResult, QpuRecord, Tally
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import ConfigurationKey, Plan
+from qpunet.support.errors import UnavailableError
+from qpunet.support.leases import orders, reports
+from qpunet.support.leases.channel import REPORT_INTERVAL_S, LeaseChannel
+from qpunet.support.network.compression import compute_digest
 
 _TARGET_BATCH_COUNT = 4
 _RESULT_COUNT = 256
@@ -105,9 +105,9 @@ class Simulation(msgspec.Struct, dict=True):
 def build_samples(configuration: Configuration, directory: Path) -> tuple[Plan, bytes, BatchResult]:
     """Return the real plan and decoder model of `configuration`, and one undecoded batch."""
     # These load Numba, which the simulating processes do not need.
-    from qpunet.engine.local import run_batch
-    from qpunet.pipeline.compilation import compile_configuration
-    from qpunet.worker.subprocess_operations import build_ledger_plan
+    from qpunet.compute.worker.subprocess_operations import build_ledger_plan
+    from qpunet.simulation.engine.local import run_batch
+    from qpunet.simulation.pipeline.compilation import compile_configuration
 
     compiled = compile_configuration(configuration, None)
     compiled.write_programs(directory)

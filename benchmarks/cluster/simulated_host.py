@@ -9,11 +9,11 @@ import gc
 from types import NoneType
 
 from benchmarks.cluster.simulated_executor import SimulatedExecutor, Simulation
-from qpunet.errors import UnavailableError
-from qpunet.network.methods import Method
-from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.dispatcher import Dispatcher
-from qpunet.scheduler.gateway import Gateway
+from qpunet.control.replication.host import LedgerHost
+from qpunet.control.scheduler.dispatcher import Dispatcher
+from qpunet.control.scheduler.gateway import Gateway
+from qpunet.support.errors import UnavailableError
+from qpunet.support.network.methods import Method
 from tests.support import ledger_host_main
 
 START_SIMULATION = Method("benchmark.start_simulation", Simulation, NoneType)

@@ -20,11 +20,11 @@ import uvloop
 
 from benchmarks.cluster.simulated_cores import KINDS
 from benchmarks.cluster.simulated_executor import SimulatedExecutor, Simulation
-from qpunet.errors import UnavailableError
+from qpunet.compute.worker.connection import HostConnector
+from qpunet.compute.worker.protocol import OpenSession
+from qpunet.compute.worker.worker_file import read_worker_file
 from qpunet.spec.plans import ConfigurationKey
-from qpunet.worker.connection import HostConnector
-from qpunet.worker.protocol import OpenSession
-from qpunet.worker.worker_file import read_worker_file
+from qpunet.support.errors import UnavailableError
 
 _KNOWN_BATCH_DIGEST = "simulated"
 
@@ -41,7 +41,7 @@ def _map_totals(directory: Path, role: str) -> MutableSequence[float]:
 
 def simulate_host_executor(directory_name: str) -> None:
     """Replace the executor of every `Agent` of this process. It only audits."""
-    from qpunet.deployment import agent, worker_endpoint
+    from qpunet.operations import agent, worker_endpoint
 
     async def run_executor(self: agent.Agent) -> None:
         simulation = _read_simulation(directory := Path(directory_name))

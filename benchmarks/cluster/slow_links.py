@@ -18,7 +18,7 @@ from faults.deployment import Deployment
 from faults.network import Network
 from faults.runner import build_preload_environment
 from qpunet import Client, Sweep
-from qpunet.deployment.client_file import POSITION_HEADER
+from qpunet.operations.client_file import POSITION_HEADER
 
 _QUBIT_COUNT, _QPU_COUNT = 2015, 64
 """The qubit indices of a surface code of distance 31, and the reference network's QPUs."""

@@ -20,9 +20,9 @@ import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from qpunet import Client, Sweep
-from qpunet.deployment.client_file import POSITION_HEADER, ClientSettings
-from qpunet.errors import UnavailableError
-from qpunet.network.concurrency import TaskSet
+from qpunet.operations.client_file import POSITION_HEADER, ClientSettings
+from qpunet.support.errors import UnavailableError
+from qpunet.support.network.concurrency import TaskSet
 
 SWEEP_SIZE = 300
 _FIDELITIES = 0.95, 0.96, 0.97, 0.98, 0.99

@@ -28,14 +28,14 @@ from benchmarks.cluster.many_workers import add_simulation_arguments, create_sim
 from benchmarks.cluster.simulated_cores import KINDS
 from benchmarks.cluster.simulated_executor import SimulatedExecutor
 from benchmarks.cluster.user_traffic import SWEEP_SIZE, create_sweep
-from qpunet.ledger.database import Database
-from qpunet.ledger.entries import SubmitSweep
-from qpunet.ledger.model import ConfigurationSpec
-from qpunet.network.compression import compress_blob
-from qpunet.scheduler import batch_policy
-from qpunet.scheduler.dispatcher import Dispatcher
-from qpunet.scheduler.gateway import Gateway
-from qpunet.scheduler.protocol import Assignment
+from qpunet.control.ledger.database import Database
+from qpunet.control.ledger.entries import SubmitSweep
+from qpunet.control.ledger.model import ConfigurationSpec
+from qpunet.control.scheduler import batch_policy
+from qpunet.control.scheduler.dispatcher import Dispatcher
+from qpunet.control.scheduler.gateway import Gateway
+from qpunet.control.scheduler.protocol import Assignment
+from qpunet.support.network.compression import compress_blob
 from tests.support.ledger_state import Ledger
 
 _ROUND_TRIP_S, _COMMIT_S = 0.01, 0.1

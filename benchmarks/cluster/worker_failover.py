@@ -14,7 +14,7 @@ from pathlib import Path
 
 import numpy as np
 
-from qpunet.deployment.launcher import ClusterSize
+from qpunet.operations.launcher import ClusterSize
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
 from tests.support.workers import RunningWorker
 

@@ -14,12 +14,12 @@ import numpy as np
 import stim
 
 from benchmarks.decoding.hypergraph_decoders import compile_cut, pack_bits, unpack_bits
-from qpunet.circuit import codes
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.decoders import load_decoder
-from qpunet.decoding.models import add_lookup_tables, build_decoder_model
-from qpunet.decoding.packed_rows import convert_to_words
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding.decoders import load_decoder
+from qpunet.simulation.decoding.models import add_lookup_tables, build_decoder_model
+from qpunet.simulation.decoding.packed_rows import convert_to_words
 
 NAME = "matching-correlated"
 _SLICE_SHOT_COUNT = 512

@@ -35,10 +35,10 @@ from benchmarks.decoding.matching_problems import (
 from benchmarks.support.comparison import print_table
 from benchmarks.throughput.main_job import NETWORKS, PLANS, REFERENCE_DISTANCE, build_case
 from qpunet import Sweep
-from qpunet.arrays import Array, map_arrays, pack_arrays
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.decoding.matching import Matcher, build_matching_tables
-from qpunet.decoding.matching.fallback import build_pymatching
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.decoding.matching import Matcher, build_matching_tables
+from qpunet.simulation.decoding.matching.fallback import build_pymatching
+from qpunet.support.arrays import Array, map_arrays, pack_arrays
 
 CreateProblem = Callable[[], Problem]
 Call = tuple[Callable[[], Any], int]

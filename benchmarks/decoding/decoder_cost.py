@@ -14,14 +14,14 @@ import pandas as pd
 import stim
 
 from benchmarks.decoding.hypergraph_decoders import compile_cut, pack_bits
-from qpunet.circuit import codes
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.cost import count_entries, estimate_decoder_cost
-from qpunet.decoding.decoders import load_decoder
-from qpunet.decoding.models import add_lookup_tables, build_decoder_model
-from qpunet.decoding.packed_rows import convert_to_words
-from qpunet.decoding.timing import measure_decoder_seconds, time_shots
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding.cost import count_entries, estimate_decoder_cost
+from qpunet.simulation.decoding.decoders import load_decoder
+from qpunet.simulation.decoding.models import add_lookup_tables, build_decoder_model
+from qpunet.simulation.decoding.packed_rows import convert_to_words
+from qpunet.simulation.decoding.timing import measure_decoder_seconds, time_shots
 from qpunet.spec.decoder_options import DEFAULT_OPTIONS, DecoderOptions
 
 _MATCHERS = ["matching", "matching-correlated", "pymatching", "pymatching-correlated"]

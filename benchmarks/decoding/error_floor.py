@@ -25,9 +25,13 @@ from benchmarks.decoding.hypergraph_decoders import (
     compile_cut,
     load_product_decoder,
 )
-from qpunet.arrays import Array
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.decoding.models import add_lookup_tables, build_decoder_model, get_decoder_name
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.decoding.models import (
+    add_lookup_tables,
+    build_decoder_model,
+    get_decoder_name,
+)
+from qpunet.support.arrays import Array
 
 FAMILIES = {
     "cnot": ("surface_code:transversal_cnot_x", 2, (5, 7, 9)),

@@ -21,17 +21,17 @@ import pandas as pd
 import scipy.sparse
 import stim
 
-from qpunet.arrays import Array, map_arrays
-from qpunet.circuit import codes
-from qpunet.decoding.cost import estimate_decoder_cost
-from qpunet.decoding.decoders import load_decoder
-from qpunet.decoding.models import build_decoder_model
-from qpunet.decoding.packed_rows import convert_to_words
-from qpunet.decoding.readout import extract_samples, get_bit_count
-from qpunet.engine.local import run_batch
-from qpunet.pipeline.compilation import CompiledConfiguration, compile_configuration
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.decoding.cost import estimate_decoder_cost
+from qpunet.simulation.decoding.decoders import load_decoder
+from qpunet.simulation.decoding.models import build_decoder_model
+from qpunet.simulation.decoding.packed_rows import convert_to_words
+from qpunet.simulation.decoding.readout import extract_samples, get_bit_count
+from qpunet.simulation.engine.local import run_batch
+from qpunet.simulation.pipeline.compilation import CompiledConfiguration, compile_configuration
 from qpunet.spec.configuration import Configuration, hash_circuit_text
 from qpunet.spec.decoder_options import DEFAULT_OPTIONS, DecoderOptions
+from qpunet.support.arrays import Array, map_arrays
 
 Decode = Callable[[Array], Array]
 """Maps detection events to observable flips, both with a row of 0 and 1 a shot."""

@@ -7,11 +7,11 @@ import numpy as np
 import scipy.sparse
 import stim
 
-from qpunet.arrays import Array
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.matching import Matcher, build_matching_tables
-from qpunet.decoding.matching.fallback import build_pymatching
-from qpunet.decoding.models import build_decoder_model
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding.matching import Matcher, build_matching_tables
+from qpunet.simulation.decoding.matching.fallback import build_pymatching
+from qpunet.simulation.decoding.models import build_decoder_model
+from qpunet.support.arrays import Array
 
 CUT_OBSERVABLES = np.uint64(0x5555_5555_5555_5555)
 """In generated graphs, these observables are cuts: every perfect matching flips them alike."""

@@ -13,16 +13,16 @@ from pathlib import Path
 import stim
 
 from benchmarks.support.comparison import print_table
-from qpunet.arrays import Array, map_arrays
-from qpunet.decoding.matching import Matcher
-from qpunet.decoding.models import add_lookup_tables, build_decoder_model
-from qpunet.decoding.packed_rows import convert_to_blocks
-from qpunet.decoding.tally import Tallier
-from qpunet.engine.local import run_batch
-from qpunet.nodes.decoder_task import RecordSlice
-from qpunet.nodes.messages import ShotRange
-from qpunet.pipeline.compilation import CompiledConfiguration, compile_configuration
+from qpunet.compute.nodes.decoder_task import RecordSlice
+from qpunet.compute.nodes.messages import ShotRange
+from qpunet.simulation.decoding.matching import Matcher
+from qpunet.simulation.decoding.models import add_lookup_tables, build_decoder_model
+from qpunet.simulation.decoding.packed_rows import convert_to_blocks
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.simulation.engine.local import run_batch
+from qpunet.simulation.pipeline.compilation import CompiledConfiguration, compile_configuration
 from qpunet.spec.configuration import Configuration
+from qpunet.support.arrays import Array, map_arrays
 
 CASES = {3: (3, 2, 1 << 20), 5: (5, 4, 1 << 17), 11: (11, 6, 1 << 13), 31: (54, 48, 512)}
 """By distance: rounds, QPUs, and about as many shots as a decoder node takes in one step."""

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from benchmarks.estimation.exact_rates import build_repetition_codes
 from benchmarks.planning.planner_circuits import generate_lattice_surgery
-from qpunet.circuit import codes, css_codes
+from qpunet.simulation.circuit import codes, css_codes
 
 
 class Family(NamedTuple):

@@ -36,13 +36,13 @@ from benchmarks.estimation.exact_rates import (
     sample_stratified_rate,
 )
 from qpunet import Sweep
-from qpunet.arrays import map_arrays
-from qpunet.decoding.tally import Tallier
-from qpunet.engine.local import run_batch
-from qpunet.engine.streams import derive_batch_key
-from qpunet.errors import RefusalError
-from qpunet.pipeline.compilation import compile_configuration, write_decoder_file
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.simulation.engine.local import run_batch
+from qpunet.simulation.engine.streams import derive_batch_key
+from qpunet.simulation.pipeline.compilation import compile_configuration, write_decoder_file
 from qpunet.spec.rates import compute_confidence_interval
+from qpunet.support.arrays import map_arrays
+from qpunet.support.errors import RefusalError
 from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import compile_text
 

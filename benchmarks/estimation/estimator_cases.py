@@ -4,10 +4,14 @@ import random
 
 from benchmarks.estimation.exact_rates import build_repetition_codes, build_waiting_code
 from benchmarks.planning.planner_circuits import generate_lattice_surgery
-from qpunet.circuit.codes import build_color_code, build_surface_code, generate_code_memory
-from qpunet.circuit.css_codes import build_toric_code
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
+from qpunet.simulation.circuit.codes import (
+    build_color_code,
+    build_surface_code,
+    generate_code_memory,
+)
+from qpunet.simulation.circuit.css_codes import build_toric_code
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
 from tests.support.simulation import IDEAL_NETWORK, compile_text, merge_sections
 
 UNCUT = IDEAL_NETWORK | {"network": {"qpu_count": 1, "data_qubits": 2000}}

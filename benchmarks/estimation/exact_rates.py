@@ -9,7 +9,7 @@ import numpy as np
 import stim
 from scipy.stats import poisson
 
-from qpunet.decoding.decoders import load_decoder
+from qpunet.simulation.decoding.decoders import load_decoder
 
 _SUCCESS, _ATTEMPT_S = 0.05, 1e-3
 _ATTEMPTS = np.arange(8000)

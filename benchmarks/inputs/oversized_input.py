@@ -16,8 +16,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 import qpunet
-from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT
 from qpunet.spec.configuration import hash_circuit_text
+from qpunet.support.processes.linux import SINGLE_THREAD_ENVIRONMENT
 
 NETWORK = "\nnetwork.qpu_count = 2\n"
 QASM2 = 'OPENQASM 2.0; include "qelib1.inc";\n'

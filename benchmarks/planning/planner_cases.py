@@ -11,10 +11,10 @@ from typing import get_args
 
 from benchmarks.planning import planner_circuits as circuits
 from benchmarks.planning.planner_rates import DEFAULT, HIGH_EFFORT, OWN_PARTITION, Case, Sections
-from qpunet.circuit.alternation import alternate_rounds
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.planner.generators import PARTITIONS
+from qpunet.simulation.circuit.alternation import alternate_rounds
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.planner.generators import PARTITIONS
 from qpunet.spec.configuration import TopologyName
 
 BASELINE, STATIC = "graph/gate/none", "static"

@@ -6,8 +6,8 @@ from collections.abc import Iterable, Sequence
 
 import stim
 
-from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
-from qpunet.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.codes import build_surface_code, generate_transversal_circuit
+from qpunet.simulation.circuit.generators import generate_circuit_text
 
 
 def generate_memory(distance: int, rounds: int, basis: str = "z") -> str:

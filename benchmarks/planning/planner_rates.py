@@ -12,21 +12,21 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from qpunet.arrays import map_arrays
-from qpunet.circuit.limits import MAX_QUBIT_COUNT
-from qpunet.decoding.models import get_decoder_name
-from qpunet.decoding.tally import Tallier
-from qpunet.engine.local import run_batch
-from qpunet.engine.streams import derive_batch_key
-from qpunet.errors import RefusalError
-from qpunet.estimation.runs import Estimator
-from qpunet.pipeline.compilation import (
+from qpunet.simulation.circuit.limits import MAX_QUBIT_COUNT
+from qpunet.simulation.decoding.models import get_decoder_name
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.simulation.engine.local import run_batch
+from qpunet.simulation.engine.streams import derive_batch_key
+from qpunet.simulation.estimation.runs import Estimator
+from qpunet.simulation.pipeline.compilation import (
     CompiledConfiguration,
     compile_configuration,
     write_decoder_file,
 )
-from qpunet.pipeline.estimation_file import write_estimation_file
+from qpunet.simulation.pipeline.estimation_file import write_estimation_file
 from qpunet.spec.configuration import Configuration, hash_circuit_text
+from qpunet.support.arrays import map_arrays
+from qpunet.support.errors import RefusalError
 
 Sections = dict[str, Any]
 

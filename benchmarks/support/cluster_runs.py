@@ -6,7 +6,7 @@ from typing import Any
 
 from benchmarks.support.resource_monitor import ResourceMonitor, ResourceUsage
 from qpunet import Client, Sweep
-from qpunet.deployment.client_file import ClientSettings
+from qpunet.operations.client_file import ClientSettings
 
 ROLES = ("link", "qpu", "decoder")
 PLANES = ("link", "correction", "record")

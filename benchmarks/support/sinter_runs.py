@@ -16,7 +16,7 @@ import scipy.sparse
 import sinter
 import stim
 
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.pipeline.compilation import compile_configuration
 from qpunet.spec.configuration import Configuration
 
 _BATCH_SIZE = 1024

@@ -21,7 +21,7 @@ from benchmarks.support.cluster_runs import add_user
 from benchmarks.throughput.first_result import time_first_commit
 from benchmarks.traffic.load_users import Traffic
 from qpunet import Client, LocalCluster
-from qpunet.deployment.client_file import ClientSettings
+from qpunet.operations.client_file import ClientSettings
 from tests.support.workers import RunningWorker
 
 _WEIGHTS = {"small": 8, "planned": 1, "reference": 1}

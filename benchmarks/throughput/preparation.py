@@ -15,8 +15,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from qpunet.worker.subprocess_operations import load_kernels, run_task
-from qpunet.worker.subprocess_tasks import MODEL_FILE_NAME, Compilation, CompileTask
+from qpunet.compute.worker.subprocess_operations import load_kernels, run_task
+from qpunet.compute.worker.subprocess_tasks import MODEL_FILE_NAME, Compilation, CompileTask
 
 
 def time_task(name: str, task: CompileTask) -> Compilation:

@@ -18,12 +18,12 @@ import stim
 
 from benchmarks.throughput.main_job import NETWORKS, PLANS, REFERENCE_DISTANCE, build_case
 from qpunet import Sweep
-from qpunet.arrays import map_arrays
-from qpunet.engine.frames import FrameProgram, FrameRun
-from qpunet.engine.links import LinkProgram
-from qpunet.engine.local import exchange_corrections
-from qpunet.engine.streams import TILE_SHOTS
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.engine.frames import FrameProgram, FrameRun
+from qpunet.simulation.engine.links import LinkProgram
+from qpunet.simulation.engine.local import exchange_corrections
+from qpunet.simulation.engine.streams import TILE_SHOTS
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.support.arrays import map_arrays
 
 _KEEP_FREED_MEMORY = {
     "MALLOC_MMAP_THRESHOLD_": str(1 << 32),

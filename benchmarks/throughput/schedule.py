@@ -10,11 +10,11 @@ import time
 from pathlib import Path
 from typing import Any
 
-from qpunet.arrays import map_arrays
-from qpunet.engine.links import LinkProgram
-from qpunet.engine.streams import TILE_SHOTS
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.engine.links import LinkProgram
+from qpunet.simulation.engine.streams import TILE_SHOTS
+from qpunet.simulation.pipeline.compilation import compile_configuration
 from qpunet.spec.configuration import Configuration
+from qpunet.support.arrays import map_arrays
 
 BASELINE_PLAN = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
 CASES: dict[str, tuple[int, int, dict[str, Any], dict[str, Any]]] = {

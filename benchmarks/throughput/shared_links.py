@@ -8,14 +8,14 @@ import statistics
 import time
 from typing import Any
 
-from qpunet.arrays import unpack_arrays
-from qpunet.compiler.lowering.sampling_files import lower_sampling_files
-from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.compiler.serialized_plans import serialize_plan
-from qpunet.engine.links import GROUPS_PER_TILE, LinkMember, LinkProgram, LinkRun
-from qpunet.engine.streams import TILE_SHOTS
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.compiler.lowering.sampling_files import lower_sampling_files
+from qpunet.simulation.compiler.schedule import ScheduleOptions
+from qpunet.simulation.compiler.serialized_plans import serialize_plan
+from qpunet.simulation.engine.links import GROUPS_PER_TILE, LinkMember, LinkProgram, LinkRun
+from qpunet.simulation.engine.streams import TILE_SHOTS
+from qpunet.simulation.pipeline.compilation import compile_configuration
 from qpunet.spec.configuration import Configuration
+from qpunet.support.arrays import unpack_arrays
 
 _CASES: dict[str, dict[str, Any]] = {
     "baseline": {},

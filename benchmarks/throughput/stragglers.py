@@ -20,12 +20,12 @@ import numpy as np
 from benchmarks.support.comparison import print_table
 from benchmarks.throughput.main_job import NETWORKS, REFERENCE_DISTANCE, build_case
 from qpunet import Sweep
-from qpunet.gangs.batch_program import BatchProgram
-from qpunet.gangs.node_options import NodeCounts, NodeOptions
-from qpunet.gangs.node_pool import NodePool
-from qpunet.nodes.messages import ROLES
-from qpunet.pipeline.compilation import compile_configuration, write_decoder_file
-from qpunet.worker.subprocess_operations import build_manifest
+from qpunet.compute.gangs.batch_program import BatchProgram
+from qpunet.compute.gangs.node_options import NodeCounts, NodeOptions
+from qpunet.compute.gangs.node_pool import NodePool
+from qpunet.compute.nodes.messages import ROLES
+from qpunet.compute.worker.subprocess_operations import build_manifest
+from qpunet.simulation.pipeline.compilation import compile_configuration, write_decoder_file
 
 _PERIOD_S = 0.1
 _RUNNING_FRACTIONS = {"healthy": 1.0, "paused": 0.0, "10x slower": 0.1}

@@ -13,12 +13,12 @@ import numpy as np
 import pymatching
 import stim
 
-from qpunet.arrays import Array, map_arrays
-from qpunet.decoding.readout import extract_samples
-from qpunet.engine.local import run_batch
-from qpunet.engine.streams import derive_batch_key
-from qpunet.pipeline.compilation import CompiledConfiguration, compile_configuration
+from qpunet.simulation.decoding.readout import extract_samples
+from qpunet.simulation.engine.local import run_batch
+from qpunet.simulation.engine.streams import derive_batch_key
+from qpunet.simulation.pipeline.compilation import CompiledConfiguration, compile_configuration
 from qpunet.spec.configuration import Configuration
+from qpunet.support.arrays import Array, map_arrays
 
 _RUNS_PER_BASIS = 3
 _CASES = [

@@ -17,7 +17,7 @@ import psutil
 
 from benchmarks.traffic.load_sweeps import create_reference_sweep
 from qpunet import Client, Sweep
-from qpunet.deployment import launcher
+from qpunet.operations import launcher
 
 _SWEEP_SIZE = 300
 

@@ -22,8 +22,8 @@ from benchmarks.support.cluster_runs import add_user
 from benchmarks.traffic.load_monitor import ClusterMonitor
 from benchmarks.traffic.load_sweeps import create_sweep
 from qpunet import Client
-from qpunet.deployment import launcher
-from qpunet.deployment.client_file import ClientSettings
+from qpunet.operations import launcher
+from qpunet.operations.client_file import ClientSettings
 
 _THREADS_PER_HOST = 8
 _READ_INTERVAL_S = 0.05

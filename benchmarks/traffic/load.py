@@ -31,8 +31,8 @@ from faults.preload.defects import DEFECT_NAMES
 from faults.recorder import RecordingClient
 from faults.runner import build_preload_environment
 from qpunet import Client
-from qpunet.deployment import launcher
-from qpunet.gangs.node_options import count_cores
+from qpunet.compute.gangs.node_options import count_cores
+from qpunet.operations import launcher
 
 _GUEST_COUNT = 20
 _USERS_PER_PROCESS = 5

@@ -12,7 +12,7 @@ from faults.checker import Violation, check_history
 from faults.expected_results import ExpectedBatch, ExpectedResults, compute_expected_results
 from faults.history import Call
 from faults.recorder import RecordingClient, format_configuration_name
-from qpunet.gangs.node_options import count_cores
+from qpunet.compute.gangs.node_options import count_cores
 
 
 class _Task(NamedTuple):

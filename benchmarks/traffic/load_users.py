@@ -21,7 +21,7 @@ from benchmarks.traffic.load_sweeps import create_reference_sweep, create_sweep
 from faults.history import Call
 from faults.recorder import RecordingClient
 from qpunet import Client, Sweep
-from qpunet.deployment.client_file import ClientSettings
+from qpunet.operations.client_file import ClientSettings
 
 _MAX_OPEN_REQUEST_COUNT = 256
 _SMALL_DISTANCE, _SMALL_SHOTS = 5, 10_000

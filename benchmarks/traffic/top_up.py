@@ -12,7 +12,7 @@ from pathlib import Path
 from benchmarks.support.cluster_runs import run_on_cluster
 from benchmarks.traffic.load_sweeps import create_sweep
 from qpunet import Client
-from qpunet.deployment import launcher
+from qpunet.operations import launcher
 
 
 def main() -> None:

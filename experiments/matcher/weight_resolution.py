@@ -9,10 +9,10 @@ import stim
 from benchmarks.decoding.matching_problems import create_circuit_problem, list_defects
 from benchmarks.throughput.main_job import NETWORKS, build_case
 from qpunet import Sweep
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding import graph as graph_module
-from qpunet.decoding.matching import Matcher, build_matching_tables
-from qpunet.decoding.models import build_decoder_model
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding import graph as graph_module
+from qpunet.simulation.decoding.matching import Matcher, build_matching_tables
+from qpunet.simulation.decoding.models import build_decoder_model
 
 FINEST_SCALE = 256
 SCALES = (FINEST_SCALE, 64, 16, 8, 4, 2, 1)

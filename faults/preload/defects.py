@@ -5,8 +5,8 @@ import time
 from collections.abc import Callable
 from typing import Any
 
-_AGENT_MODULE = "qpunet.server.main"
-_NODE_MODULE = "qpunet.nodes.fork_server"
+_AGENT_MODULE = "qpunet.host.main"
+_NODE_MODULE = "qpunet.compute.nodes.fork_server"
 
 
 def _wrap_function(owner: object, name: str, wrapper: Callable[..., Any]) -> None:
@@ -19,7 +19,7 @@ def _plant_double_count() -> None:
     """One batch's errors are added twice. Shot counts and digests stay right."""
     from msgspec.structs import replace
 
-    from qpunet.ledger import sampling
+    from qpunet.control.ledger import sampling
 
     def count_batches(original: Any, state: Any, status: Any, sums: Any) -> Any:
         errors = sum(batch.errors for batch in sums.batches if batch.batch_index == 1)
@@ -31,8 +31,8 @@ def _plant_double_count() -> None:
 
 def _plant_lost_acknowledgement() -> None:
     """The first sweep that a host receives from each user is acknowledged but never appended."""
-    from qpunet.ledger.entries import Outcome, SubmitSweep
-    from qpunet.replication.host import LedgerHost
+    from qpunet.control.ledger.entries import Outcome, SubmitSweep
+    from qpunet.control.replication.host import LedgerHost
 
     owners: set[str] = set()
 
@@ -47,14 +47,14 @@ def _plant_lost_acknowledgement() -> None:
 
 def _plant_repeated_change() -> None:
     """The ledger applies every copy of a request."""
-    from qpunet.ledger import transitions
+    from qpunet.control.ledger import transitions
 
     _wrap_function(transitions, "_apply_once", lambda _, *args: transitions._apply_entry(*args))
 
 
 def _plant_stale_read() -> None:
     """A host answers every request for a sweep's results with its previous reply."""
-    from qpunet.server.views import SweepViews
+    from qpunet.host.server.views import SweepViews
 
     previous_replies: dict[str, Any] = {}
 
@@ -69,7 +69,7 @@ def _plant_stale_read() -> None:
 
 def _plant_missing_read_barrier() -> None:
     """A host answers from its replica at once. Only a fault makes that replica old for long."""
-    from qpunet.replication.host import LedgerHost
+    from qpunet.control.replication.host import LedgerHost
 
     async def synchronize(_: Any, host: Any, *args: Any, **kwargs: Any) -> Any:
         return host.state.position
@@ -81,7 +81,7 @@ def _plant_false_relay_reports() -> None:
     """A relay returns its own report for each host that does not answer. It takes a partition."""
     from msgspec.structs import replace
 
-    from qpunet.replication.protocol.follower import Follower
+    from qpunet.control.replication.protocol.follower import Follower
 
     async def serve_relay_sync(original: Any, follower: Any, relay: Any) -> Any:
         reports = await original(follower, relay)
@@ -109,7 +109,7 @@ def _plant_wrong_reuse() -> None:
     """All plans with one batch size share their batches, whatever their programs."""
     from msgspec.structs import replace
 
-    from qpunet.scheduler import session_lease
+    from qpunet.control.scheduler import session_lease
 
     def add_reuse_keys(_: Any, plan: Any, *args: Any) -> Any:
         return replace(plan, reuse_key=str(plan.batch_size))
@@ -119,7 +119,7 @@ def _plant_wrong_reuse() -> None:
 
 def _plant_repeated_run() -> None:
     """Every other run of an estimate repeats the previous one."""
-    from qpunet.worker import lease_runner
+    from qpunet.compute.worker import lease_runner
 
     def create_task(original: Any, directory: str, stream_key: int, index: int) -> Any:
         return original(directory, stream_key, index // 2)
@@ -129,7 +129,7 @@ def _plant_repeated_run() -> None:
 
 def _plant_clock_seeded_link() -> None:
     """Link nodes mix the time into their random streams."""
-    from qpunet.engine.links import LinkProgram
+    from qpunet.simulation.engine.links import LinkProgram
 
     def derive_key(original: Any, program: Any, batch_key: int) -> Any:
         return original(program, batch_key ^ start_time)
@@ -140,7 +140,7 @@ def _plant_clock_seeded_link() -> None:
 
 def _plant_shared_faults() -> None:
     """All members of a shared timeline get the faults of the first. Alone, each is right."""
-    from qpunet.engine.links import LinkRun
+    from qpunet.simulation.engine.links import LinkRun
 
     def create_run(original: Any, run: Any, members: Any, *args: Any) -> None:
         for member in members:
@@ -153,7 +153,7 @@ def _plant_shared_faults() -> None:
 
 def _plant_shared_statistics() -> None:
     """All members of a shared timeline report the pair fidelity of one. Digests stay right."""
-    from qpunet.engine.links import LinkRun
+    from qpunet.simulation.engine.links import LinkRun
 
     def add_statistics(original: Any, run: Any) -> None:
         original(run)
@@ -167,8 +167,8 @@ def _plant_repeated_batch() -> None:
     """A batch that a worker reports twice is counted twice. It takes a duplicated worker."""
     from msgspec.structs import replace
 
-    from qpunet.leases.reports import BatchFinished
-    from qpunet.scheduler.session import Session
+    from qpunet.control.scheduler.session import Session
+    from qpunet.support.leases.reports import BatchFinished
 
     def multiply_errors(report: Any, factor: int) -> Any:
         if not isinstance(report, BatchFinished):
@@ -184,7 +184,7 @@ def _plant_repeated_batch() -> None:
 
 def _plant_lost_lease() -> None:
     """The leader keeps the leases of a session that has closed. It takes a lost worker."""
-    from qpunet.scheduler.scheduler import Scheduler
+    from qpunet.control.scheduler.scheduler import Scheduler
 
     def close_session(original: Any, scheduler: Any, executor: Any) -> None:
         executor.leases.clear()
@@ -195,15 +195,15 @@ def _plant_lost_lease() -> None:
 
 def _plant_ignored_revocation() -> None:
     """Hosts accept a revoked worker file."""
-    from qpunet.ledger.worker_credentials import WorkerCredential
+    from qpunet.control.ledger.worker_credentials import WorkerCredential
 
     _wrap_function(WorkerCredential, "get_state", lambda *_: "valid")
 
 
 def _plant_ineffective_audit() -> None:
     """Every audit of a batch or a run passes. It takes a worker that computes wrongly."""
-    from qpunet.scheduler import session_lease
-    from qpunet.scheduler.protocol import Fingerprint
+    from qpunet.control.scheduler import session_lease
+    from qpunet.control.scheduler.protocol import Fingerprint
 
     _wrap_function(session_lease, "compute_result_fingerprint", lambda *_: Fingerprint("equal"))
 

@@ -29,7 +29,7 @@ if "FAULTS_DISK_STALL_FILE" in os.environ:
 
     disk_stalls.install_disk_stalls()
 
-if "FAULTS_SUMS_ALL_BATCHES" in os.environ and "qpunet.server.main" in sys.orig_argv:
-    from qpunet.scheduler import committer
+if "FAULTS_SUMS_ALL_BATCHES" in os.environ and "qpunet.host.main" in sys.orig_argv:
+    from qpunet.control.scheduler import committer
 
     committer._SHARED_BURST_S = 0.0

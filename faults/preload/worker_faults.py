@@ -8,7 +8,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from qpunet.leases import reports
+from qpunet.support.leases import reports
 
 FAULT_VARIABLE = "FAULTS_WORKER_FAULT"
 NAME_VARIABLE = "FAULTS_WORKER_NAME"
@@ -97,7 +97,7 @@ REPORT_FAULTS: dict[str, Callable[[Any], list[Any]]] = {
 
 def plant_worker_fault() -> None:
     """Apply the fault in `FAULT_VARIABLE`, and use the name of the worker in `NAME_VARIABLE`."""
-    from qpunet.worker.connection import HostConnector, RemoteChannel
+    from qpunet.compute.worker.connection import HostConnector, RemoteChannel
 
     change_report = REPORT_FAULTS[os.environ.pop(FAULT_VARIABLE)]
     send_reports, open_session = RemoteChannel.send_reports, HostConnector.open_session

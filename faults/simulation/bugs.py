@@ -6,16 +6,16 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
-from qpunet.replication.protocol import peer_confirmation
-from qpunet.replication.protocol.election import Election
-from qpunet.replication.protocol.epochs import EpochCoordinator
-from qpunet.replication.protocol.follower import Follower
-from qpunet.replication.protocol.follower_link import FollowerLink
-from qpunet.replication.protocol.host_state import HostState
-from qpunet.replication.protocol.leader import Leader
-from qpunet.replication.protocol.log_writer import LogWriter
-from qpunet.replication.protocol.poll import Poll
-from qpunet.replication.protocol.replicator import Replicator
+from qpunet.control.replication.protocol import peer_confirmation
+from qpunet.control.replication.protocol.election import Election
+from qpunet.control.replication.protocol.epochs import EpochCoordinator
+from qpunet.control.replication.protocol.follower import Follower
+from qpunet.control.replication.protocol.follower_link import FollowerLink
+from qpunet.control.replication.protocol.host_state import HostState
+from qpunet.control.replication.protocol.leader import Leader
+from qpunet.control.replication.protocol.log_writer import LogWriter
+from qpunet.control.replication.protocol.poll import Poll
+from qpunet.control.replication.protocol.replicator import Replicator
 
 
 class Bug(NamedTuple):

@@ -4,9 +4,9 @@ from collections.abc import Sequence
 
 from faults.simulation.disk import Batch, State
 from faults.simulation.machines import Machine
-from qpunet.ledger.records import Record
-from qpunet.network.members import Member
-from qpunet.replication.protocol.messages import AppendResponse
+from qpunet.control.ledger.records import Record
+from qpunet.control.replication.protocol.messages import AppendResponse
+from qpunet.support.network.members import Member
 
 
 class ViolationError(Exception):

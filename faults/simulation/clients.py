@@ -8,11 +8,11 @@ import msgspec
 from faults.simulation.disk import Batch
 from faults.simulation.host import Cluster, SimulatedHost
 from faults.simulation.world import Callback, sleep
-from qpunet.ledger.model import Position
-from qpunet.network.methods import Method, PeerStoppedError
-from qpunet.replication.protocol import events, messages
-from qpunet.replication.protocol.instructions import Call
-from qpunet.replication.protocol.peer_confirmation import MAX_MEMBER_COUNT
+from qpunet.control.ledger.model import Position
+from qpunet.control.replication.protocol import events, messages
+from qpunet.control.replication.protocol.instructions import Call
+from qpunet.control.replication.protocol.peer_confirmation import MAX_MEMBER_COUNT
+from qpunet.support.network.methods import Method, PeerStoppedError
 
 _TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 0.1

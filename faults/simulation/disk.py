@@ -10,13 +10,13 @@ import msgspec
 from msgspec.structs import replace
 
 from faults.simulation.world import World, sleep
-from qpunet.errors import StorageFullError, UnavailableError
-from qpunet.ledger.database import Metadata
-from qpunet.ledger.entries import Outcome, SetMembers
-from qpunet.ledger.model import Position
-from qpunet.ledger.records import Record
-from qpunet.ledger.replica import Replica
-from qpunet.network.members import Member
+from qpunet.control.ledger.database import Metadata
+from qpunet.control.ledger.entries import Outcome, SetMembers
+from qpunet.control.ledger.model import Position
+from qpunet.control.ledger.records import Record
+from qpunet.control.ledger.replica import Replica
+from qpunet.support.errors import StorageFullError, UnavailableError
+from qpunet.support.network.members import Member
 
 
 class Batch(msgspec.Struct):

@@ -3,10 +3,10 @@
 from dataclasses import dataclass, field
 
 from faults.simulation.world import Process, World, sleep
-from qpunet.errors import UnavailableError
-from qpunet.ledger.records import Record, RecordId
-from qpunet.replication.protocol.errors import EtcdUnavailableError
-from qpunet.replication.protocol.messages import ETCD_TIMEOUT_S, StartEtcdRequest
+from qpunet.control.ledger.records import Record, RecordId
+from qpunet.control.replication.protocol.errors import EtcdUnavailableError
+from qpunet.control.replication.protocol.messages import ETCD_TIMEOUT_S, StartEtcdRequest
+from qpunet.support.errors import UnavailableError
 
 _RETRY_DELAY_S = 0.3
 

@@ -11,17 +11,17 @@ from faults.simulation.disk import Disk, SimulatedReplica, State
 from faults.simulation.etcd import EtcdConnection, EtcdService
 from faults.simulation.machines import Machine
 from faults.simulation.world import Callback, Process, World, sleep
-from qpunet.errors import UnavailableError
-from qpunet.ledger.records import Record
-from qpunet.network.members import Member
-from qpunet.network.methods import Method, PeerStoppedError
-from qpunet.replication.file_transfer import SNAPSHOT_TIMEOUT_S
-from qpunet.replication.protocol import events, instructions
-from qpunet.replication.protocol.errors import BlobLostError
-from qpunet.replication.protocol.etcd_layout import get_etcd_size
-from qpunet.replication.protocol.host_state import HostSettings
-from qpunet.replication.protocol.machine import StateMachine
-from qpunet.replication.protocol.messages import EtcdReport, list_voters
+from qpunet.control.ledger.records import Record
+from qpunet.control.replication.file_transfer import SNAPSHOT_TIMEOUT_S
+from qpunet.control.replication.protocol import events, instructions
+from qpunet.control.replication.protocol.errors import BlobLostError
+from qpunet.control.replication.protocol.etcd_layout import get_etcd_size
+from qpunet.control.replication.protocol.host_state import HostSettings
+from qpunet.control.replication.protocol.machine import StateMachine
+from qpunet.control.replication.protocol.messages import EtcdReport, list_voters
+from qpunet.support.errors import UnavailableError
+from qpunet.support.network.members import Member
+from qpunet.support.network.methods import Method, PeerStoppedError
 
 _MAINTENANCE_INTERVAL_S = 1.0
 

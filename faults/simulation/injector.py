@@ -7,8 +7,12 @@ from faults.simulation.disk import Disk
 from faults.simulation.host import Cluster, SimulatedHost
 from faults.simulation.machines import Machine
 from faults.simulation.world import Process
-from qpunet.network.members import Member
-from qpunet.replication.protocol.messages import LEADER_CHANGE_MEMBER, MemberAction, MemberChange
+from qpunet.control.replication.protocol.messages import (
+    LEADER_CHANGE_MEMBER,
+    MemberAction,
+    MemberChange,
+)
+from qpunet.support.network.members import Member
 
 MAX_HOST_COUNT = 15
 _DURATIONS_S = (0.002, 0.002, 0.3, 2.0, 4.0, 8.0)

@@ -3,8 +3,8 @@
 from dataclasses import dataclass, field
 
 from faults.simulation.disk import Disk
-from qpunet.network.members import Member
-from qpunet.replication.protocol.host_state import DiskProgress
+from qpunet.control.replication.protocol.host_state import DiskProgress
+from qpunet.support.network.members import Member
 
 
 @dataclass

@@ -11,9 +11,9 @@ from faults.simulation.host import Cluster, SimulatedHost
 from faults.simulation.injector import MAX_HOST_COUNT, Injector, create_member
 from faults.simulation.machines import Machine
 from faults.simulation.world import Process, World, sleep
-from qpunet.ledger.entries import SetMembers
-from qpunet.ledger.records import Record, RecordId
-from qpunet.replication.protocol import events
+from qpunet.control.ledger.entries import SetMembers
+from qpunet.control.ledger.records import Record, RecordId
+from qpunet.control.replication.protocol import events
 
 _HOST_COUNT_WEIGHTS = (12, 12, 110, 16, 34, 3, 4, 1, 1, 1, 2, 1, 1, 1, 1)
 """For 1 to 15 hosts. Small clusters are cheap and have the tightest majorities; 11 use relays."""

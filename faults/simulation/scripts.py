@@ -14,7 +14,7 @@ from faults.simulation.disk import Disk
 from faults.simulation.host import SimulatedHost
 from faults.simulation.schedule import create_cluster
 from faults.simulation.world import World
-from qpunet.replication.protocol import events, messages
+from qpunet.control.replication.protocol import events, messages
 
 _TIMEOUT_S = 30.0
 

@@ -8,7 +8,7 @@ import types
 from collections.abc import Callable, Coroutine, Generator
 from typing import Any
 
-from qpunet.errors import UnavailableError
+from qpunet.support.errors import UnavailableError
 
 Callback = Callable[[Any], object]
 

@@ -12,7 +12,7 @@ if TYPE_CHECKING:
     from qpunet.client.cluster_client import Client
     from qpunet.client.local_cluster import LocalCluster
     from qpunet.client.sweep import Sweep
-    from qpunet.errors import InvalidInputError, QpunetError, RefusalError
+    from qpunet.support.errors import InvalidInputError, QpunetError, RefusalError
 
 __all__ = [
     "Client",
@@ -27,10 +27,10 @@ __all__ = [
 
 _MODULE_NAMES = {
     "Client": "client.cluster_client",
-    "InvalidInputError": "errors",
+    "InvalidInputError": "support.errors",
     "LocalCluster": "client.local_cluster",
-    "QpunetError": "errors",
-    "RefusalError": "errors",
+    "QpunetError": "support.errors",
+    "RefusalError": "support.errors",
     "Results": "analysis.results",
     "Solutions": "analysis.solutions",
     "Sweep": "client.sweep",

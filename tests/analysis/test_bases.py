@@ -5,7 +5,7 @@ import pytest
 import stim
 
 from qpunet import InvalidInputError, Sweep
-from qpunet.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.generators import generate_circuit_text
 from tests.support.results import BASES, SURFACE_CODE, build_results, convert_to_format_1
 from tests.support.simulation import compile_text
 

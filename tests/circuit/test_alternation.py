@@ -6,10 +6,10 @@ import pytest
 import stim
 
 from qpunet import Sweep
-from qpunet.circuit.alternation import alternate_rounds, alternate_with_noise
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.noise_model import add_noise
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.alternation import alternate_rounds, alternate_with_noise
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.noise_model import add_noise
+from qpunet.support.errors import InvalidInputError
 
 MEMORY = "surface_code:rotated_memory_x"
 PARITY_ROUND = "R 2\n{}\nM 2\n"

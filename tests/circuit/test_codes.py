@@ -1,7 +1,7 @@
 import pytest
 import stim
 
-from qpunet.circuit import codes
+from qpunet.simulation.circuit import codes
 
 
 def find_distance(text):

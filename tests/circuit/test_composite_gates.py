@@ -12,8 +12,8 @@ import stim
 from qiskit.circuit import library
 from qiskit.quantum_info import Operator
 
-from qpunet.circuit.importers.conversion import convert_circuit_object
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object
+from qpunet.support.errors import InvalidInputError
 from tests.circuit.test_importers import assert_same_unitary
 
 A, B = cirq.LineQubit.range(2)

@@ -7,8 +7,8 @@ import qiskit
 import sympy
 from qiskit.circuit.classical import expr
 
-from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.support.errors import InvalidInputError
 from tests.support.distributions import assert_same_support, sample_measurements
 
 HEADER = 'OPENQASM 3.0; include "stdgates.inc";'

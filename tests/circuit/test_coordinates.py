@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit.coordinates import find_qubit_coordinates
-from qpunet.circuit.parser import parse_circuit
+from qpunet.simulation.circuit.coordinates import find_qubit_coordinates
+from qpunet.simulation.circuit.parser import parse_circuit
 
 
 def test_coordinates_are_stims():

@@ -8,8 +8,8 @@ from qiskit.circuit import library
 from qiskit.quantum_info import Operator, random_clifford
 
 from qpunet import Sweep
-from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
-from qpunet.circuit.noise_model import add_noise
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.simulation.circuit.noise_model import add_noise
 
 
 def build_sweep(circuit, qpu_count=1, **options):

@@ -3,10 +3,10 @@ import itertools
 import pytest
 import stim
 
-from qpunet.circuit import gates, model
-from qpunet.circuit.commutation import anticommute
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler.export import format_circuit
+from qpunet.simulation.circuit import gates, model
+from qpunet.simulation.circuit.commutation import anticommute
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler.export import format_circuit
 from tests.support.random_circuits import GATES, UNITARY_NAMES
 
 TWO_QUBIT_NAMES = [name for name in UNITARY_NAMES if GATES[name].is_two_qubit_gate]

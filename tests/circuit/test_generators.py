@@ -2,11 +2,11 @@ import pytest
 import stim
 
 from qpunet import Sweep
-from qpunet.circuit import generators
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import validate_circuit_text
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit import generators
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import validate_circuit_text
 from qpunet.spec.configuration import GENERATOR_NAMES
+from qpunet.support.errors import InvalidInputError
 
 
 @pytest.mark.parametrize("noise", [0, 0.125, 1e-12, 0.0012345678901234567])

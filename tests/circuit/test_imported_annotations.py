@@ -6,8 +6,8 @@ import qiskit
 import stim
 import stimcirq
 
-from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.support.errors import InvalidInputError
 
 A, B = cirq.LineQubit.range(2)
 

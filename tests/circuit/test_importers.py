@@ -9,8 +9,8 @@ from qiskit.circuit import Parameter
 from qiskit.circuit.random import random_clifford_circuit
 from qiskit.quantum_info import Clifford, Operator, random_clifford
 
-from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.support.errors import InvalidInputError
 from tests.support.distributions import assert_same_support, sample_measurements
 from tests.support.random_circuits import generate_random_circuit
 

@@ -3,11 +3,11 @@ import math
 import pytest
 import stim
 
-from qpunet.circuit.alternation import alternate_with_noise
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.noise_model import add_noise
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.alternation import alternate_with_noise
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.noise_model import add_noise
 from qpunet.spec.configuration import GENERATOR_NAMES
+from qpunet.support.errors import InvalidInputError
 from tests.support.distributions import assert_same_support, sample_measurements
 from tests.support.random_circuits import generate_random_circuit
 

@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit import limits, model
-from qpunet.circuit.parser import parse_circuit, validate_circuit_text
-from qpunet.compiler.export import format_circuit
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit import limits, model
+from qpunet.simulation.circuit.parser import parse_circuit, validate_circuit_text
+from qpunet.simulation.compiler.export import format_circuit
+from qpunet.support.errors import InvalidInputError
 from tests.support.distributions import assert_same_support, sample_measurements
 from tests.support.random_circuits import GATES, generate_random_circuit
 

@@ -2,10 +2,10 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit import model
-from qpunet.circuit.parser import parse_circuit
-from qpunet.circuit.products import sort_products
-from qpunet.compiler.export import format_circuit
+from qpunet.simulation.circuit import model
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.circuit.products import sort_products
+from qpunet.simulation.compiler.export import format_circuit
 from tests.support.random_circuits import InstructionSource
 
 

@@ -14,8 +14,8 @@ import stim
 from qiskit.circuit.classical import expr, types
 from scipy.linalg import block_diag, expm
 
-from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.support.errors import InvalidInputError
 from tests.circuit.test_importers import assert_same_unitary
 
 HEADER = 'OPENQASM 3.0; include "stdgates.inc"; qubit[4] q; bit[2] c;\n'

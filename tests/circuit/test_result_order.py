@@ -8,12 +8,12 @@ import qiskit
 import stim
 import stimcirq
 
-from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
-from qpunet.circuit.noise_model import add_noise
-from qpunet.circuit.parser import validate_circuit_text
-from qpunet.circuit.result_order import read_result_order
-from qpunet.decoding.tally import Tallier
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.simulation.circuit.noise_model import add_noise
+from qpunet.simulation.circuit.parser import validate_circuit_text
+from qpunet.simulation.circuit.result_order import read_result_order
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.support.errors import InvalidInputError
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
 
 

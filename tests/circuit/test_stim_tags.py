@@ -5,17 +5,17 @@ import sys
 
 import stim
 
-from qpunet.circuit.alternation import alternate_rounds
-from qpunet.decoding.stim_models import is_decomposable
+from qpunet.simulation.circuit.alternation import alternate_rounds
+from qpunet.simulation.decoding.stim_models import is_decomposable
 
 TRUNCATION_SCRIPT = r"""
 import contextlib, resource, psutil
-from qpunet.circuit.alternation import alternate_rounds
-from qpunet.circuit.annotations import read_annotations
-from qpunet.circuit.noise_model import add_noise
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.stim_models import build_plugin_model, is_decomposable
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.alternation import alternate_rounds
+from qpunet.simulation.circuit.annotations import read_annotations
+from qpunet.simulation.circuit.noise_model import add_noise
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding.stim_models import build_plugin_model, is_decomposable
+from qpunet.support.errors import InvalidInputError
 
 limit = psutil.Process().memory_info().vms + (256 << 20)
 resource.setrlimit(resource.RLIMIT_AS, (limit, limit))

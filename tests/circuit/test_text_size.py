@@ -5,11 +5,11 @@ import sys
 import pytest
 import stim
 
-from qpunet.circuit import limits, text
-from qpunet.circuit.importers.qasm_size import check_program_size
-from qpunet.circuit.parser import validate_circuit_text
-from qpunet.circuit.text import check_text_size
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit import limits, text
+from qpunet.simulation.circuit.importers.qasm_size import check_program_size
+from qpunet.simulation.circuit.parser import validate_circuit_text
+from qpunet.simulation.circuit.text import check_text_size
+from qpunet.support.errors import InvalidInputError
 from tests.support.random_circuits import generate_random_circuit
 
 

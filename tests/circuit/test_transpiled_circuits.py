@@ -9,7 +9,7 @@ from qiskit.circuit.random import random_clifford_circuit
 from qiskit.quantum_info import Operator
 from qiskit.transpiler import CouplingMap
 
-from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object, convert_qasm
 from tests.circuit.test_importers import assert_same_unitary
 from tests.support.distributions import assert_same_support, sample_measurements
 

@@ -1,7 +1,7 @@
 import pytest
 import stim
 
-from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
+from qpunet.simulation.circuit.codes import build_surface_code, generate_transversal_circuit
 
 
 @pytest.mark.parametrize("basis", "XZ")

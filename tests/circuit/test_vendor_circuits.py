@@ -9,9 +9,9 @@ from qiskit.providers.fake_provider import GenericBackendV2
 from qiskit.quantum_info import Operator
 
 from qpunet import Sweep
-from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
-from qpunet.circuit.parser import parse_circuit
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.support.errors import InvalidInputError
 
 BRAKET = "OPENQASM 3.0;\nbit[2] v;\nqubit[2] q;\n"
 QUANTINUUM = 'OPENQASM 2.0;\ninclude "hqslib1.inc";\nqreg q[2];\ncreg c[2];\n'

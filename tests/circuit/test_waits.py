@@ -2,10 +2,10 @@
 
 import pytest
 
-from qpunet.circuit.model import BARRIER, DELAY, INSTANT, ONE_QUBIT_GATE_TIME, TICK
-from qpunet.circuit.noise_model import add_noise
-from qpunet.circuit.parser import parse_circuit
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.circuit.model import BARRIER, DELAY, INSTANT, ONE_QUBIT_GATE_TIME, TICK
+from qpunet.simulation.circuit.noise_model import add_noise
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.support.errors import InvalidInputError
 from tests.support.simulation import compile_text
 
 

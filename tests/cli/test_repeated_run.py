@@ -7,10 +7,10 @@ from unittest.mock import Mock
 import pytest
 
 from qpunet import Results
-from qpunet.circuit.generators import generate_circuit_text
 from qpunet.cli.run_command import _repeat_requested_estimates
-from qpunet.deployment import launcher
-from qpunet.errors import InvalidInputError
+from qpunet.operations import launcher
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.support.errors import InvalidInputError
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
 from tests.support.commands import read_json_output
 

@@ -3,7 +3,7 @@
 import pytest
 
 from qpunet import Client, InvalidInputError, Sweep
-from qpunet.deployment.client_file import ClientSettings
+from qpunet.operations.client_file import ClientSettings
 from tests.support.results import SURFACE_CODE, build_results
 
 SETTINGS = {"circuit": SURFACE_CODE, "network.qpu_count": 2}

@@ -11,7 +11,7 @@ import stim
 
 from qpunet import Client, InvalidInputError, QpunetError, Sweep
 from qpunet.client.connection import ClusterUnavailableError
-from qpunet.deployment.client_file import POSITION_HEADER
+from qpunet.operations.client_file import POSITION_HEADER
 from tests.support.results import SURFACE_CODE
 
 pytestmark = pytest.mark.xdist_group("shared_cluster")
@@ -168,7 +168,7 @@ def test_a_forked_child_leaves_its_parents_user_lock(tmp_path):
 import fcntl, os, sys
 import pytest
 import qpunet
-from qpunet.deployment.machine import DataDirectory
+from qpunet.operations.machine import DataDirectory
 
 with qpunet.LocalCluster({str(tmp_path / "cluster")!r}, hosts=1, qpu_nodes=2, cores=1) as cluster:
     other_user = os.open(DataDirectory(cluster.data_directory).users_file, os.O_RDWR)

@@ -7,7 +7,7 @@ import pytest
 
 from qpunet import Client, QpunetError
 from qpunet.client import connection
-from qpunet.deployment.client_file import ClientSettings
+from qpunet.operations.client_file import ClientSettings
 
 SETTINGS = ClientSettings(tuple(f"http://host-{index}.invalid" for index in range(3)), "token")
 

@@ -2,8 +2,8 @@
 
 from qpunet import Sweep
 from qpunet.client import early_searches
-from qpunet.paths import get_plan_cache_directory
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.support.paths import get_plan_cache_directory
 
 
 def test_each_distinct_search_is_cached_first_and_gives_the_same_plan(monkeypatch):
@@ -18,7 +18,7 @@ def test_each_distinct_search_is_cached_first_and_gives_the_same_plan(monkeypatc
     monkeypatch.setattr(early_searches, "count_cores", lambda: 16)
     with early_searches.open_search_pool(is_enabled=True) as start_searches:
         assert [error for _, _, error in start_searches(submission)] == [None, None]
-    monkeypatch.delattr("qpunet.planner.selection.search_candidates")
+    monkeypatch.delattr("qpunet.simulation.planner.selection.search_candidates")
     directory = get_plan_cache_directory()
     assert [
         compile_configuration(x, None, directory).serialized_plan for x in configurations

@@ -9,8 +9,8 @@ import pytest
 
 from qpunet import Client, QpunetError
 from qpunet.client.connection import ClusterUnavailableError
-from qpunet.network.identity import list_identities
-from qpunet.replication.high_water_mark import get_mark_path
+from qpunet.control.replication.high_water_mark import get_mark_path
+from qpunet.support.network.identity import list_identities
 from tests.support.cluster import RunningCluster, wait_until
 from tests.support.commands import run_qpunet
 

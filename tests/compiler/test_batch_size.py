@@ -1,7 +1,7 @@
 import pytest
 
-from qpunet.circuit.codes import build_bicycle_code, generate_code_memory
-from qpunet.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.codes import build_bicycle_code, generate_code_memory
+from qpunet.simulation.circuit.generators import generate_circuit_text
 from tests.support.simulation import compile_text
 
 MEMORY = generate_circuit_text("surface_code:rotated_memory_x", 5, 4, 0.001)

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from qpunet.errors import RefusalError
+from qpunet.support.errors import RefusalError
 from tests.support.simulation import compile_plan_file, compile_text
 from tests.support.timelines import INSTANT_OPERATIONS
 

@@ -11,10 +11,10 @@ import pytest
 import sinter
 import stim
 
-from qpunet.circuit import model
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler.export import format_circuit, get_export_record_indices
+from qpunet.simulation.circuit import model
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler.export import format_circuit, get_export_record_indices
 from tests.support.decoding import sample_shots, tally_shots
 from tests.support.distributions import (
     assert_rate,

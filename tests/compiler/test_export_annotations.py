@@ -6,7 +6,7 @@ import pytest
 import stim
 
 from qpunet import Sweep
-from qpunet.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.generators import generate_circuit_text
 from tests.support.random_circuits import generate_mirror_circuit
 from tests.support.simulation import IDEAL_NETWORK, compile_text
 

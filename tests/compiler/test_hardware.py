@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from scipy.sparse.csgraph import shortest_path
 
-from qpunet.compiler.hardware import Hardware
-from qpunet.errors import InvalidInputError
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.support.errors import InvalidInputError
 from tests.support.simulation import build_configuration, compile_text
 
 

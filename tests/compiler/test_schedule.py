@@ -1,19 +1,19 @@
 import numpy as np
 import pytest
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.model import GATE2, PAULI_Z
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler.evaluation import evaluate_routing
-from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.lowering.link_sites import lower_link_program
-from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routing
-from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.compiler.serialized_plans import serialize_plan
-from qpunet.engine.fault_format import PACKED_SITE
-from qpunet.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD
-from qpunet.errors import RefusalError
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.model import GATE2, PAULI_Z
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler.evaluation import evaluate_routing
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.lowering.link_sites import lower_link_program
+from qpunet.simulation.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, Routing
+from qpunet.simulation.compiler.schedule import ScheduleOptions
+from qpunet.simulation.compiler.serialized_plans import serialize_plan
+from qpunet.simulation.engine.fault_format import PACKED_SITE
+from qpunet.simulation.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.support.errors import RefusalError
 from tests.support.distributions import assert_rate
 from tests.support.engine_times import change_options
 from tests.support.simulation import (

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from qpunet.compiler.cache import StageCache
+from qpunet.simulation.compiler.cache import StageCache
 
 
 @pytest.mark.parametrize("size", [0, 20, 500])
@@ -50,7 +50,7 @@ def test_directory_that_cannot_be_created_is_no_failure(tmp_path):
 
 
 def test_eviction_deletes_only_entries(tmp_path, monkeypatch):
-    monkeypatch.setattr("qpunet.compiler.cache.MAX_ENTRY_COUNT", 2)
+    monkeypatch.setattr("qpunet.simulation.compiler.cache.MAX_ENTRY_COUNT", 2)
     own_paths = {tmp_path / name for name in ("notes.txt", "a" * 64, "b" * 32 + ".lock")}
     for path in own_paths:
         path.touch()

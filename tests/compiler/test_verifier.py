@@ -5,12 +5,19 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from qpunet.circuit import model
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler.evaluation import evaluate_routing
-from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.routing_actions import ACTION, CLOSE_COPY, OPEN_COPY, PLACE, RELEASE, Routing
-from qpunet.compiler.verifier import InvalidPlanError, verify_plan
+from qpunet.simulation.circuit import model
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler.evaluation import evaluate_routing
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.routing_actions import (
+    ACTION,
+    CLOSE_COPY,
+    OPEN_COPY,
+    PLACE,
+    RELEASE,
+    Routing,
+)
+from qpunet.simulation.compiler.verifier import InvalidPlanError, verify_plan
 from tests.support.simulation import build_configuration
 
 

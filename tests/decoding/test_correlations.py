@@ -3,10 +3,10 @@ import pytest
 import stim
 
 from benchmarks.decoding.hypergraph_decoders import load_product_decoder
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.decoding.models import add_lookup_tables
-from qpunet.decoding.tally import Tallier
-from qpunet.errors import RefusalError
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.decoding.models import add_lookup_tables
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.support.errors import RefusalError
 from tests.support.decoding import (
     Shots,
     count_correlated_errors,

@@ -11,13 +11,13 @@ import stim
 
 from benchmarks.decoding.error_floor import Problem
 from benchmarks.decoding.hypergraph_decoders import build_fault_matrix, load_product_decoder
-from qpunet.circuit.codes import generate_code_memory
-from qpunet.circuit.css_codes import build_surface_code
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.decoding.models import get_decoder_name
-from qpunet.errors import RefusalError
+from qpunet.simulation.circuit.codes import generate_code_memory
+from qpunet.simulation.circuit.css_codes import build_surface_code
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.decoding.models import get_decoder_name
 from qpunet.spec.batches import Tally
 from qpunet.spec.configuration import DECODER_NAMES
+from qpunet.support.errors import RefusalError
 from tests.support.decoding import (
     create_model,
     create_tallier,

@@ -7,8 +7,8 @@ import re
 import pytest
 import stim
 
-from qpunet.circuit import codes
-from qpunet.decoding.models import get_decoder_name
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.decoding.models import get_decoder_name
 from tests.support.decoding import (
     count_correlated_errors,
     create_model,

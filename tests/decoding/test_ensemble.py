@@ -7,7 +7,7 @@ import pytest
 
 from benchmarks.decoding.error_floor import Problem
 from benchmarks.estimation.exact_rates import build_repetition_codes
-from qpunet.circuit import codes
+from qpunet.simulation.circuit import codes
 from tests.support.decoding import sample_shots, tally_shots
 
 COLOR = codes.generate_code_memory(codes.build_color_code(7), 3, 0.002)

@@ -9,13 +9,13 @@ import pytest
 import stim
 from tesseract_decoder import tesseract
 
-from qpunet.circuit import codes
-from qpunet.decoding.decoders import load_decoder
-from qpunet.decoding.models import get_decoder_name
-from qpunet.decoding.packed_rows import convert_to_words
-from qpunet.errors import RefusalError
-from qpunet.kernels.set_table import SetTable
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.decoding.decoders import load_decoder
+from qpunet.simulation.decoding.models import get_decoder_name
+from qpunet.simulation.decoding.packed_rows import convert_to_words
+from qpunet.simulation.kernels.set_table import SetTable
 from qpunet.spec.decoder_options import DEFAULT_OPTIONS
+from qpunet.support.errors import RefusalError
 from tests.support.decoding import (
     create_model,
     generate_memory,

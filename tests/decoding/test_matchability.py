@@ -1,12 +1,12 @@
 import pytest
 import stim
 
-from qpunet.arrays import unpack_arrays
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.matchability import is_matchable
-from qpunet.decoding.models import get_decoder_name
-from qpunet.error_model.detector_model import build_error_model
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding.matchability import is_matchable
+from qpunet.simulation.decoding.models import get_decoder_name
+from qpunet.simulation.error_model.detector_model import build_error_model
+from qpunet.support.arrays import unpack_arrays
 from tests.support.decoding import create_model, generate_memory, sample_shots, tally_shots
 from tests.support.simulation import compile_text
 
@@ -104,7 +104,7 @@ def test_auto_reads_both_bases_under_y_biased_noise(generator, channel, expected
 
 
 def test_auto_uses_correlated_matching_where_a_y_biased_model_exceeds_the_limit(monkeypatch):
-    monkeypatch.setattr("qpunet.decoding.models.MAX_ENTRY_COUNT", 100)
+    monkeypatch.setattr("qpunet.simulation.decoding.models.MAX_ENTRY_COUNT", 100)
     memory = stim.Circuit.generated(
         "surface_code:rotated_memory_z", distance=5, rounds=5, before_round_data_depolarization=0.03
     )

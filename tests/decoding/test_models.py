@@ -1,11 +1,11 @@
 import numpy as np
 import pytest
 
-from qpunet.decoding import hypergraphs
-from qpunet.decoding.libraries import MAX_SWEEP_COLUMNS
-from qpunet.decoding.models import get_decoder_name
-from qpunet.decoding.tally import Tallier
-from qpunet.errors import InvalidInputError, QpunetError, RefusalError
+from qpunet.simulation.decoding import hypergraphs
+from qpunet.simulation.decoding.libraries import MAX_SWEEP_COLUMNS
+from qpunet.simulation.decoding.models import get_decoder_name
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.support.errors import InvalidInputError, QpunetError, RefusalError
 from tests.support.decoding import (
     HYPEREDGE_CIRCUIT,
     count_correlated_errors,

@@ -6,12 +6,16 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.packed_rows import convert_to_blocks, convert_to_bytes, transpose_parities
-from qpunet.decoding.parity_checks import find_parity_checks
-from qpunet.decoding.readout import SAMPLE_KINDS, extract_samples, get_bit_count
-from qpunet.errors import InvalidInputError
-from qpunet.kernels.set_table import SetTable
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding.packed_rows import (
+    convert_to_blocks,
+    convert_to_bytes,
+    transpose_parities,
+)
+from qpunet.simulation.decoding.parity_checks import find_parity_checks
+from qpunet.simulation.decoding.readout import SAMPLE_KINDS, extract_samples, get_bit_count
+from qpunet.simulation.kernels.set_table import SetTable
+from qpunet.support.errors import InvalidInputError
 from tests.support.decoding import (
     QPU_COUNT,
     create_readout,
@@ -136,7 +140,7 @@ def test_impossible_shots_of_a_surface_code():
 
 def test_loading_kernels_imports_no_decoder_library():
     program = (
-        "import sys; from qpunet.decoding.tally import load_kernels; load_kernels(); "
+        "import sys; from qpunet.simulation.decoding.tally import load_kernels; load_kernels(); "
         "print(sorted({'stim', 'pymatching', 'ldpc', 'pydantic'} & set(sys.modules)))"
     )
     assert subprocess.check_output([sys.executable, "-c", program], text=True).strip() == "[]"

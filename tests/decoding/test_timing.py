@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding import timing
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding import timing
 from tests.support.decoding import create_model, generate_memory
 
 TEXT = generate_memory(distance=5)

@@ -6,14 +6,14 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from qpunet.arrays import map_arrays
-from qpunet.compiler.lowering.frame_channels import split_depolarization
-from qpunet.compiler.lowering.link_sites import lower_link_program
-from qpunet.engine.frame_format import DENSITY_BITS, MAX_BLOCK_SITES
-from qpunet.engine.frames import FrameProgram, FrameRun
-from qpunet.engine.links import LinkProgram
-from qpunet.engine.local import exchange_corrections
-from qpunet.engine.streams import TILE_SHOTS, TILE_WORDS
+from qpunet.simulation.compiler.lowering.frame_channels import split_depolarization
+from qpunet.simulation.compiler.lowering.link_sites import lower_link_program
+from qpunet.simulation.engine.frame_format import DENSITY_BITS, MAX_BLOCK_SITES
+from qpunet.simulation.engine.frames import FrameProgram, FrameRun
+from qpunet.simulation.engine.links import LinkProgram
+from qpunet.simulation.engine.local import exchange_corrections
+from qpunet.simulation.engine.streams import TILE_SHOTS, TILE_WORDS
+from qpunet.support.arrays import map_arrays
 from tests.support.decoding import generate_memory
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
 from tests.support.timelines import CERTAIN_LINKS, simulate_cut

@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.lowering.link_sites import lower_link_program
-from qpunet.engine.frame_format import EVENT_SITE_SHIFT, MAX_BLOCK_SITES
-from qpunet.engine.links import LinkMember, LinkProgram, LinkRun
-from qpunet.engine.streams import TILE_SHOTS
-from qpunet.engine.timeline_format import INPUT, WIDE_INPUT
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.compiler.lowering.link_sites import lower_link_program
+from qpunet.simulation.engine.frame_format import EVENT_SITE_SHIFT, MAX_BLOCK_SITES
+from qpunet.simulation.engine.links import LinkMember, LinkProgram, LinkRun
+from qpunet.simulation.engine.streams import TILE_SHOTS
+from qpunet.simulation.engine.timeline_format import INPUT, WIDE_INPUT
 from qpunet.spec.batches import LinkStatistics
 from tests.support.distributions import assert_rate
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch

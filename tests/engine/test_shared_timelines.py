@@ -5,14 +5,14 @@ import itertools
 import numpy as np
 import pytest
 
-from qpunet.arrays import unpack_arrays
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.lowering.sampling_files import lower_sampling_files
-from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.compiler.serialized_plans import serialize_plan
-from qpunet.engine.links import LinkMember, LinkProgram, LinkRun
-from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.compiler.lowering.sampling_files import lower_sampling_files
+from qpunet.simulation.compiler.schedule import ScheduleOptions
+from qpunet.simulation.compiler.serialized_plans import serialize_plan
+from qpunet.simulation.engine.links import LinkMember, LinkProgram, LinkRun
+from qpunet.simulation.engine.streams import TILE_SHOTS, derive_batch_key
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.support.arrays import unpack_arrays
 from tests.support.distributions import assert_rate
 from tests.support.simulation import build_configuration, compile_text
 from tests.support.timelines import compute_mean_decay, simulate_cut

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from scipy import stats
 
-from qpunet.engine.streams import (
+from qpunet.simulation.engine.streams import (
     compute_decay,
     compute_geometric_scales,
     derive_batch_key,
@@ -15,8 +15,8 @@ from qpunet.engine.streams import (
     to_exponential,
     to_uniform,
 )
-from qpunet.kernels.jit import leaf_kernel
-from qpunet.kernels.simd import LINE_LANES, VECTOR_LANES, get_lane_indices, load, store
+from qpunet.simulation.kernels.jit import leaf_kernel
+from qpunet.simulation.kernels.simd import LINE_LANES, VECTOR_LANES, get_lane_indices, load, store
 
 
 @leaf_kernel

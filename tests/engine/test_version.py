@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.pipeline.compilation import compile_configuration
 from qpunet.spec.engine_version import ENGINE_VERSION
 from tests.support.simulation import build_configuration, simulate_batch
 

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from scipy.sparse import csgraph, csr_array
 
-from qpunet.error_model.graphs import label_nodes
+from qpunet.simulation.error_model.graphs import label_nodes
 
 
 @pytest.mark.parametrize("edge_count", [0, 50, 250, 500, 3000])

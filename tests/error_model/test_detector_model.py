@@ -5,19 +5,19 @@ import pymatching
 import pytest
 import stim
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.graph import WEIGHT_SCALE
-from qpunet.decoding.models import add_lookup_tables, build_decoder_model
-from qpunet.decoding.tally import Tallier
-from qpunet.error_model.decomposition import HyperedgeError, split_hyperedges
-from qpunet.error_model.detector_model import build_error_model
-from qpunet.error_model.distance import compute_distance
-from qpunet.error_model.sensitivities import propagate_sensitivities
-from qpunet.errors import RefusalError
-from qpunet.kernels import set_pool
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding.graph import WEIGHT_SCALE
+from qpunet.simulation.decoding.models import add_lookup_tables, build_decoder_model
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.simulation.error_model.decomposition import HyperedgeError, split_hyperedges
+from qpunet.simulation.error_model.detector_model import build_error_model
+from qpunet.simulation.error_model.distance import compute_distance
+from qpunet.simulation.error_model.sensitivities import propagate_sensitivities
+from qpunet.simulation.kernels import set_pool
+from qpunet.simulation.pipeline.compilation import compile_configuration
 from qpunet.spec.configuration import Configuration, hash_circuit_text
+from qpunet.support.errors import RefusalError
 from tests.support.decoding import (
     create_model,
     create_readout,

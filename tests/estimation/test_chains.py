@@ -14,11 +14,11 @@ from benchmarks.estimation.exact_rates import (
     enumerate_pair_rate,
     sample_stratified_rate,
 )
-from qpunet.arrays import map_arrays
-from qpunet.circuit.codes import build_bicycle_code, generate_code_memory
-from qpunet.errors import RefusalError
-from qpunet.estimation.chain_search import ChainSearch
+from qpunet.simulation.circuit.codes import build_bicycle_code, generate_code_memory
+from qpunet.simulation.estimation.chain_search import ChainSearch
 from qpunet.spec.estimates import EstimateInputs, decide_estimate
+from qpunet.support.arrays import map_arrays
+from qpunet.support.errors import RefusalError
 from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import compile_text
 
@@ -80,14 +80,14 @@ def test_chains_leave_the_failures_of_another_code_to_the_other_methods(tmp_path
 
 def test_moves_reach_the_unlisted_chains_of_a_hidden_transversal_cnot(tmp_path, monkeypatch):
     """The listed chains have only a fifth of the rate."""
-    monkeypatch.setattr("qpunet.estimation.chain_settings._SEARCH_BUDGETS_S", (1.0,))
+    monkeypatch.setattr("qpunet.simulation.estimation.chain_settings._SEARCH_BUDGETS_S", (1.0,))
     _, text, *texts = draw_chain_case(1, 30)
     estimator = create_estimator(compile_text(text, UNCUT), tmp_path)
     estimator.settings = estimator.settings._replace(particle_count=8, start_failure_count=8)
     expected_rate, _ = sample_stratified_rate(texts, map_arrays(tmp_path / "decoder.bin"), 3e5)
     rates = [estimator.execute_run(1, index).rate for index in range(4)]
     assert np.mean(rates) / expected_rate == pytest.approx(1, abs=0.5)
-    monkeypatch.setattr("qpunet.estimation.return_times._MAX_STEP_COUNT", 32)
+    monkeypatch.setattr("qpunet.simulation.estimation.return_times._MAX_STEP_COUNT", 32)
     runs = [estimator.execute_run(1, index) for index in range(3)]
     estimate = decide_estimate(runs * 4, EstimateInputs(precision=2)).document
     assert (estimate["state"], estimate["confidence_interval"]) == ("conflict", None)
@@ -115,7 +115,7 @@ def test_hidden_chains_beyond_the_search_budget_are_refused(tmp_path, monkeypatc
     expected_rate = 220e-8 * flips[13:].sum()
     rate = create_estimator(compiled, tmp_path).execute_run(1, 0).rate
     assert rate / expected_rate == pytest.approx(1, abs=0.15)
-    monkeypatch.setattr("qpunet.estimation.chain_settings._SEARCH_BUDGETS_S", (0.02,))
+    monkeypatch.setattr("qpunet.simulation.estimation.chain_settings._SEARCH_BUDGETS_S", (0.02,))
     with pytest.raises(RefusalError, match="too many to list"):
         create_estimator(compiled, tmp_path)
 
@@ -139,7 +139,7 @@ def test_walk_beyond_its_cpu_time_ends_and_reports_its_second_half(tmp_path, mon
     text = "E(1e-7) X1 X2 X5 X8\n" + build_repetition_codes((11, 1e-3))[0]
     estimator = create_estimator(compile_text(text, UNCUT, {"decoder": "matching"}), tmp_path)
     complete = estimator.execute_run(1, 0)
-    monkeypatch.setattr("qpunet.estimation.return_times._MAX_CHAIN_WALK_S", 0.0)
+    monkeypatch.setattr("qpunet.simulation.estimation.return_times._MAX_CHAIN_WALK_S", 0.0)
     runs = [estimator.execute_run(1, index) for index in range(12)]
     assert runs[0].decode_count < complete.decode_count
     assert decide_estimate(runs, EstimateInputs(precision=1.3)).document["state"] == "conflict"

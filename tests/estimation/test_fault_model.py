@@ -6,10 +6,14 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit.parser import parse_circuit
-from qpunet.estimation.fault_model import INDEPENDENT, build_fault_model
-from qpunet.estimation.random_numbers import compute_hazard, compute_log, create_generator
-from qpunet.estimation.shots import (
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.estimation.fault_model import INDEPENDENT, build_fault_model
+from qpunet.simulation.estimation.random_numbers import (
+    compute_hazard,
+    compute_log,
+    create_generator,
+)
+from qpunet.simulation.estimation.shots import (
     build_hop_table,
     build_noise,
     change_shots,

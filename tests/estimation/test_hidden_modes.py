@@ -13,11 +13,11 @@ from benchmarks.estimation.exact_rates import (
     build_repetition_codes,
     build_waiting_code,
 )
-from qpunet.circuit.parser import parse_circuit
-from qpunet.errors import RefusalError
-from qpunet.estimation.model_file import write_uncut_model
-from qpunet.estimation.runs import Estimator
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.estimation.model_file import write_uncut_model
+from qpunet.simulation.estimation.runs import Estimator
 from qpunet.spec.estimates import MIN_RUN_COUNT, EstimateInputs, decide_estimate
+from qpunet.support.errors import RefusalError
 from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import compile_text
 
@@ -142,7 +142,7 @@ def test_wait_after_rarely_early_pairs_is_found(tmp_path):
 
 
 def test_late_pair_that_cannot_be_sampled_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr("qpunet.estimation.timelines._MAX_RETRY_DRAW_COUNT", 0)
+    monkeypatch.setattr("qpunet.simulation.estimation.timelines._MAX_RETRY_DRAW_COUNT", 0)
     text, sections, _ = build_late_code(9, 0.02, 2.8, 5e-5, hop_count=2, has_cutoff=True)
     with pytest.raises(RefusalError, match="rarely late pair"):
         create_estimator(compile_text(text, sections), tmp_path)
@@ -164,7 +164,7 @@ def test_postselected_code_with_a_rare_hyperedge_has_a_useful_interval(tmp_path,
     }
     compiled = compile_text("\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]), sections)
     for key in range(8):
-        monkeypatch.setattr("qpunet.estimation.settings._PILOT_KEY", key)
+        monkeypatch.setattr("qpunet.simulation.estimation.settings._PILOT_KEY", key)
         estimator = create_estimator(compiled, tmp_path)
         runs = [estimator.execute_run(5, index) for index in range(MIN_RUN_COUNT)]
         estimate = decide_estimate(runs, EstimateInputs(precision=1.3)).document
@@ -177,5 +177,5 @@ def test_toric_code_with_ageing_pairs_is_not_refused(tmp_path, monkeypatch):
     """Only some pilots are refused, so one alone would pass or fail with the random bits."""
     compiled = draw_sampled_case(4243, 35)[2](0.3)
     for key in range(1, 17):
-        monkeypatch.setattr("qpunet.estimation.strata._PILOT_KEY", key)
+        monkeypatch.setattr("qpunet.simulation.estimation.strata._PILOT_KEY", key)
         assert create_estimator(compiled, tmp_path).settings.path_rate > 0

@@ -3,12 +3,12 @@
 import pytest
 from scipy.stats import binom
 
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding import cost
-from qpunet.errors import RefusalError
-from qpunet.estimation.model_file import write_uncut_model
-from qpunet.estimation.runs import Estimator
-from qpunet.estimation.sampler import Sampler
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding import cost
+from qpunet.simulation.estimation.model_file import write_uncut_model
+from qpunet.simulation.estimation.runs import Estimator
+from qpunet.simulation.estimation.sampler import Sampler
+from qpunet.support.errors import RefusalError
 from tests.support.decoding import generate_memory
 
 NAME = "matching-correlated"

@@ -7,11 +7,15 @@ import pytest
 import stim
 
 from benchmarks.estimation.exact_rates import build_repetition_codes
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.error_model.graphs import find_logical_graph
-from qpunet.estimation.prediction import DetectorGraph, measure_distances, predict_error_rate
-from qpunet.estimation.prediction_walks import build_logical_class
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.error_model.graphs import find_logical_graph
+from qpunet.simulation.estimation.prediction import (
+    DetectorGraph,
+    measure_distances,
+    predict_error_rate,
+)
+from qpunet.simulation.estimation.prediction_walks import build_logical_class
 from tests.support.estimates import create_estimator
 from tests.support.plans import sample_error_rate
 from tests.support.simulation import compile_text

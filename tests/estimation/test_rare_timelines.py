@@ -9,14 +9,14 @@ import pytest
 from scipy.stats import binom, geom
 
 from benchmarks.estimation.exact_rates import build_late_code, compute_majority_failure
-from qpunet.arrays import map_arrays
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.errors import RefusalError
-from qpunet.estimation import late_timelines
-from qpunet.estimation.shots import FaultShots
-from qpunet.estimation.strata import choose_strata, list_late_strata
-from qpunet.estimation.stretched_waits import LATE_SCORE
-from qpunet.kernels.set_table import SetTable
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.estimation import late_timelines
+from qpunet.simulation.estimation.shots import FaultShots
+from qpunet.simulation.estimation.strata import choose_strata, list_late_strata
+from qpunet.simulation.estimation.stretched_waits import LATE_SCORE
+from qpunet.simulation.kernels.set_table import SetTable
+from qpunet.support.arrays import map_arrays
+from qpunet.support.errors import RefusalError
 from tests.estimation.test_hidden_modes import check_estimate
 from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import compile_plan_file, compile_text
@@ -94,7 +94,7 @@ def test_several_late_pairs_are_found(sizes, delay_s, idle_s, tmp_path):
 
 
 def test_unfinished_search_for_late_pairs_is_refused(tmp_path, monkeypatch):
-    monkeypatch.setattr("qpunet.estimation.strata._MAX_LATE_MODE_COUNT", 2)
+    monkeypatch.setattr("qpunet.simulation.estimation.strata._MAX_LATE_MODE_COUNT", 2)
     with pytest.raises(RefusalError, match="over 2 kinds or combinations"):
         create_estimator(compile_grouped_code((1, 1, 1, 1, 1), 0.15, 0)[0], tmp_path)
 
@@ -157,7 +157,7 @@ def test_wait_of_a_code_without_planted_paths_gets_a_stratum(
         strata.extend(list_late_strata(arrays))
         return arrays
 
-    monkeypatch.setattr("qpunet.estimation.model_file.choose_strata", record_strata)
+    monkeypatch.setattr("qpunet.simulation.estimation.model_file.choose_strata", record_strata)
     create_estimator(compile_code(lines, 71, 1e-3, [0] * 90 + [1], layer), tmp_path)
     late_probability = max((float(stratum["probability"]) for stratum in strata), default=0)
     assert 1 / 3 < late_probability / geom.sf(attempt_count, probability) < 3

@@ -9,15 +9,15 @@ from benchmarks.estimation.exact_rates import (
     build_repetition_codes,
     build_waiting_code,
 )
-from qpunet.arrays import map_arrays
-from qpunet.circuit.codes import build_bicycle_code, generate_code_memory
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.tally import Tallier
-from qpunet.errors import RefusalError
-from qpunet.estimation.model_file import write_uncut_model
-from qpunet.estimation.runs import Estimator
-from qpunet.estimation.sampler import Sampler
+from qpunet.simulation.circuit.codes import build_bicycle_code, generate_code_memory
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.simulation.estimation.model_file import write_uncut_model
+from qpunet.simulation.estimation.runs import Estimator
+from qpunet.simulation.estimation.sampler import Sampler
+from qpunet.support.arrays import map_arrays
+from qpunet.support.errors import RefusalError
 from tests.support.estimates import create_estimator, finish_estimate
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
 
@@ -59,7 +59,7 @@ def test_repeated_pilot_stops_at_its_fault_limit(tmp_path, monkeypatch):
         return classify_shots(sampler, shots)
 
     monkeypatch.setattr(Sampler, "classify_shots", count_faults)
-    monkeypatch.setattr("qpunet.estimation.settings._MAX_RETRY_FAULT_COUNT", 10_000)
+    monkeypatch.setattr("qpunet.simulation.estimation.settings._MAX_RETRY_FAULT_COUNT", 10_000)
     text = "X_ERROR(0.01) 0\nM 0 1 2\nDETECTOR rec[-3]\nOBSERVABLE_INCLUDE(0) rec[-3]"
     with pytest.raises(RefusalError, match="either no shot can fail"):
         create_estimator(compile_text(text, NETWORK, {"postselected_detectors": "all"}), tmp_path)

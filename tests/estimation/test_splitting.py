@@ -12,11 +12,11 @@ import xxhash
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
 from benchmarks.estimation.exact_rates import build_repetition_codes, build_waiting_code
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.estimation.model_file import write_uncut_model
-from qpunet.estimation.runs import ESTIMATION_FILE, Estimator
-from qpunet.estimation.splitting import sample_failures
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.estimation.model_file import write_uncut_model
+from qpunet.simulation.estimation.runs import ESTIMATION_FILE, Estimator
+from qpunet.simulation.estimation.splitting import sample_failures
 from tests.support.estimates import create_estimator
 from tests.support.simulation import compile_text
 
@@ -118,7 +118,9 @@ def test_runs_reach_waits_that_consist_of_many_expired_pairs(tmp_path):
 
 def test_timeline_moves_reach_waits_that_consist_of_many_expired_pairs(tmp_path, monkeypatch):
     """No move enters a stratum of late timelines, so the pilot skips its slow search for them."""
-    monkeypatch.setattr("qpunet.estimation.strata._StratumSearch.list_strata", lambda *_: [])
+    monkeypatch.setattr(
+        "qpunet.simulation.estimation.strata._StratumSearch.list_strata", lambda *_: []
+    )
     text, sections, expected_rate = build_waiting_code(41, 6, hop_count=2, has_cutoff=True)
     estimator = create_estimator(compile_text(text, sections), tmp_path)
     assert compute_mean_rate(estimator, 96) / expected_rate == pytest.approx(1, abs=0.4)

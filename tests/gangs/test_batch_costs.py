@@ -2,8 +2,8 @@
 
 from pathlib import Path
 
-from qpunet.gangs.batch_costs import BatchCostModel
-from qpunet.gangs.batch_program import BatchProgram
+from qpunet.compute.gangs.batch_costs import BatchCostModel
+from qpunet.compute.gangs.batch_program import BatchProgram
 
 CORE_COUNT, QPU_COUNT, TILE_COUNT = 32, 52, 4
 

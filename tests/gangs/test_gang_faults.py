@@ -9,9 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from qpunet.errors import UnavailableError
-from qpunet.gangs.batch_program import BatchFailedError
-from qpunet.nodes.messages import (
+from qpunet.compute.gangs.batch_program import BatchFailedError
+from qpunet.compute.nodes.messages import (
     CONTROL_LABEL,
     CORRECTION_FRAME,
     FRAME_HEADER,
@@ -21,6 +20,7 @@ from qpunet.nodes.messages import (
     Probe,
     encode_message,
 )
+from qpunet.support.errors import UnavailableError
 from tests.support.node_pools import (
     build_program,
     compute_expected_result,
@@ -243,7 +243,7 @@ def test_a_failing_configuration_gets_a_reason_and_others_go_on(
 
 
 def test_killed_nodes_fail_no_configuration(build_plugin_program, tmp_path, monkeypatch):
-    monkeypatch.setattr("qpunet.gangs.batch._MAX_KILLS", 4)
+    monkeypatch.setattr("qpunet.compute.gangs.batch._MAX_KILLS", 4)
     terminated_program = build_plugin_program("terminated")
 
     async def run():

@@ -8,11 +8,11 @@ import signal
 import psutil
 import pytest
 
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import UnavailableError
-from qpunet.gangs import batch_memory
-from qpunet.gangs.batch_program import BatchFailedError
-from qpunet.nodes.messages import TlsFiles
+from qpunet.compute.gangs import batch_memory
+from qpunet.compute.gangs.batch_program import BatchFailedError
+from qpunet.compute.nodes.messages import TlsFiles
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.support.errors import UnavailableError
 from tests.support.node_pools import (
     build_program,
     compute_expected_result,

@@ -10,12 +10,12 @@ import time
 
 import pytest
 
-from qpunet.arrays import unpack_arrays
-from qpunet.gangs import node_blocking, node_pool
-from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
-from qpunet.gangs.node_directory import sample_process
-from qpunet.gangs.node_handle import NodeHandle
-from qpunet.nodes.messages import RunLinks
+from qpunet.compute.gangs import node_blocking, node_pool
+from qpunet.compute.gangs.batch_program import BatchFailedError, ProgramUnavailableError
+from qpunet.compute.gangs.node_directory import sample_process
+from qpunet.compute.gangs.node_handle import NodeHandle
+from qpunet.compute.nodes.messages import RunLinks
+from qpunet.support.arrays import unpack_arrays
 from tests.support.decoder_plugins import install_plugins
 from tests.support.node_pools import (
     build_program,

@@ -10,10 +10,10 @@ import sys
 import psutil
 import pytest
 
-from qpunet.engine.streams import TILE_SHOTS
-from qpunet.gangs import batch_costs
-from qpunet.gangs.batch_program import BatchFailedError, ProgramUnavailableError
-from qpunet.gangs.node_options import NodeCounts
+from qpunet.compute.gangs import batch_costs
+from qpunet.compute.gangs.batch_program import BatchFailedError, ProgramUnavailableError
+from qpunet.compute.gangs.node_options import NodeCounts
+from qpunet.simulation.engine.streams import TILE_SHOTS
 from tests.support.node_pools import (
     build_program,
     compute_expected_result,
@@ -155,8 +155,8 @@ def test_a_dead_fork_server_is_replaced_with_its_nodes(tmp_path):
 def test_nodes_die_with_their_agent_even_while_paused(tmp_path):
     script = """
 import asyncio, sys
-from qpunet.gangs.node_options import NodeCounts, NodeOptions
-from qpunet.gangs.node_pool import NodePool
+from qpunet.compute.gangs.node_options import NodeCounts, NodeOptions
+from qpunet.compute.gangs.node_pool import NodePool
 async def main():
     pool = NodePool(NodeOptions("host", sys.argv[1], NodeCounts(1, 1, 1)))
     await pool.start()

@@ -7,9 +7,9 @@ import sys
 import psutil
 import pytest
 
-from qpunet.gangs.node_directory import sample_process
-from qpunet.worker.preemption import SubprocessPreemptor
-from qpunet.worker.subprocesses import CpuAccount
+from qpunet.compute.gangs.node_directory import sample_process
+from qpunet.compute.worker.preemption import SubprocessPreemptor
+from qpunet.compute.worker.subprocesses import CpuAccount
 from tests.support.ledger_cluster import run_async
 from tests.support.node_pools import compute_expected_result, remove_costs, start_pool, wait_until
 

@@ -2,8 +2,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from qpunet.gangs.slices import balance_units, count_units, split_ranges, subtract_range
-from qpunet.nodes.messages import ShotRange
+from qpunet.compute.gangs.slices import balance_units, count_units, split_ranges, subtract_range
+from qpunet.compute.nodes.messages import ShotRange
 
 
 def list_shots(ranges):

@@ -1,6 +1,6 @@
 import pytest
 
-from qpunet.gangs.stragglers import (
+from qpunet.compute.gangs.stragglers import (
     SPIN_NS,
     TICK_S,
     NodeHealth,

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 MODULE = """
-from qpunet.kernels.jit import kernel
+from qpunet.simulation.kernels.jit import kernel
 
 @kernel
 def halve(value):
@@ -93,7 +93,7 @@ def test_a_read_only_cache_is_read_and_missing_kernels_are_stored_elsewhere(tmp_
 
 def test_cached_kernels_load_before_their_first_call_until_their_source_changes(tmp_path):
     script = """
-from qpunet.kernels.jit import load_cached_kernels
+from qpunet.simulation.kernels.jit import load_cached_kernels
 from shared_kernel import halve
 
 load_cached_kernels()

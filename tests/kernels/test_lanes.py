@@ -7,14 +7,14 @@ import sys
 import numba
 import numpy as np
 
-from qpunet.kernels.lanes import (
+from qpunet.simulation.kernels.lanes import (
     add_saturating,
     compress_words,
     find_row_minima,
     list_set_bits,
     unpack_word,
 )
-from qpunet.kernels.simd import VECTOR_LANES, load, load_line, select, store
+from qpunet.simulation.kernels.simd import VECTOR_LANES, load, load_line, select, store
 
 
 @numba.njit

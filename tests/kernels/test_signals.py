@@ -8,7 +8,7 @@ import ctypes
 import signal
 from typing import NamedTuple
 
-from qpunet.kernels.jit import kernel
+from qpunet.simulation.kernels.jit import kernel
 
 
 class Result(NamedTuple):

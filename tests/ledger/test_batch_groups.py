@@ -2,7 +2,7 @@
 
 import pytest
 
-from qpunet.ledger.entries import ReuseBatches
+from qpunet.control.ledger.entries import ReuseBatches
 from qpunet.spec.states import DisputeCause
 from tests.support.ledger_entries import create_result, wrap_results
 

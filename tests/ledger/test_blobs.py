@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 import zstandard
 
-from qpunet.ledger.blobs import BlobStore
+from qpunet.control.ledger.blobs import BlobStore
 from tests.support.ledger_cluster import run_async, wait_until
 
 
@@ -131,7 +131,7 @@ async def test_put_replaces_a_damaged_copy(tmp_path, damage_file):
 @run_async
 async def test_pause_between_two_collections_is_no_retention_time(tmp_path, monkeypatch):
     clock = SimpleNamespace(monotonic=lambda: now)
-    monkeypatch.setattr("qpunet.ledger.blobs.time", clock)
+    monkeypatch.setattr("qpunet.control.ledger.blobs.time", clock)
     now = 0
     blobs = BlobStore(tmp_path)
     digest = await blobs.put(b"a")

@@ -1,8 +1,8 @@
 import random
 import tracemalloc
 
-from qpunet.ledger import caches
-from qpunet.ledger.model import Plan, Totals
+from qpunet.control.ledger import caches
+from qpunet.control.ledger.model import Plan, Totals
 from qpunet.spec.batches import LinkStatistics
 
 

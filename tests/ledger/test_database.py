@@ -7,10 +7,10 @@ from contextlib import closing, suppress
 
 import pytest
 
-from qpunet.errors import UnavailableError
-from qpunet.ledger.database import Database
-from qpunet.ledger.errors import CorruptReplicaError
-from qpunet.ledger.records import Record, RecordId
+from qpunet.control.ledger.database import Database
+from qpunet.control.ledger.errors import CorruptReplicaError
+from qpunet.control.ledger.records import Record, RecordId
+from qpunet.support.errors import UnavailableError
 
 TABLES = {
     table_name: {f"key-{index}": f"{table_name}{index}".encode() for index in range(200)}

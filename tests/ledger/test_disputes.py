@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger import holders
-from qpunet.ledger.entries import (
+from qpunet.control.ledger import holders
+from qpunet.control.ledger.entries import (
     CancelSweep,
     CommitEstimateRun,
     CommitResults,
@@ -16,7 +16,7 @@ from qpunet.ledger.entries import (
     ReuseBatches,
     ReuseConfiguration,
 )
-from qpunet.ledger.reuse import renew_reuse_key
+from qpunet.control.ledger.reuse import renew_reuse_key
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import SELF_AUDIT_REASON, DisputeCause
 from tests.support.ledger_entries import (

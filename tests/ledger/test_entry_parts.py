@@ -5,9 +5,9 @@ import random
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.ledger import entry_parts
-from qpunet.ledger.entries import UNKNOWN_CALLER
-from qpunet.ledger.entry_parts import MISSING_PARTS, PART_BYTES, split_entry
+from qpunet.control.ledger import entry_parts
+from qpunet.control.ledger.entries import UNKNOWN_CALLER
+from qpunet.control.ledger.entry_parts import MISSING_PARTS, PART_BYTES, split_entry
 from tests.support.ledger_entries import create_large_sweep, get_key
 
 

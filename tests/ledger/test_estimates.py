@@ -5,17 +5,17 @@ import random
 
 import pytest
 
-from qpunet.ledger.entries import (
+from qpunet.control.ledger.entries import (
     CancelSweep,
     CommitEstimateRun,
     EndConfiguration,
     EndEstimate,
     RequestEstimates,
 )
-from qpunet.network.compression import compute_digest
-from qpunet.scheduler.estimate_publisher import build_publication
+from qpunet.control.scheduler.estimate_publisher import build_publication
 from qpunet.spec.estimates import EstimateInputs, RunResult, decide_estimate
 from qpunet.spec.states import DisputeCause
+from qpunet.support.network.compression import compute_digest
 from tests.support.ledger_entries import create_batch
 
 

@@ -6,8 +6,8 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger import entries
-from qpunet.ledger.reuse import renew_reuse_key
+from qpunet.control.ledger import entries
+from qpunet.control.ledger.reuse import renew_reuse_key
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import SupersessionCause
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep

@@ -7,15 +7,15 @@ from pathlib import Path
 
 import pytest
 
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import QpunetError, StorageFullError, UnavailableError
-from qpunet.ledger import database as database_module
-from qpunet.ledger.database import FORMAT_VERSION
-from qpunet.ledger.errors import CorruptReplicaError
-from qpunet.ledger.model import Position
-from qpunet.ledger.quarantine import Quarantine
-from qpunet.ledger.records import Record
-from qpunet.ledger.replica import DATABASE_NAME, Replica
+from qpunet.control.ledger import database as database_module
+from qpunet.control.ledger.database import FORMAT_VERSION
+from qpunet.control.ledger.errors import CorruptReplicaError
+from qpunet.control.ledger.model import Position
+from qpunet.control.ledger.quarantine import Quarantine
+from qpunet.control.ledger.records import Record
+from qpunet.control.ledger.replica import DATABASE_NAME, Replica
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.support.errors import QpunetError, StorageFullError, UnavailableError
 from tests.support.file_limits import limit_file_size
 from tests.support.ledger_cluster import run_async
 from tests.support.ledger_entries import create_sweep
@@ -141,7 +141,7 @@ async def test_a_lost_row_is_detected(directory):
 @run_async
 async def test_a_later_format_is_refused_and_kept(directory, monkeypatch, statement):
     with monkeypatch.context() as later_release:
-        later_release.setattr("qpunet.ledger.database.FORMAT_VERSION", FORMAT_VERSION + 1)
+        later_release.setattr("qpunet.control.ledger.database.FORMAT_VERSION", FORMAT_VERSION + 1)
         async with open_replica(directory) as replica:
             await replica.promise_epoch(1)
     run_statement(directory, statement)

@@ -5,16 +5,16 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger import reuse
-from qpunet.ledger.batch_groups import can_share_sums
-from qpunet.ledger.entries import (
+from qpunet.control.ledger import reuse
+from qpunet.control.ledger.batch_groups import can_share_sums
+from qpunet.control.ledger.entries import (
     APPLIED,
     CancelSweep,
     CommitResults,
     ReuseBatches,
     ReuseConfiguration,
 )
-from qpunet.ledger.model import Totals
+from qpunet.control.ledger.model import Totals
 from qpunet.spec.batches import LinkStatistics, combine_digests
 from tests.support.ledger_entries import (
     BATCH_SIZE,

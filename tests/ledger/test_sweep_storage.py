@@ -6,11 +6,11 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from qpunet.ledger.digest_pages import DigestPageTable
-from qpunet.ledger.model import ConfigurationSpec, Position
-from qpunet.ledger.records import Record
-from qpunet.ledger.shared_values import extract_shared_values
-from qpunet.ledger.transitions import apply_record
+from qpunet.control.ledger.digest_pages import DigestPageTable
+from qpunet.control.ledger.model import ConfigurationSpec, Position
+from qpunet.control.ledger.records import Record
+from qpunet.control.ledger.shared_values import extract_shared_values
+from qpunet.control.ledger.transitions import apply_record
 from qpunet.spec.batches import combine_digests
 from tests.support.ledger_entries import (
     BATCH_SIZE,

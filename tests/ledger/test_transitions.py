@@ -5,7 +5,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger.entries import (
+from qpunet.control.ledger.entries import (
     AddUser,
     CancelSweep,
     EndConfiguration,
@@ -13,10 +13,10 @@ from qpunet.ledger.entries import (
     RequestEstimates,
     RevokeUser,
 )
-from qpunet.ledger.model import ConfigurationKey, Totals, hash_token
-from qpunet.network.compression import compute_digest
+from qpunet.control.ledger.model import ConfigurationKey, Totals, hash_token
 from qpunet.spec.batches import Tally, combine_digests
 from qpunet.spec.states import DisputeCause
+from qpunet.support.network.compression import compute_digest
 from tests.support.ledger_entries import (
     create_batch,
     create_plan,

@@ -6,7 +6,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger.entries import (
+from qpunet.control.ledger.entries import (
     CancelSweep,
     CommitEstimateRun,
     DiscardPlan,
@@ -17,13 +17,13 @@ from qpunet.ledger.entries import (
     SubmitSweep,
     SupersedePlan,
 )
-from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec
-from qpunet.ledger.shared_values import extract_shared_values
-from qpunet.network.compression import compute_digest
-from qpunet.server.outdated_sweeps import is_outdated
+from qpunet.control.ledger.model import ConfigurationKey, ConfigurationSpec
+from qpunet.control.ledger.shared_values import extract_shared_values
+from qpunet.host.server.outdated_sweeps import is_outdated
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import SupersessionCause
+from qpunet.support.network.compression import compute_digest
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 
 

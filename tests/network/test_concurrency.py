@@ -1,7 +1,7 @@
 import asyncio
 import itertools
 
-from qpunet.network.concurrency import IterationLimiter
+from qpunet.support.network.concurrency import IterationLimiter
 
 
 def test_an_iteration_limiter_passes_a_few_callers_in_each_iteration():

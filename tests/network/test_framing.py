@@ -3,7 +3,7 @@ import struct
 
 import pytest
 
-from qpunet.network.framing import FrameReader
+from qpunet.support.network.framing import FrameReader
 
 HEADER = struct.Struct("<HI")
 

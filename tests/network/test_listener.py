@@ -1,8 +1,8 @@
 import asyncio
 import resource
 
-from qpunet.network.listener import Listener
-from qpunet.resource_limits import get_limit
+from qpunet.support.network.listener import Listener
+from qpunet.support.resource_limits import get_limit
 from tests.support.ledger_cluster import run_async
 
 CAPACITY = 8

@@ -1,9 +1,9 @@
 import itertools
 import random
 
-from qpunet.nodes.admission import POLL_INTERVAL_S, AdmissionQueue
-from qpunet.nodes.messages import TaskHeader
-from qpunet.nodes.task import Task
+from qpunet.compute.nodes.admission import POLL_INTERVAL_S, AdmissionQueue
+from qpunet.compute.nodes.messages import TaskHeader
+from qpunet.compute.nodes.task import Task
 
 
 class IdleTask(Task):

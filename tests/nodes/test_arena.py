@@ -7,12 +7,12 @@ import resource
 import numpy as np
 import pytest
 
-from qpunet.nodes import arena as arena_module
-from qpunet.nodes.arena import Arena, choose_arena_bytes
-from qpunet.nodes.connection import retain_payload
-from qpunet.nodes.messages import NodeAddress
-from qpunet.nodes.sockets import SocketDirectory
-from qpunet.nodes.transport import Transport
+from qpunet.compute.nodes import arena as arena_module
+from qpunet.compute.nodes.arena import Arena, choose_arena_bytes
+from qpunet.compute.nodes.connection import retain_payload
+from qpunet.compute.nodes.messages import NodeAddress
+from qpunet.compute.nodes.sockets import SocketDirectory
+from qpunet.compute.nodes.transport import Transport
 
 ARENA_BYTES, SIZE = 1 << 22, 100_000
 LABEL = (3, 1, 2, 3)

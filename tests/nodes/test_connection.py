@@ -3,8 +3,8 @@ import socket
 
 import pytest
 
-from qpunet.nodes.connection import Connection, retain_payload
-from qpunet.nodes.messages import CONTROL_LABEL, FRAME_HEADER
+from qpunet.compute.nodes.connection import Connection, retain_payload
+from qpunet.compute.nodes.messages import CONTROL_LABEL, FRAME_HEADER
 
 
 @pytest.fixture

@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from qpunet.nodes.core_arbiter import CoreArbiter
+from qpunet.compute.nodes.core_arbiter import CoreArbiter
 
 STEP_NS = 10_000_000
 BACKGROUND_SLOTS = range(1, 7)

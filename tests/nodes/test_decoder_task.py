@@ -3,9 +3,9 @@ import itertools
 import numpy as np
 import pytest
 
-from qpunet.decoding.packed_rows import convert_to_blocks
-from qpunet.nodes.decoder_task import RecordSlice
-from qpunet.nodes.messages import ShotRange
+from qpunet.compute.nodes.decoder_task import RecordSlice
+from qpunet.compute.nodes.messages import ShotRange
+from qpunet.simulation.decoding.packed_rows import convert_to_blocks
 from qpunet.spec.batches import Tally
 from tests.support.decoding import create_tallier, generate_repetition_codes, sample_shots
 

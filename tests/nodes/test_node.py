@@ -7,7 +7,7 @@ import socket
 
 import msgspec
 
-from qpunet.nodes import messages
+from qpunet.compute.nodes import messages
 from tests.support.node_pools import start_pool, wait_until
 
 

@@ -6,9 +6,9 @@ import time
 
 import pytest
 
-from qpunet.nodes.messages import RESERVATION_TIMEOUT_S
-from qpunet.nodes.reservations import ReservationTable
-from qpunet.nodes.sockets import SocketDirectory
+from qpunet.compute.nodes.messages import RESERVATION_TIMEOUT_S
+from qpunet.compute.nodes.reservations import ReservationTable
+from qpunet.compute.nodes.sockets import SocketDirectory
 
 
 @pytest.fixture
@@ -43,7 +43,7 @@ def test_a_reservation_expires(tables, tmp_path, age_s, is_granted):
 def test_a_paused_node_blocks_no_reservation(tables, tmp_path):
     script = """
 import sys
-from qpunet.nodes.reservations import ReservationTable, SocketDirectory
+from qpunet.compute.nodes.reservations import ReservationTable, SocketDirectory
 table = ReservationTable(SocketDirectory(sys.argv[1]), 100)
 print(flush=True)
 while True:

@@ -1,9 +1,9 @@
 import pytest
 
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.nodes.messages import CONTROL_LABEL, NodeAddress, TlsFiles
-from qpunet.nodes.sockets import SocketDirectory
-from qpunet.nodes.transport import TlsEndpoint, Transport
+from qpunet.compute.nodes.messages import CONTROL_LABEL, NodeAddress, TlsFiles
+from qpunet.compute.nodes.sockets import SocketDirectory
+from qpunet.compute.nodes.transport import TlsEndpoint, Transport
+from qpunet.operations.hosts import create_local_hosts
 from tests.support.cluster import wait_until
 
 

@@ -3,8 +3,8 @@ from collections import Counter
 
 import pytest
 
-from qpunet.nodes.messages import TaskHeader
-from qpunet.nodes.task import (
+from qpunet.compute.nodes.messages import TaskHeader
+from qpunet.compute.nodes.task import (
     STEP_NS,
     AmortizingStepSizer,
     FairQueue,

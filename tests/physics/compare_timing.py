@@ -12,7 +12,7 @@ import pprint
 import sys
 import traceback
 
-from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.support.errors import InvalidInputError, RefusalError
 from tests.support.engine_times import EngineRun, describe_policy
 from tests.support.event_simulator.draws import Draws
 from tests.support.event_simulator.simulation import Simulation

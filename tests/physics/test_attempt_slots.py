@@ -2,8 +2,8 @@
 
 import pytest
 
-from qpunet.compiler.evaluation import evaluate_routing
-from qpunet.compiler.schedule import ScheduleOptions, Timer
+from qpunet.simulation.compiler.evaluation import evaluate_routing
+from qpunet.simulation.compiler.schedule import ScheduleOptions, Timer
 from tests.support.timelines import get_mean_duration, simulate_cut
 
 

@@ -6,13 +6,13 @@ import math
 import numpy as np
 import pytest
 
-from qpunet.compiler.lowering.link_sites import lower_link_program
-from qpunet.engine.links import LinkProgram
-from qpunet.engine.streams import TILE_SHOTS
-from qpunet.engine.timeline_format import WIDE_INPUT
-from qpunet.errors import RefusalError
+from qpunet.simulation.compiler.lowering.link_sites import lower_link_program
+from qpunet.simulation.engine.links import LinkProgram
+from qpunet.simulation.engine.streams import TILE_SHOTS
+from qpunet.simulation.engine.timeline_format import WIDE_INPUT
 from qpunet.spec.batches import LinkStatistics, Tally
 from qpunet.spec.results import CommittedTotals, build_configuration_result
+from qpunet.support.errors import RefusalError
 from tests.engine.test_links import MEMORY
 from tests.support.distributions import assert_rate
 from tests.support.simulation import compile_text

@@ -6,8 +6,8 @@ import math
 import numpy as np
 import pytest
 
-from qpunet.errors import RefusalError
 from qpunet.spec.batches import INFIDELITY_SCALE
+from qpunet.support.errors import RefusalError
 from tests.support.distributions import assert_rate, assert_same_rates, sample_measurements
 from tests.support.timelines import (
     ATTEMPT_TIME,

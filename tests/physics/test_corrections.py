@@ -5,8 +5,8 @@ import dataclasses
 import numpy as np
 import pytest
 
-from qpunet.circuit import model
-from qpunet.engine import local
+from qpunet.simulation.circuit import model
+from qpunet.simulation.engine import local
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
 
 CIRCUIT = """

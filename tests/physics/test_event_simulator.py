@@ -7,7 +7,7 @@ import dataclasses
 
 import pytest
 
-from qpunet.circuit import model
+from qpunet.simulation.circuit import model
 from tests.physics.compare_timing import compare_generated_case
 from tests.support.engine_times import describe_policy
 from tests.support.event_simulator.draws import Draws

@@ -5,12 +5,12 @@ import pymatching
 import pytest
 import stim
 
-from qpunet.arrays import unpack_arrays
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.decoding.decoders import load_decoder
-from qpunet.decoding.models import add_lookup_tables
-from qpunet.decoding.packed_rows import convert_to_words
-from qpunet.decoding.tally import Tallier
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.decoding.decoders import load_decoder
+from qpunet.simulation.decoding.models import add_lookup_tables
+from qpunet.simulation.decoding.packed_rows import convert_to_words
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.support.arrays import unpack_arrays
 from tests.support.distributions import append_pair_parities, assert_same_mean, assert_same_rates
 from tests.support.random_circuits import generate_mirror_circuit
 from tests.support.simulation import compile_text, simulate_batch

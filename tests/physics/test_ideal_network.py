@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.export import get_export_record_indices
-from qpunet.errors import RefusalError
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.compiler.export import get_export_record_indices
+from qpunet.support.errors import RefusalError
 from tests.support.distributions import (
     append_pair_parities,
     assert_same_distribution,

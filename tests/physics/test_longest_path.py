@@ -4,11 +4,11 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit import model
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.compiler.timeline_summary import summarize_timeline
-from qpunet.engine.timeline_format import TRACE_HERALD, TRACE_START
+from qpunet.simulation.circuit import model
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.compiler.schedule import ScheduleOptions
+from qpunet.simulation.compiler.timeline_summary import summarize_timeline
+from qpunet.simulation.engine.timeline_format import TRACE_HERALD, TRACE_START
 from tests.support.engine_times import change_options
 from tests.support.simulation import compile_plan_file, compile_text
 

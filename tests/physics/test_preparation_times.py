@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit import model
-from qpunet.compiler.schedule import ScheduleOptions
+from qpunet.simulation.circuit import model
+from qpunet.simulation.compiler.schedule import ScheduleOptions
 from tests.physics.test_longest_path import (
     DURATIONS_S,
     PROTOCOL_S,

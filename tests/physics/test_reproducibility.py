@@ -11,12 +11,12 @@ import numpy as np
 import pytest
 from numpy._core._multiarray_umath import __cpu_dispatch__
 
-from qpunet.arrays import pack_arrays
-from qpunet.circuit.codes import build_surface_code, generate_code_memory
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.decoding.correlated.matcher import CorrelatedMatcher
-from qpunet.decoding.models import build_decoder_model
-from qpunet.decoding.packed_rows import convert_to_words
+from qpunet.simulation.circuit.codes import build_surface_code, generate_code_memory
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.decoding.correlated.matcher import CorrelatedMatcher
+from qpunet.simulation.decoding.models import build_decoder_model
+from qpunet.simulation.decoding.packed_rows import convert_to_words
+from qpunet.support.arrays import pack_arrays
 from tests.support.decoding import create_model
 from tests.support.random_circuits import generate_random_circuit
 from tests.support.simulation import compile_text, simulate_batch

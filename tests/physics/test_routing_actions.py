@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit.model import PAULI_NAMES
-from qpunet.compiler import routing_actions as actions
-from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.compiler.serialized_plans import serialize_plan
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.circuit.model import PAULI_NAMES
+from qpunet.simulation.compiler import routing_actions as actions
+from qpunet.simulation.compiler.schedule import ScheduleOptions
+from qpunet.simulation.compiler.serialized_plans import serialize_plan
+from qpunet.simulation.pipeline.compilation import compile_configuration
 from tests.support.distributions import assert_same_rates
 from tests.support.simulation import IDEAL_NETWORK, build_configuration, simulate_batch
 

@@ -5,9 +5,9 @@ import math
 import numpy as np
 import pytest
 
-from qpunet.engine.clock_sampler import ClockSampler
-from qpunet.engine.timeline_format import LANE_COUNT, TRACE_HERALD, TRACE_START
-from qpunet.errors import RefusalError
+from qpunet.simulation.engine.clock_sampler import ClockSampler
+from qpunet.simulation.engine.timeline_format import LANE_COUNT, TRACE_HERALD, TRACE_START
+from qpunet.support.errors import RefusalError
 from tests.support.route_draws import RouteDraws
 from tests.support.timelines import get_mean_duration, simulate_cut
 

@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.model import MEASURE, PAULI_Z
-from qpunet.compiler.routing_actions import CLOSE_COPY, OPEN_COPY
-from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.engine.clock_sampler import ClockSampler
-from qpunet.engine.timeline_format import LANE_COUNT
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.model import MEASURE, PAULI_Z
+from qpunet.simulation.compiler.routing_actions import CLOSE_COPY, OPEN_COPY
+from qpunet.simulation.compiler.schedule import ScheduleOptions
+from qpunet.simulation.engine.clock_sampler import ClockSampler
+from qpunet.simulation.engine.timeline_format import LANE_COUNT
 from tests.physics.compare_timing import compare_case
 from tests.support.engine_times import change_options
 from tests.support.simulation import compile_text

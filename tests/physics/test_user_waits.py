@@ -5,10 +5,10 @@ import math
 import numpy as np
 import pytest
 
-from qpunet.circuit.model import PAULI_Z
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler import routing_actions as actions
-from qpunet.errors import RefusalError
+from qpunet.simulation.circuit.model import PAULI_Z
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler import routing_actions as actions
+from qpunet.support.errors import RefusalError
 from tests.support.distributions import assert_rate
 from tests.support.random_circuits import generate_random_circuit
 from tests.support.simulation import compile_text

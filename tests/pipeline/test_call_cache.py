@@ -3,9 +3,9 @@
 import numpy as np
 import pytest
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler import cache
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.compiler import cache
+from qpunet.simulation.pipeline.compilation import compile_configuration
 from tests.support.simulation import build_configuration
 
 BASELINE = {

@@ -5,12 +5,12 @@ import re
 import numpy as np
 import pytest
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler.batch_size import choose_batch_size
-from qpunet.compiler.cache import StageCache
-from qpunet.errors import InvalidInputError, QpunetError, RefusalError
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler.batch_size import choose_batch_size
+from qpunet.simulation.compiler.cache import StageCache
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.support.errors import InvalidInputError, QpunetError, RefusalError
 from tests.support.simulation import build_configuration, compile_text, simulate_batch
 
 MEMORY = generate_circuit_text("surface_code:rotated_memory_x", 5, 4, 0.001)

@@ -3,9 +3,9 @@
 import pytest
 import stim
 
-from qpunet.circuit.alternation import alternate_rounds
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.pipeline.suggestions import list_suggestions
+from qpunet.simulation.circuit.alternation import alternate_rounds
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.pipeline.suggestions import list_suggestions
 from tests.support.plans import sample_error_rate
 from tests.support.simulation import compile_text
 
@@ -29,7 +29,7 @@ def test_purification_is_suggested_where_it_halves_the_sampled_rate(fidelity, t2
 def test_alternation_is_not_suggested_where_it_lowers_a_distance(
     monkeypatch, partition, qpu_count, expected
 ):
-    monkeypatch.setattr("qpunet.pipeline.suggestions.MIN_GAIN", 0)
+    monkeypatch.setattr("qpunet.simulation.pipeline.suggestions.MIN_GAIN", 0)
     text = generate_circuit_text("surface_code:lattice_surgery_x", 5, 5, 0.001)
     network = {"qpu_count": qpu_count, "data_qubits": 120 // qpu_count + 20}
     sections = {"network": network, "plan": {"partition": partition}}

@@ -5,20 +5,20 @@ import dataclasses
 import numpy as np
 import pytest
 
-from qpunet.circuit import codes
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler.cache import StageCache
-from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.estimation.prediction_walks import compute_weight
-from qpunet.planner.candidates import CandidateBuilder
-from qpunet.planner.generators import list_generators
-from qpunet.planner.planning_circuit import build_planning_circuit
-from qpunet.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER
-from qpunet.planner.refinement.nets import SHARED, SHARED_IF_NATIVE, TELEPORTED, UNSHARED
-from qpunet.planner.refinement.problem import Problem
-from qpunet.planner.search import Search, search_candidates
-from qpunet.threads import ThreadPool
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler.cache import StageCache
+from qpunet.simulation.compiler.schedule import ScheduleOptions
+from qpunet.simulation.estimation.prediction_walks import compute_weight
+from qpunet.simulation.planner.candidates import CandidateBuilder
+from qpunet.simulation.planner.generators import list_generators
+from qpunet.simulation.planner.planning_circuit import build_planning_circuit
+from qpunet.simulation.planner.refinement.annealing import EDGE_WEIGHT, EIGHTH_POWER
+from qpunet.simulation.planner.refinement.nets import SHARED, SHARED_IF_NATIVE, TELEPORTED, UNSHARED
+from qpunet.simulation.planner.refinement.problem import Problem
+from qpunet.simulation.planner.search import Search, search_candidates
+from qpunet.support.threads import ThreadPool
 from tests.support.simulation import build_configuration
 
 MEMORY = generate_circuit_text("surface_code:rotated_memory_x", 5, 8, 0.001)

@@ -6,9 +6,9 @@ import random
 import pytest
 import stim
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.pipeline.compilation import compile_configuration
-from qpunet.planner.generators import list_generators
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.simulation.planner.generators import list_generators
 from tests.support.simulation import build_configuration, compile_text
 
 EBITS = {"plan": {"objective": "ebits", "effort": 0.1}}

@@ -4,9 +4,9 @@ import itertools
 
 import numpy as np
 
-from qpunet.error_model.detector_model import ErrorModel
-from qpunet.kernels.set_table import SetTable
-from qpunet.planner.logical_errors import LogicalErrors
+from qpunet.simulation.error_model.detector_model import ErrorModel
+from qpunet.simulation.kernels.set_table import SetTable
+from qpunet.simulation.planner.logical_errors import LogicalErrors
 
 
 def test_steane_code_has_its_seven_shortest_logical_errors():

@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit import codes
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler.cache import StageCache
-from qpunet.compiler.routing_actions import OPEN_COPY
-from qpunet.pipeline.compilation import compile_configuration
-from qpunet.planner.planning_circuit import build_planning_circuit
-from qpunet.planner.refinement.problem import Problem
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler.cache import StageCache
+from qpunet.simulation.compiler.routing_actions import OPEN_COPY
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.simulation.planner.planning_circuit import build_planning_circuit
+from qpunet.simulation.planner.refinement.problem import Problem
 from tests.support.plans import compute_optimal_failure_rate, sample_error_rate
 from tests.support.simulation import compile_text
 

@@ -5,10 +5,10 @@ import math
 import numpy as np
 import pytest
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.planner.network import compute_load_limits
-from qpunet.planner.placement.partitions import anneal_partition, build_gate_edges
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.planner.network import compute_load_limits
+from qpunet.simulation.planner.placement.partitions import anneal_partition, build_gate_edges
+from qpunet.support.errors import InvalidInputError, RefusalError
 from tests.support.simulation import compile_text
 
 STRATEGIES = ["auto", "graph", "hypergraph", "contiguous", "random"]

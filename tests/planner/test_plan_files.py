@@ -8,9 +8,9 @@ import numpy as np
 import pytest
 
 from qpunet import Sweep
-from qpunet.circuit.codes import build_surface_code, generate_transversal_circuit
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.errors import InvalidInputError, RefusalError
+from qpunet.simulation.circuit.codes import build_surface_code, generate_transversal_circuit
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.support.errors import InvalidInputError, RefusalError
 from tests.support.distributions import assert_same_support, sample_measurements
 from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit
 from tests.support.simulation import (

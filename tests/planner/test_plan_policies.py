@@ -10,11 +10,11 @@ import numpy as np
 import pytest
 
 from qpunet import Sweep
-from qpunet.circuit import model
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.verifier import InvalidPlanError, verify_plan
-from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.circuit import model
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.compiler.verifier import InvalidPlanError, verify_plan
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.support.errors import InvalidInputError, RefusalError
 from tests.physics.compare_timing import compare_case
 from tests.support.engine_times import EngineRun, list_durations
 from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit

@@ -6,10 +6,10 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.compiler.verifier import verify_plan
-from qpunet.errors import RefusalError
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.compiler.verifier import verify_plan
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.support.errors import RefusalError
 from tests.support.random_circuits import generate_random_circuit, generate_reuse_circuit
 from tests.support.simulation import build_configuration, compile_text
 
@@ -190,7 +190,7 @@ def test_plan_does_not_depend_on_evictions_from_the_cache_of_sorted_products(mon
     sections = {"network": {"qpu_count": 5}, "plan": {"effort": 0.2}}
     expected = compile_text(text, sections).serialized_plan
     monkeypatch.setattr(
-        "qpunet.planner.refinement.problem.lru_cache", lambda _: lambda build: build
+        "qpunet.simulation.planner.refinement.problem.lru_cache", lambda _: lambda build: build
     )
     assert compile_text(text, sections).serialized_plan == expected
 

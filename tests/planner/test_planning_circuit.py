@@ -5,13 +5,13 @@ import functools
 import numpy as np
 import pytest
 
-from qpunet.circuit import codes, css_codes
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler.cache import StageCache
-from qpunet.estimation.prediction import measure_distances
-from qpunet.planner.planning_circuit import build_planning_circuit
-from qpunet.planner.routing.assignment import Assignment
+from qpunet.simulation.circuit import codes, css_codes
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler.cache import StageCache
+from qpunet.simulation.estimation.prediction import measure_distances
+from qpunet.simulation.planner.planning_circuit import build_planning_circuit
+from qpunet.simulation.planner.routing.assignment import Assignment
 
 
 def generate_memory(name, rounds, basis):

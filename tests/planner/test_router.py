@@ -3,22 +3,22 @@
 import numpy as np
 import pytest
 
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler import routing_actions
-from qpunet.compiler.evaluation import evaluate_routing
-from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.verifier import verify_plan
-from qpunet.errors import RefusalError
-from qpunet.planner.interactions import (
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler import routing_actions
+from qpunet.simulation.compiler.evaluation import evaluate_routing
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.verifier import verify_plan
+from qpunet.simulation.planner.interactions import (
     SAME_GROUP,
     SAME_LIFETIME,
     SAME_SEGMENT,
     UNRELATED,
     extract_interactions,
 )
-from qpunet.planner.network import build_network
-from qpunet.planner.routing.assignment import Assignment
-from qpunet.planner.routing.router import RoutingPolicy, route_assignment
+from qpunet.simulation.planner.network import build_network
+from qpunet.simulation.planner.routing.assignment import Assignment
+from qpunet.simulation.planner.routing.router import RoutingPolicy, route_assignment
+from qpunet.support.errors import RefusalError
 from tests.support.random_circuits import generate_reuse_circuit
 from tests.support.simulation import build_configuration, compile_text
 

@@ -5,14 +5,14 @@ import pymatching
 import pytest
 import stim
 
-from qpunet.circuit import codes
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.planner import candidates, race
-from qpunet.planner.generators import Generator
-from qpunet.planner.race import estimate_rates
-from qpunet.planner.refinement.nets import UNSHARED
-from qpunet.planner.sampling import ErrorSampler
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.planner import candidates, race
+from qpunet.simulation.planner.generators import Generator
+from qpunet.simulation.planner.race import estimate_rates
+from qpunet.simulation.planner.refinement.nets import UNSHARED
+from qpunet.simulation.planner.sampling import ErrorSampler
 from tests.support.plans import compute_optimal_failure_rate
 from tests.support.simulation import compile_text
 
@@ -62,7 +62,7 @@ def test_race_orders_the_finalists_of_a_graph(monkeypatch):
     reverse_objective(monkeypatch)
     generators = [Generator(None, name, UNSHARED) for name in ("graph", "random")]
     monkeypatch.setattr(
-        "qpunet.planner.selection.search_candidates",
+        "qpunet.simulation.planner.selection.search_candidates",
         lambda builders, _: (list(map(builders[0].start_candidate, generators)), {}),
     )
     text = codes.generate_code_memory(codes.build_surface_code(3), 4, 0.001)
@@ -76,7 +76,7 @@ def test_small_gain_does_not_replace_the_first_finalist(objective, expected, mon
     monkeypatch.setattr(candidates, "compute_objective", lambda *_: next(objectives))
     generators = [Generator(None, name, UNSHARED) for name in ("graph", "random")]
     monkeypatch.setattr(
-        "qpunet.planner.selection.search_candidates",
+        "qpunet.simulation.planner.selection.search_candidates",
         lambda builders, _: (list(map(builders[0].start_candidate, generators)), {}),
     )
     text = codes.generate_code_memory(codes.build_surface_code(3), 4, 0.001)

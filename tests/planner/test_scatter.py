@@ -7,17 +7,17 @@ import pytest
 import stim
 
 from benchmarks.planning.planner_circuits import shuffle_qubits
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
-from qpunet.circuit.products import sort_products
-from qpunet.compiler.export import format_circuit
-from qpunet.planner.candidates import _transfer_solution
-from qpunet.planner.generators import create_solution
-from qpunet.planner.interactions import extract_interactions
-from qpunet.planner.placement.phases import Phases
-from qpunet.planner.qubit_order import sort_operations
-from qpunet.planner.refinement.nets import TELEPORTED, UNSHARED
-from qpunet.planner.search import split_effort
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.circuit.products import sort_products
+from qpunet.simulation.compiler.export import format_circuit
+from qpunet.simulation.planner.candidates import _transfer_solution
+from qpunet.simulation.planner.generators import create_solution
+from qpunet.simulation.planner.interactions import extract_interactions
+from qpunet.simulation.planner.placement.phases import Phases
+from qpunet.simulation.planner.qubit_order import sort_operations
+from qpunet.simulation.planner.refinement.nets import TELEPORTED, UNSHARED
+from qpunet.simulation.planner.search import split_effort
 from tests.support.simulation import compile_text
 
 MEMORY = generate_circuit_text("surface_code:rotated_memory_x", 7, 4, 0.001)

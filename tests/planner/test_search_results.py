@@ -4,8 +4,8 @@ import json
 
 import pytest
 
-from qpunet.pipeline.compilation import compile_configuration, run_search
-from qpunet.planner import selection
+from qpunet.simulation.pipeline.compilation import compile_configuration, run_search
+from qpunet.simulation.planner import selection
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.search_keys import compute_plan_key, compute_search_key
 
@@ -51,7 +51,7 @@ def test_search_result_gives_the_plan_of_a_new_search(
     assert [first == second for first, second in keys] == [shares_search, shares_plan]
     expected = compile_configuration(configuration, None)
     if shares_search:
-        monkeypatch.delattr("qpunet.planner.selection.search_candidates")
+        monkeypatch.delattr("qpunet.simulation.planner.selection.search_candidates")
     compiled = compile_configuration(configuration, None, search_result=search_result)
     assert compiled.serialized_plan == expected.serialized_plan
     assert compiled.plan.alternatives == expected.plan.alternatives

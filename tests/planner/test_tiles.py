@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.errors import RefusalError
-from qpunet.planner.placement.tiles import partition_between_lines
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.planner.placement.tiles import partition_between_lines
+from qpunet.support.errors import RefusalError
 from tests.support.simulation import compile_text
 
 

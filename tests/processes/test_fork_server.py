@@ -7,8 +7,8 @@ import psutil
 
 SERVER = """
 import signal
-from qpunet.processes.fork_server import fork_child, run_fork_server
-from qpunet.processes.supervisor import supervise_process
+from qpunet.support.processes.fork_server import fork_child, run_fork_server
+from qpunet.support.processes.supervisor import supervise_process
 
 async def serve(reaper):
     async def run_child():

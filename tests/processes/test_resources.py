@@ -2,7 +2,7 @@ import os
 
 import pytest
 
-from qpunet.processes import resources
+from qpunet.support.processes import resources
 
 MIB = 1 << 20
 VERSION_2 = {

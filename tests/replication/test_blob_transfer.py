@@ -3,15 +3,15 @@
 import asyncio
 from types import SimpleNamespace
 
-from qpunet.ledger.blobs import BlobStore
-from qpunet.ledger.entries import SubmitSweep
-from qpunet.ledger.model import ConfigurationSpec
-from qpunet.network.compression import compress_blob, compute_digest
-from qpunet.network.concurrency import TaskSet
-from qpunet.network.members import Member
-from qpunet.network.transfer import Chunk
-from qpunet.replication.file_transfer import FileTransfer
-from qpunet.replication.protocol import messages
+from qpunet.control.ledger.blobs import BlobStore
+from qpunet.control.ledger.entries import SubmitSweep
+from qpunet.control.ledger.model import ConfigurationSpec
+from qpunet.control.replication.file_transfer import FileTransfer
+from qpunet.control.replication.protocol import messages
+from qpunet.support.network.compression import compress_blob, compute_digest
+from qpunet.support.network.concurrency import TaskSet
+from qpunet.support.network.members import Member
+from qpunet.support.network.transfer import Chunk
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_sweep
 

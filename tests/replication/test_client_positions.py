@@ -2,14 +2,14 @@
 
 import pytest
 
-from qpunet.deployment.administration import back_up_cluster
-from qpunet.deployment.backup import restore_backup
-from qpunet.errors import UnavailableError
-from qpunet.ledger.entries import LabelEpoch
-from qpunet.ledger.model import Position
-from qpunet.ledger.records import Record, RecordId
-from qpunet.ledger.state import LedgerState
-from qpunet.ledger.transitions import apply_record
+from qpunet.control.ledger.entries import LabelEpoch
+from qpunet.control.ledger.model import Position
+from qpunet.control.ledger.records import Record, RecordId
+from qpunet.control.ledger.state import LedgerState
+from qpunet.control.ledger.transitions import apply_record
+from qpunet.operations.administration import back_up_cluster
+from qpunet.operations.backup import restore_backup
+from qpunet.support.errors import UnavailableError
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
 

@@ -7,12 +7,12 @@ from pathlib import Path
 import pytest
 
 from faults.network import ISOLATION_COMMAND, is_network_available
-from qpunet.deployment.join_files import read_join_file, resolve_host
-from qpunet.deployment.member_hosts import create_first_host, create_joining_host
-from qpunet.errors import InvalidInputError
-from qpunet.replication.etcd.binary import find_etcd, read_etcd_version
-from qpunet.replication.etcd.client import EtcdClient
-from qpunet.replication.protocol.etcd_layout import get_client_url
+from qpunet.control.replication.etcd.binary import find_etcd, read_etcd_version
+from qpunet.control.replication.etcd.client import EtcdClient
+from qpunet.control.replication.protocol.etcd_layout import get_client_url
+from qpunet.operations.join_files import read_join_file, resolve_host
+from qpunet.operations.member_hosts import create_first_host, create_joining_host
+from qpunet.support.errors import InvalidInputError
 from tests.support.ledger_cluster import TIMEOUT_S, LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
 

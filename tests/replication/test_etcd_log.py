@@ -6,17 +6,17 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
 
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import UnavailableError
-from qpunet.ledger.model import ConfigurationKey
-from qpunet.ledger.records import Record, RecordId
-from qpunet.replication.etcd.binary import find_etcd
-from qpunet.replication.etcd.client import EtcdClient
-from qpunet.replication.etcd.log import EtcdLog, SupersededError
-from qpunet.replication.etcd.member import EtcdMember
-from qpunet.replication.protocol.errors import EtcdUnavailableError
-from qpunet.replication.protocol.etcd_layout import get_client_url, get_peer_url
-from qpunet.replication.protocol.messages import StartEtcdRequest
+from qpunet.control.ledger.model import ConfigurationKey
+from qpunet.control.ledger.records import Record, RecordId
+from qpunet.control.replication.etcd.binary import find_etcd
+from qpunet.control.replication.etcd.client import EtcdClient
+from qpunet.control.replication.etcd.log import EtcdLog, SupersededError
+from qpunet.control.replication.etcd.member import EtcdMember
+from qpunet.control.replication.protocol.errors import EtcdUnavailableError
+from qpunet.control.replication.protocol.etcd_layout import get_client_url, get_peer_url
+from qpunet.control.replication.protocol.messages import StartEtcdRequest
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.support.errors import UnavailableError
 from tests.support.ledger_cluster import TIMEOUT_S, run_async, wait_until
 from tests.support.ledger_entries import create_plan
 

@@ -5,7 +5,7 @@ import pytest
 from faults.simulation.etcd import EtcdService
 from faults.simulation.host import SimulatedHost
 from faults.simulation.scripts import _Stage
-from qpunet.errors import UnavailableError
+from qpunet.support.errors import UnavailableError
 
 
 @pytest.mark.parametrize(("host_count", "faulty_count"), [(3, 1), (5, 1), (5, 2)])

@@ -4,10 +4,10 @@ from contextlib import closing
 
 import pytest
 
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.ledger.model import Position
-from qpunet.replication.high_water_mark import HighWaterMark, get_mark_path
-from qpunet.replication.protocol.host_state import DiskProgress
+from qpunet.control.ledger.model import Position
+from qpunet.control.replication.high_water_mark import HighWaterMark, get_mark_path
+from qpunet.control.replication.protocol.host_state import DiskProgress
+from qpunet.operations.hosts import create_local_hosts
 from tests.support.file_limits import limit_file_size
 
 PROGRESS = DiskProgress(Position(3, 40), 3)

@@ -1,7 +1,7 @@
 import pytest
 
-from qpunet.errors import UnavailableError
-from qpunet.network.compression import compute_digest
+from qpunet.support.errors import UnavailableError
+from qpunet.support.network.compression import compute_digest
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_sweep
 

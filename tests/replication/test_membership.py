@@ -2,15 +2,15 @@ import asyncio
 
 import pytest
 
-from qpunet.deployment.administration import change_member
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.deployment.join_files import issue_join_file
-from qpunet.deployment.member_hosts import create_joining_host
-from qpunet.errors import InvalidInputError, QpunetError
-from qpunet.network.compression import compute_digest
-from qpunet.network.identity import AuthorityFile, read_document, read_known_membership
-from qpunet.network.members import Member
-from qpunet.replication.protocol import messages
+from qpunet.control.replication.protocol import messages
+from qpunet.operations.administration import change_member
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.operations.join_files import issue_join_file
+from qpunet.operations.member_hosts import create_joining_host
+from qpunet.support.errors import InvalidInputError, QpunetError
+from qpunet.support.network.compression import compute_digest
+from qpunet.support.network.identity import AuthorityFile, read_document, read_known_membership
+from qpunet.support.network.members import Member
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch
 

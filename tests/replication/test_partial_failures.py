@@ -7,7 +7,7 @@ import signal
 
 import pytest
 
-from qpunet.errors import UnavailableError
+from qpunet.support.errors import UnavailableError
 from tests.support import faulty_host_main
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch, create_sweep

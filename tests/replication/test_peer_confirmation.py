@@ -2,7 +2,7 @@
 
 import signal
 
-from qpunet.replication.protocol.messages import HEARTBEAT_INTERVAL_S, LEADER_TIMEOUT_S
+from qpunet.control.replication.protocol.messages import HEARTBEAT_INTERVAL_S, LEADER_TIMEOUT_S
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import BATCH_SIZE, create_batch
 

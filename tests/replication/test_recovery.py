@@ -6,11 +6,11 @@ import signal
 
 import pytest
 
-from qpunet.deployment.backup import restore_backup
-from qpunet.errors import UnavailableError
-from qpunet.ledger.replica import DATABASE_NAME
-from qpunet.network.compression import compute_digest
-from qpunet.replication.protocol import messages
+from qpunet.control.ledger.replica import DATABASE_NAME
+from qpunet.control.replication.protocol import messages
+from qpunet.operations.backup import restore_backup
+from qpunet.support.errors import UnavailableError
+from qpunet.support.network.compression import compute_digest
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch, create_sweep
 

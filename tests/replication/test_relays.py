@@ -6,8 +6,8 @@ import signal
 
 import pytest
 
-from qpunet.errors import UnavailableError
-from qpunet.replication.protocol import messages
+from qpunet.control.replication.protocol import messages
+from qpunet.support.errors import UnavailableError
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch
 

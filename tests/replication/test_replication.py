@@ -11,16 +11,16 @@ from contextlib import closing
 
 import pytest
 
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import StorageFullError, UnavailableError
-from qpunet.ledger.entries import SetMembers
-from qpunet.ledger.entry_parts import MAX_ENTRY_BYTES
-from qpunet.ledger.replica import DATABASE_NAME
-from qpunet.network.compression import compute_digest
-from qpunet.network.rpc import RpcEndpoint
-from qpunet.replication.etcd.client import EtcdClient
-from qpunet.replication.protocol import messages
-from qpunet.replication.protocol.etcd_layout import get_client_url
+from qpunet.control.ledger.entries import SetMembers
+from qpunet.control.ledger.entry_parts import MAX_ENTRY_BYTES
+from qpunet.control.ledger.replica import DATABASE_NAME
+from qpunet.control.replication.etcd.client import EtcdClient
+from qpunet.control.replication.protocol import messages
+from qpunet.control.replication.protocol.etcd_layout import get_client_url
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.support.errors import StorageFullError, UnavailableError
+from qpunet.support.network.compression import compute_digest
+from qpunet.support.network.rpc import RpcEndpoint
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 

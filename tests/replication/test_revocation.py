@@ -2,15 +2,15 @@
 
 import pytest
 
-from qpunet.deployment.administration import change_member
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import UnavailableError
-from qpunet.network.identity import delete_host
-from qpunet.network.rpc import RpcEndpoint
-from qpunet.replication.etcd.client import EtcdClient
-from qpunet.replication.protocol import messages
-from qpunet.replication.protocol.errors import EtcdUnavailableError
-from qpunet.replication.protocol.etcd_layout import get_client_url
+from qpunet.control.replication.etcd.client import EtcdClient
+from qpunet.control.replication.protocol import messages
+from qpunet.control.replication.protocol.errors import EtcdUnavailableError
+from qpunet.control.replication.protocol.etcd_layout import get_client_url
+from qpunet.operations.administration import change_member
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.support.errors import UnavailableError
+from qpunet.support.network.identity import delete_host
+from qpunet.support.network.rpc import RpcEndpoint
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_batch
 

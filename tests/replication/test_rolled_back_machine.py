@@ -6,15 +6,15 @@ import signal
 
 import pytest
 
-from qpunet.deployment.administration import change_member
-from qpunet.deployment.backup import restore_backup
-from qpunet.deployment.bootstrap import _append_bootstrap_record
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import QpunetError, UnavailableError
-from qpunet.ledger.entries import SetMembers
-from qpunet.ledger.replica import DATABASE_NAME
-from qpunet.network.identity import JOIN_FILE_NAME, KnownMembership, write_known_membership
-from qpunet.replication.protocol import messages
+from qpunet.control.ledger.entries import SetMembers
+from qpunet.control.ledger.replica import DATABASE_NAME
+from qpunet.control.replication.protocol import messages
+from qpunet.operations.administration import change_member
+from qpunet.operations.backup import restore_backup
+from qpunet.operations.bootstrap import _append_bootstrap_record
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.support.errors import QpunetError, UnavailableError
+from qpunet.support.network.identity import JOIN_FILE_NAME, KnownMembership, write_known_membership
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
 

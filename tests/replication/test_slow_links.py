@@ -9,10 +9,10 @@ import pytest
 
 from faults.simulation.host import SimulatedHost
 from faults.simulation.scripts import _Stage
-from qpunet.ledger.replica import Replica
-from qpunet.network import rpc
-from qpunet.network.streams import MessageStream
-from qpunet.replication.protocol import messages
+from qpunet.control.ledger.replica import Replica
+from qpunet.control.replication.protocol import messages
+from qpunet.support.network import rpc
+from qpunet.support.network.streams import MessageStream
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_large_sweep, get_key
 
@@ -48,7 +48,7 @@ def test_a_host_catches_up_although_each_page_takes_12_seconds():
 @run_async
 async def test_a_timeout_closes_only_a_connection_that_receives_nothing(monkeypatch, is_receiving):
     now = [100.0]
-    for module in ("qpunet.network.rpc", "qpunet.network.streams"):
+    for module in ("qpunet.support.network.rpc", "qpunet.support.network.streams"):
         monkeypatch.setattr(f"{module}.time", Mock(monotonic=lambda: now[0]), raising=False)
     reader, writer = asyncio.StreamReader(), Mock()
     writer.is_closing.return_value = False

@@ -8,16 +8,16 @@ import pytest
 from msgspec.structs import replace
 
 from faults.simulation.bugs import plant_bug
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import UnavailableError
-from qpunet.ledger.model import Position
-from qpunet.ledger.records import Record
-from qpunet.ledger.replica import Replica
-from qpunet.replication import protocol
-from qpunet.replication.protocol import events, instructions, messages
-from qpunet.replication.protocol.host_state import HostSettings
-from qpunet.replication.protocol.machine import StateMachine
-from qpunet.replication.protocol.poll import Poll
+from qpunet.control.ledger.model import Position
+from qpunet.control.ledger.records import Record
+from qpunet.control.ledger.replica import Replica
+from qpunet.control.replication import protocol
+from qpunet.control.replication.protocol import events, instructions, messages
+from qpunet.control.replication.protocol.host_state import HostSettings
+from qpunet.control.replication.protocol.machine import StateMachine
+from qpunet.control.replication.protocol.poll import Poll
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.support.errors import UnavailableError
 from tests.support.ledger_cluster import run_async
 from tests.support.ledger_entries import create_sweep
 

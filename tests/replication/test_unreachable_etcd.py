@@ -4,7 +4,7 @@ import signal
 
 import psutil
 
-from qpunet.replication.etcd.binary import ETCD_VARIABLE, find_etcd
+from qpunet.control.replication.etcd.binary import ETCD_VARIABLE, find_etcd
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
 

@@ -4,8 +4,8 @@ from functools import partial
 
 import pytest
 
-from qpunet.scheduler.fingerprints import compute_result_fingerprint
-from qpunet.scheduler.protocol import Fingerprint
+from qpunet.control.scheduler.fingerprints import compute_result_fingerprint
+from qpunet.control.scheduler.protocol import Fingerprint
 from tests.support import audited_cluster
 from tests.support.audited_cluster import AuditedCluster
 

@@ -6,10 +6,10 @@ import random
 import pytest
 from msgspec import UNSET
 
-from qpunet.ledger.entries import CancelSweep, RequestEstimates
-from qpunet.scheduler.estimate_publisher import build_publication
-from qpunet.scheduler.protocol import Fingerprint, PlanStarted
-from qpunet.scheduler.windows import MAX_WINDOW_SIZE
+from qpunet.control.ledger.entries import CancelSweep, RequestEstimates
+from qpunet.control.scheduler.estimate_publisher import build_publication
+from qpunet.control.scheduler.protocol import Fingerprint, PlanStarted
+from qpunet.control.scheduler.windows import MAX_WINDOW_SIZE
 from tests.support.audited_cluster import RATE, AuditedCluster
 from tests.support.ledger_entries import create_plan
 

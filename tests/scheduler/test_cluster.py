@@ -2,8 +2,8 @@
 
 import pytest
 
-from qpunet.deployment.launcher import ClusterSize
-from qpunet.scheduler.lease_table import PRIORITY_SECONDS
+from qpunet.control.scheduler.lease_table import PRIORITY_SECONDS
+from qpunet.operations.launcher import ClusterSize
 from tests.support.cluster import (
     ENDLESS_SHOTS,
     RunningCluster,
@@ -19,7 +19,7 @@ pytestmark = pytest.mark.xdist_group("scheduler_cluster")
 
 ENDLESS_ESTIMATE_RUNS = """
 import sys
-if "qpunet.server.subprocess_main" in sys.orig_argv:
+if "qpunet.host.subprocess_main" in sys.orig_argv:
     import os
 
     def spin(*_):
@@ -27,7 +27,7 @@ if "qpunet.server.subprocess_main" in sys.orig_argv:
             pass
 
     def replace_runs():
-        from qpunet.worker import subprocess_operations
+        from qpunet.compute.worker import subprocess_operations
         subprocess_operations.Estimator.execute_run = spin
 
     os.register_at_fork(after_in_child=replace_runs)
@@ -36,7 +36,7 @@ if "qpunet.server.subprocess_main" in sys.orig_argv:
 SEARCH_LOG = """
 import sys
 if "worker" in sys.orig_argv:
-    from qpunet.worker.lease_runner import LeaseRunner
+    from qpunet.compute.worker.lease_runner import LeaseRunner
     find_plan = LeaseRunner._find_plan
 
     def log_and_find_plan(runner, member, lease):

@@ -4,9 +4,9 @@ import asyncio
 
 from msgspec.structs import replace
 
-from qpunet.ledger.entries import APPLIED
-from qpunet.ledger.model import UnauditedResults
-from qpunet.scheduler.committer import Committer, merge_entries
+from qpunet.control.ledger.entries import APPLIED
+from qpunet.control.ledger.model import UnauditedResults
+from qpunet.control.scheduler.committer import Committer, merge_entries
 from qpunet.spec.batches import Tally
 from tests.support.ledger_cluster import run_async, wait_until
 from tests.support.ledger_entries import (

@@ -7,13 +7,13 @@ import pytest
 import zstandard
 from msgspec.structs import replace
 
-from qpunet.errors import UnavailableError
-from qpunet.leases.orders import UploadModel
-from qpunet.leases.reports import LeaseEnded, MemberFailed, PlanFound
-from qpunet.scheduler import session_lease
-from qpunet.scheduler.committer import Committer
-from qpunet.scheduler.lease_builder import build_programs
-from qpunet.scheduler.protocol import Release, ResultsHeld
+from qpunet.control.scheduler import session_lease
+from qpunet.control.scheduler.committer import Committer
+from qpunet.control.scheduler.lease_builder import build_programs
+from qpunet.control.scheduler.protocol import Release, ResultsHeld
+from qpunet.support.errors import UnavailableError
+from qpunet.support.leases.orders import UploadModel
+from qpunet.support.leases.reports import LeaseEnded, MemberFailed, PlanFound
 from tests.support.gateways import open_gateway
 from tests.support.ledger_cluster import run_async, wait_until
 from tests.support.ledger_entries import create_plan, create_sweep, get_key

@@ -2,9 +2,9 @@
 
 import pytest
 
-from qpunet.leases.orders import CancelLease
-from qpunet.ledger.entries import CommitResults, SupersedePlan
+from qpunet.control.ledger.entries import CommitResults, SupersedePlan
 from qpunet.spec.states import SupersessionCause
+from qpunet.support.leases.orders import CancelLease
 from tests.support.gateways import commit_plan, open_gateway, start_configuration
 from tests.support.ledger_cluster import run_async
 

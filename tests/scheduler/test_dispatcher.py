@@ -6,17 +6,23 @@ from unittest.mock import Mock
 
 import pytest
 
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import UnavailableError
-from qpunet.leases.reports import Availability, ExecutorInfo, MemberFailed, Prepared
-from qpunet.ledger.entries import RegisterCertificate, RequestEstimates
-from qpunet.replication.etcd.binary import find_etcd
-from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.dispatcher import Dispatcher
-from qpunet.scheduler.estimate_publisher import build_publication
-from qpunet.scheduler.protocol import UPDATE, Empty, HostUpdate, SessionClosed, SessionOpened
-from qpunet.scheduler.scheduler import Scheduler
-from qpunet.scheduler.status import GET_SCHEDULER_STATUS
+from qpunet.control.ledger.entries import RegisterCertificate, RequestEstimates
+from qpunet.control.replication.etcd.binary import find_etcd
+from qpunet.control.replication.host import LedgerHost
+from qpunet.control.scheduler.dispatcher import Dispatcher
+from qpunet.control.scheduler.estimate_publisher import build_publication
+from qpunet.control.scheduler.protocol import (
+    UPDATE,
+    Empty,
+    HostUpdate,
+    SessionClosed,
+    SessionOpened,
+)
+from qpunet.control.scheduler.scheduler import Scheduler
+from qpunet.control.scheduler.status import GET_SCHEDULER_STATUS
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.support.errors import UnavailableError
+from qpunet.support.leases.reports import Availability, ExecutorInfo, MemberFailed, Prepared
 from tests.support.ledger_cluster import run_async, wait_until
 from tests.support.ledger_entries import (
     BATCH_SIZE,

@@ -5,11 +5,14 @@ import json
 import pytest
 from msgspec.structs import asdict, replace
 
-from qpunet.scheduler.fingerprints import compute_plan_fingerprint, compute_result_fingerprint
-from qpunet.scheduler.reuse_keys import add_reuse_keys
-from qpunet.scheduler.session_lease import _copy_alternatives
-from qpunet.worker.subprocess_operations import run_task
-from qpunet.worker.subprocess_tasks import CompileTask
+from qpunet.compute.worker.subprocess_operations import run_task
+from qpunet.compute.worker.subprocess_tasks import CompileTask
+from qpunet.control.scheduler.fingerprints import (
+    compute_plan_fingerprint,
+    compute_result_fingerprint,
+)
+from qpunet.control.scheduler.reuse_keys import add_reuse_keys
+from qpunet.control.scheduler.session_lease import _copy_alternatives
 from tests.support.ledger_entries import create_plan, create_result
 
 CIRCUIT = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.002}

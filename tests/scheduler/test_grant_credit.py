@@ -4,7 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from qpunet.scheduler import grant_credit
+from qpunet.control.scheduler import grant_credit
 
 
 @pytest.mark.parametrize(("other_fraction", "expected"), [(0, 0.8), (0.5, 0.3), (0.9, 0.1)])

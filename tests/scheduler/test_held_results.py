@@ -2,12 +2,12 @@
 
 import pytest
 
-from qpunet.leases.reports import MemberFailed
-from qpunet.ledger.entries import CancelSweep
-from qpunet.scheduler import gateway
-from qpunet.scheduler.ledger_feed import LedgerFeed
-from qpunet.scheduler.protocol import AuditFinished, HoldEnded, Release, ResultsHeld
-from qpunet.scheduler.scheduler import Scheduler
+from qpunet.control.ledger.entries import CancelSweep
+from qpunet.control.scheduler import gateway
+from qpunet.control.scheduler.ledger_feed import LedgerFeed
+from qpunet.control.scheduler.protocol import AuditFinished, HoldEnded, Release, ResultsHeld
+from qpunet.control.scheduler.scheduler import Scheduler
+from qpunet.support.leases.reports import MemberFailed
 from tests.support.gateways import commit_plan, open_gateway, start_configuration
 from tests.support.ledger_cluster import run_async, wait_until
 from tests.support.ledger_entries import create_batch, create_sweep, get_key

@@ -6,20 +6,20 @@ import pytest
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared
-from qpunet.ledger.entries import (
+from qpunet.control.ledger.entries import (
     CancelSweep,
     CommitEstimateRun,
     DiscardPlan,
     RequestEstimates,
     ReuseBatches,
 )
-from qpunet.ledger.reuse import find_batch
-from qpunet.scheduler import ledger_feed
-from qpunet.scheduler.estimate_publisher import build_publication
-from qpunet.scheduler.protocol import Grant, SessionOpened
-from qpunet.scheduler.scheduler import Scheduler
+from qpunet.control.ledger.reuse import find_batch
+from qpunet.control.scheduler import ledger_feed
+from qpunet.control.scheduler.estimate_publisher import build_publication
+from qpunet.control.scheduler.protocol import Grant, SessionOpened
+from qpunet.control.scheduler.scheduler import Scheduler
 from qpunet.spec.estimates import RunResult
+from qpunet.support.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep
 
 

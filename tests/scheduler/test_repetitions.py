@@ -2,8 +2,8 @@
 
 import pytest
 
-from qpunet.scheduler import repetitions, windows
-from qpunet.scheduler.estimate_publisher import build_publication
+from qpunet.control.scheduler import repetitions, windows
+from qpunet.control.scheduler.estimate_publisher import build_publication
 from qpunet.spec.states import DisputeCause
 from tests.scheduler.test_auditors import DECODER, run_without_hosts
 from tests.support.audited_cluster import AuditedCluster

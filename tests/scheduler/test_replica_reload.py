@@ -3,11 +3,11 @@
 import asyncio
 import shutil
 
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.leases.reports import ExecutorInfo
-from qpunet.replication.etcd.binary import find_etcd
-from qpunet.replication.host import LedgerHost
-from qpunet.scheduler.gateway import Gateway
+from qpunet.control.replication.etcd.binary import find_etcd
+from qpunet.control.replication.host import LedgerHost
+from qpunet.control.scheduler.gateway import Gateway
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.support.leases.reports import ExecutorInfo
 from tests.support.ledger_cluster import TIMEOUT_S, run_async
 
 

@@ -6,17 +6,17 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from qpunet.ledger.entries import CommitEstimateRun, CommitResults, DiscardPlan
-from qpunet.ledger.errors import RejectionError
-from qpunet.ledger.reuse import find_batch
-from qpunet.pipeline.compilation import compile_configuration
-from qpunet.scheduler.estimate_publisher import build_judgement
-from qpunet.scheduler.ledger_feed import LedgerFeed
-from qpunet.scheduler.result_checks import build_checked_sums, check_run, check_worker_plan
-from qpunet.scheduler.scheduler import Scheduler
+from qpunet.compute.worker.subprocess_operations import build_ledger_plan
+from qpunet.control.ledger.entries import CommitEstimateRun, CommitResults, DiscardPlan
+from qpunet.control.ledger.errors import RejectionError
+from qpunet.control.ledger.reuse import find_batch
+from qpunet.control.scheduler.estimate_publisher import build_judgement
+from qpunet.control.scheduler.ledger_feed import LedgerFeed
+from qpunet.control.scheduler.result_checks import build_checked_sums, check_run, check_worker_plan
+from qpunet.control.scheduler.scheduler import Scheduler
+from qpunet.simulation.pipeline.compilation import compile_configuration
 from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
 from qpunet.spec.estimates import RunResult
-from qpunet.worker.subprocess_operations import build_ledger_plan
 from tests.support.cluster import create_sweep as create_cluster_sweep
 from tests.support.ledger_entries import (
     BATCH_SIZE,

@@ -11,12 +11,12 @@ import pytest
 from msgspec.structs import replace
 
 import qpunet
-from qpunet.scheduler import reuse_keys
+from qpunet.control.scheduler import reuse_keys
 from qpunet.spec.plans import ConfigurationKey, Plan
 
 PLAN = Plan(b"", "{}", "programs", 1, 7, 100, 2)
 SCRIPT = """
-from qpunet.scheduler.reuse_keys import add_reuse_keys, format_runs_key
+from qpunet.control.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.spec.plans import ConfigurationKey, Plan
 plan = add_reuse_keys(Plan(b"", "{}", "programs", 1, 7, 100, 2), "{}")
 print(plan.input_digest, plan.reuse_key, format_runs_key(ConfigurationKey("sweep", 0), plan))
@@ -40,7 +40,7 @@ def test_keys_follow_the_installation(tmp_path):
     assert compute_keys() == keys
     for change in [
         ("qpunet/spec/__init__.py",),
-        ("qpunet/decoding/__init__.py",),
+        ("qpunet/simulation/decoding/__init__.py",),
         ("ldpc-99.dist-info/METADATA", "Name: ldpc\nVersion: 99\n"),
     ]:
         append_text(*change)

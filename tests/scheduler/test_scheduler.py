@@ -7,10 +7,9 @@ from collections import Counter
 
 import pytest
 
-from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, MemberFailed, Prepared
-from qpunet.ledger.model import ConfigurationKey, ConfigurationStatus
-from qpunet.scheduler.ledger_feed import get_batch_limit
-from qpunet.scheduler.protocol import (
+from qpunet.control.ledger.model import ConfigurationKey, ConfigurationStatus
+from qpunet.control.scheduler.ledger_feed import get_batch_limit
+from qpunet.control.scheduler.protocol import (
     HOST_TIMEOUT_S,
     Assignment,
     Grant,
@@ -18,8 +17,15 @@ from qpunet.scheduler.protocol import (
     SessionOpened,
     ShotCost,
 )
-from qpunet.scheduler.scheduler import Scheduler
-from qpunet.scheduler.work import WorkTraits
+from qpunet.control.scheduler.scheduler import Scheduler
+from qpunet.control.scheduler.work import WorkTraits
+from qpunet.support.leases.reports import (
+    Availability,
+    ExecutorInfo,
+    LeaseEnded,
+    MemberFailed,
+    Prepared,
+)
 from tests.support.scheduling import BATCH_SIZE, Job, Simulation
 
 

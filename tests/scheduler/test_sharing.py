@@ -5,8 +5,8 @@ from collections import Counter
 
 import pytest
 
-from qpunet.leases.reports import Availability
-from qpunet.scheduler.work import WorkTraits
+from qpunet.control.scheduler.work import WorkTraits
+from qpunet.support.leases.reports import Availability
 from tests.support.scheduling import Job, Simulation, create_reference_jobs
 
 

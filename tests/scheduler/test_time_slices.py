@@ -6,7 +6,7 @@ from functools import partial
 
 import pytest
 
-from qpunet.scheduler.time_slices import SLICE_S, TimeSlices
+from qpunet.control.scheduler.time_slices import SLICE_S, TimeSlices
 
 
 def test_calls_run_in_order_and_leave_the_loop_a_turn_after_each_slice():

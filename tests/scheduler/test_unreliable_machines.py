@@ -2,11 +2,11 @@
 
 import pytest
 
-from qpunet.leases.reports import Availability, ExecutorInfo
-from qpunet.scheduler.machines import MachineTable
-from qpunet.scheduler.protocol import SessionOpened
-from qpunet.scheduler.work import WorkTraits
+from qpunet.control.scheduler.machines import MachineTable
+from qpunet.control.scheduler.protocol import SessionOpened
+from qpunet.control.scheduler.work import WorkTraits
 from qpunet.spec.states import SupersessionCause
+from qpunet.support.leases.reports import Availability, ExecutorInfo
 from tests.support.scheduling import Simulation
 
 

@@ -4,10 +4,10 @@ from unittest.mock import Mock
 
 import pytest
 
-from qpunet.scheduler.placement import Placement
-from qpunet.scheduler.searches import SearchTable
-from qpunet.scheduler.work import WorkTraits
-from qpunet.scheduler.work_queue import WorkQueue
+from qpunet.control.scheduler.placement import Placement
+from qpunet.control.scheduler.searches import SearchTable
+from qpunet.control.scheduler.work import WorkTraits
+from qpunet.control.scheduler.work_queue import WorkQueue
 from qpunet.spec.plans import ConfigurationKey
 
 

@@ -1,7 +1,7 @@
 import random
 
-from qpunet.scheduler.scheduler import Scheduler
-from qpunet.scheduler.work import WorkTraits
+from qpunet.control.scheduler.scheduler import Scheduler
+from qpunet.control.scheduler.work import WorkTraits
 from qpunet.spec.plans import ConfigurationKey
 
 BATCH_COUNT = 6

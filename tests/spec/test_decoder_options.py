@@ -1,8 +1,8 @@
 import pytest
 
 from qpunet import Sweep
-from qpunet.errors import InvalidInputError
 from qpunet.spec.decoder_options import DEFAULT_OPTIONS, DecoderOptions
+from qpunet.support.errors import InvalidInputError
 
 SETTINGS = {
     "circuit": {"generator": "repetition_code:memory", "distance": 3},

@@ -1,6 +1,6 @@
 """A plug-in declares in its metadata that it is nondeterministic."""
 
-from qpunet.decoding.plugins import find_plugin
+from qpunet.simulation.decoding.plugins import find_plugin
 from qpunet.spec.optional_decoders import get_decoder_versions, list_nondeterministic_decoders
 
 

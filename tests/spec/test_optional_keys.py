@@ -4,10 +4,10 @@ import pytest
 import stim
 
 from qpunet import Sweep
-from qpunet.errors import InvalidInputError
 from qpunet.spec.parameters import get_parameters
 from qpunet.spec.submission import Submission
 from qpunet.spec.validation import parse_json
+from qpunet.support.errors import InvalidInputError
 
 BASE = {"circuit": stim.Circuit("H 0\nCX 0 7\nM 0 7"), "network.qpu_count": 2}
 

@@ -2,12 +2,12 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from qpunet.errors import InvalidInputError
 from qpunet.spec.partition_files import (
     MAX_PARTITION_FILE_BYTES,
     format_partition_file,
     read_partition_file,
 )
+from qpunet.support.errors import InvalidInputError
 
 EXPECTED = [1, None, 0, 2]
 

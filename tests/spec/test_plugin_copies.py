@@ -13,8 +13,8 @@ from qpunet.spec.plugin_copies import freeze_decoders
 from tests.support.plugin_packages import install_distribution, write_files
 
 LOAD_SCRIPT = """
-from qpunet.decoding.frozen_imports import use_frozen_imports
-from qpunet.decoding.plugins import import_plugin
+from qpunet.simulation.decoding.frozen_imports import use_frozen_imports
+from qpunet.simulation.decoding.plugins import import_plugin
 
 with use_frozen_imports("plugin:mine"):
     print(import_plugin("mine")())

@@ -12,13 +12,13 @@ import pytest
 from pydantic import TypeAdapter
 
 from qpunet import Client
-from qpunet.deployment.backup import restore_backup
-from qpunet.errors import QpunetError
-from qpunet.network.identity import JOIN_FILE_NAME, list_identities
-from qpunet.network.tls import create_authority, issue_host_certificate
+from qpunet.operations.backup import restore_backup
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.results import RESULTS_VERSION
 from qpunet.spec.submission import Submission
+from qpunet.support.errors import QpunetError
+from qpunet.support.network.identity import JOIN_FILE_NAME, list_identities
+from qpunet.support.network.tls import create_authority, issue_host_certificate
 from tests.stored_data.create_archive import ADMINISTRATOR_TOKEN, hash_samples
 from tests.support.cluster import (
     SMALL_SIZE,

@@ -9,13 +9,13 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from qpunet.ledger.database import Database
-from qpunet.ledger.model import ConfigurationKey, Position
-from qpunet.ledger.records import Record
-from qpunet.ledger.released.state import ReleasedState
-from qpunet.ledger.state import LedgerState, format_row_key
-from qpunet.ledger.tables import Checkpoint, encode_value
-from qpunet.ledger.transitions import apply_record
+from qpunet.control.ledger.database import Database
+from qpunet.control.ledger.model import ConfigurationKey, Position
+from qpunet.control.ledger.records import Record
+from qpunet.control.ledger.released.state import ReleasedState
+from qpunet.control.ledger.state import LedgerState, format_row_key
+from qpunet.control.ledger.tables import Checkpoint, encode_value
+from qpunet.control.ledger.transitions import apply_record
 from qpunet.spec.states import FINAL_STATES, DisputeCause
 
 LOGS_PATH = Path(__file__).with_name("release-0.4-logs.json.xz")

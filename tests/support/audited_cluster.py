@@ -4,15 +4,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from qpunet.leases.reports import (
-    Availability,
-    ExecutorInfo,
-    LeaseEnded,
-    MemberFailed,
-    Prepared,
-    SearchFinished,
-)
-from qpunet.ledger.entries import (
+from qpunet.control.ledger.entries import (
     CommitEstimateRun,
     CommitPlan,
     CommitResults,
@@ -20,11 +12,11 @@ from qpunet.ledger.entries import (
     ReuseBatches,
     SuspectWorker,
 )
-from qpunet.ledger.reuse import find_batch
-from qpunet.scheduler.fingerprints import compute_result_fingerprint
-from qpunet.scheduler.held_results import mark_entry
-from qpunet.scheduler.ledger_feed import LedgerFeed
-from qpunet.scheduler.protocol import (
+from qpunet.control.ledger.reuse import find_batch
+from qpunet.control.scheduler.fingerprints import compute_result_fingerprint
+from qpunet.control.scheduler.held_results import mark_entry
+from qpunet.control.scheduler.ledger_feed import LedgerFeed
+from qpunet.control.scheduler.protocol import (
     PLAN_INDEX,
     AuditFinished,
     Fingerprint,
@@ -36,10 +28,18 @@ from qpunet.scheduler.protocol import (
     ShotCost,
     Verified,
 )
-from qpunet.scheduler.repetitions import Repetitions
-from qpunet.scheduler.scheduler import Scheduler
+from qpunet.control.scheduler.repetitions import Repetitions
+from qpunet.control.scheduler.scheduler import Scheduler
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
+from qpunet.support.leases.reports import (
+    Availability,
+    ExecutorInfo,
+    LeaseEnded,
+    MemberFailed,
+    Prepared,
+    SearchFinished,
+)
 from tests.support.ledger_entries import (
     create_plan,
     create_result,

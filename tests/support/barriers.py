@@ -65,10 +65,10 @@ class Barriers:
             monkeypatch.setenv("PYTHONPATH", str(path), prepend=os.pathsep)
 
     def add_hooks(self):
-        if "qpunet.server.subprocess_main" in sys.orig_argv:
+        if "qpunet.host.subprocess_main" in sys.orig_argv:
             # The fork server compiles examples at its start, and must not block.
             os.register_at_fork(after_in_child=lambda: sys.addaudithook(self._block_compilation))
-        elif "qpunet.server.main" in sys.orig_argv:
+        elif "qpunet.host.main" in sys.orig_argv:
             self._patch_lease_runner()
 
     def _block_compilation(self, event, arguments):
@@ -78,7 +78,7 @@ class Barriers:
                 time.sleep(0.05)
 
     def _patch_lease_runner(self):
-        from qpunet.worker.lease_runner import LeaseRunner
+        from qpunet.compute.worker.lease_runner import LeaseRunner
 
         sample_batch, execute_run = LeaseRunner._sample_batch, LeaseRunner._execute_estimate_run
 

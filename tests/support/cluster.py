@@ -13,8 +13,8 @@ import psutil
 import pytest
 
 from qpunet import Client, Sweep
-from qpunet.deployment import launcher
-from qpunet.deployment.machine import DataDirectory
+from qpunet.operations import launcher
+from qpunet.operations.machine import DataDirectory
 from qpunet.spec.batches import combine_digests
 
 SMALL_SIZE = launcher.ClusterSize(hosts=3, qpu_nodes=4, cores=2)

@@ -6,13 +6,13 @@ import numpy as np
 import pymatching
 import stim
 
-from qpunet.arrays import pack_arrays, unpack_arrays
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.decoders import check_installed
-from qpunet.decoding.models import add_lookup_tables, build_decoder_model
-from qpunet.decoding.readout import build_readout
-from qpunet.decoding.tally import Tallier
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding.decoders import check_installed
+from qpunet.simulation.decoding.models import add_lookup_tables, build_decoder_model
+from qpunet.simulation.decoding.readout import build_readout
+from qpunet.simulation.decoding.tally import Tallier
 from qpunet.spec.decoder_options import DecoderOptions
+from qpunet.support.arrays import pack_arrays, unpack_arrays
 
 QPU_COUNT = 3
 

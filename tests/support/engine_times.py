@@ -9,14 +9,19 @@ import dataclasses
 import numba
 import numpy as np
 
-from qpunet.compiler.evaluation import evaluate_routing
-from qpunet.compiler.schedule.durations import compute_durations
-from qpunet.compiler.schedule.policy import NO_TIMER
-from qpunet.engine.clock_sampler import ClockSampler
-from qpunet.engine.heralding import count_attempts
-from qpunet.engine.streams import PAIR_STREAMS, derive_key, draw_words, to_coarse_exponential
-from qpunet.engine.timeline_format import LANE_COUNT, TRACE_HERALD
-from qpunet.kernels.simd import get_lane
+from qpunet.simulation.compiler.evaluation import evaluate_routing
+from qpunet.simulation.compiler.schedule.durations import compute_durations
+from qpunet.simulation.compiler.schedule.policy import NO_TIMER
+from qpunet.simulation.engine.clock_sampler import ClockSampler
+from qpunet.simulation.engine.heralding import count_attempts
+from qpunet.simulation.engine.streams import (
+    PAIR_STREAMS,
+    derive_key,
+    draw_words,
+    to_coarse_exponential,
+)
+from qpunet.simulation.engine.timeline_format import LANE_COUNT, TRACE_HERALD
+from qpunet.simulation.kernels.simd import get_lane
 from tests.support.route_draws import RouteDraws
 
 

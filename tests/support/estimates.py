@@ -1,8 +1,8 @@
 """Executes a configuration's estimation runs in this process."""
 
-from qpunet.estimation.runs import Estimator
-from qpunet.pipeline.compilation import write_decoder_file
-from qpunet.pipeline.estimation_file import write_estimation_file
+from qpunet.simulation.estimation.runs import Estimator
+from qpunet.simulation.pipeline.compilation import write_decoder_file
+from qpunet.simulation.pipeline.estimation_file import write_estimation_file
 from qpunet.spec.estimates import EstimateInputs, decide_estimate
 
 

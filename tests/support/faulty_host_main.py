@@ -15,9 +15,9 @@ import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from qpunet.ledger.blobs import BLOB_DIRECTORY_NAME
-from qpunet.ledger.database import Database
-from qpunet.network.rpc import RpcEndpoint
+from qpunet.control.ledger.blobs import BLOB_DIRECTORY_NAME
+from qpunet.control.ledger.database import Database
+from qpunet.support.network.rpc import RpcEndpoint
 from tests.support.ledger_host_main import main
 
 

@@ -7,12 +7,12 @@ from unittest.mock import Mock
 
 from msgspec.structs import replace
 
-from qpunet.leases.reports import BatchFinished, ExecutorInfo, LeaseEnded
-from qpunet.ledger.entries import CommitPlan
-from qpunet.scheduler.gateway import Gateway
-from qpunet.scheduler.protocol import Assignment, Grant, Release, ResultsHeld
+from qpunet.control.ledger.entries import CommitPlan
+from qpunet.control.scheduler.gateway import Gateway
+from qpunet.control.scheduler.protocol import Assignment, Grant, Release, ResultsHeld
 from qpunet.spec.batches import LinkStatistics, Tally
 from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.support.leases.reports import BatchFinished, ExecutorInfo, LeaseEnded
 from tests.support.ledger_entries import create_plan, create_result, create_sweep, get_key
 
 SUMMARY_JSON = '{"links": [], "observable_count": 0, "measurement_count": 0}'

@@ -29,7 +29,7 @@ def main():
     change_index, directory, counter = int(sys.argv.pop(1)), sys.argv.pop(1), itertools.count()
 
     def handle_event(event, arguments):
-        if event == "subprocess.Popen" and "qpunet.deployment.watchdog" in arguments[1]:
+        if event == "subprocess.Popen" and "qpunet.operations.watchdog" in arguments[1]:
             os._exit(0)
         if event in _CHANGE_EVENTS:
             path = os.fspath(arguments[0])  # `shutil.rmtree` passes relative paths.

@@ -14,12 +14,12 @@ from pathlib import Path
 
 import psutil
 
-from qpunet.deployment.hosts import create_local_hosts
-from qpunet.errors import UnavailableError
-from qpunet.network.rpc import RpcEndpoint
-from qpunet.processes.linux import exit_with_parent
-from qpunet.replication.etcd.binary import find_etcd
-from qpunet.replication.high_water_mark import get_mark_path
+from qpunet.control.replication.etcd.binary import find_etcd
+from qpunet.control.replication.high_water_mark import get_mark_path
+from qpunet.operations.hosts import create_local_hosts
+from qpunet.support.errors import UnavailableError
+from qpunet.support.network.rpc import RpcEndpoint
+from qpunet.support.processes.linux import exit_with_parent
 from tests.support import ledger_host_main as methods
 from tests.support.ledger_entries import BATCH_SIZE, create_plan, create_sweep, get_key
 

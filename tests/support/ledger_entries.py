@@ -5,11 +5,11 @@ import random
 
 from msgspec.structs import replace
 
-from qpunet.ledger.entries import CommitBatches, CommitPlan, SubmitSweep
-from qpunet.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
-from qpunet.network.compression import compute_digest
+from qpunet.control.ledger.entries import CommitBatches, CommitPlan, SubmitSweep
+from qpunet.control.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.batches import BatchResult, LinkStatistics, QpuRecord, Tally
+from qpunet.support.network.compression import compute_digest
 
 BATCH_SIZE = 100
 PROGRAM_DIGEST = "program"

@@ -11,14 +11,14 @@ from types import NoneType
 import msgspec
 import uvloop
 
-from qpunet.ledger.entries import Entry, Outcome
-from qpunet.ledger.model import Position
-from qpunet.network.identity import load_identity
-from qpunet.network.members import Member
-from qpunet.network.methods import Method
-from qpunet.replication.etcd.binary import find_etcd
-from qpunet.replication.host import HostStatus, LedgerHost
-from qpunet.replication.storage import StorageSettings
+from qpunet.control.ledger.entries import Entry, Outcome
+from qpunet.control.ledger.model import Position
+from qpunet.control.replication.etcd.binary import find_etcd
+from qpunet.control.replication.host import HostStatus, LedgerHost
+from qpunet.control.replication.storage import StorageSettings
+from qpunet.support.network.identity import load_identity
+from qpunet.support.network.members import Member
+from qpunet.support.network.methods import Method
 
 
 class View(msgspec.Struct):

@@ -4,12 +4,12 @@ from contextlib import closing
 
 import pytest
 
-from qpunet.ledger.database import Database
-from qpunet.ledger.model import Position
-from qpunet.ledger.records import Record, RecordId
-from qpunet.ledger.state import LedgerState
-from qpunet.ledger.tables import Checkpoint
-from qpunet.ledger.transitions import apply_record
+from qpunet.control.ledger.database import Database
+from qpunet.control.ledger.model import Position
+from qpunet.control.ledger.records import Record, RecordId
+from qpunet.control.ledger.state import LedgerState
+from qpunet.control.ledger.tables import Checkpoint
+from qpunet.control.ledger.transitions import apply_record
 from tests.support.ledger_entries import create_plan, create_sweep, get_key
 
 

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from qpunet import Client
-from qpunet.deployment import launcher
+from qpunet.operations import launcher
 from tests.support.cluster import run_command
 
 ADDRESS = f"127.80.{os.getpid() >> 8 & 255}.{os.getpid() & 255}"

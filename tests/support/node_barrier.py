@@ -20,7 +20,7 @@ class NodeBarrier(Barrier):
             file.write(f"import {__name__}\n{__name__}.NodeBarrier('{directory}').add_hook()\n")
 
     def add_hook(self):
-        if "qpunet.nodes.fork_server" in sys.orig_argv:
+        if "qpunet.compute.nodes.fork_server" in sys.orig_argv:
             os.register_at_fork(after_in_child=lambda: sys.addaudithook(self._block_task))
 
     def _block_task(self, event, arguments):

@@ -6,17 +6,17 @@ import time
 
 import msgspec
 
-from qpunet.arrays import map_arrays
-from qpunet.decoding.tally import Tallier
-from qpunet.engine.local import run_batch
-from qpunet.engine.streams import derive_batch_key
-from qpunet.gangs.batch_program import BatchProgram
-from qpunet.gangs.node_options import NodeCounts, NodeOptions
-from qpunet.gangs.node_pool import NodePool
-from qpunet.pipeline.compilation import compile_configuration, write_decoder_file
+from qpunet.compute.gangs.batch_program import BatchProgram
+from qpunet.compute.gangs.node_options import NodeCounts, NodeOptions
+from qpunet.compute.gangs.node_pool import NodePool
+from qpunet.compute.worker.subprocess_operations import build_manifest
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.simulation.engine.local import run_batch
+from qpunet.simulation.engine.streams import derive_batch_key
+from qpunet.simulation.pipeline.compilation import compile_configuration, write_decoder_file
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration
-from qpunet.worker.subprocess_operations import build_manifest
+from qpunet.support.arrays import map_arrays
 
 
 def build_program(directory, *, distance=3, rounds=3, qpu_count=4, basis="x", **values):

@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from qpunet.circuit import model
-from qpunet.circuit.gates import CONJUGATED_PAULI
-from qpunet.compiler import routing_actions as actions
+from qpunet.simulation.circuit import model
+from qpunet.simulation.circuit.gates import CONJUGATED_PAULI
+from qpunet.simulation.compiler import routing_actions as actions
 
 
 class _RoutingBuilder:

@@ -12,16 +12,16 @@ numbers continue when the hop or the whole route starts again. Hop 0 is at the r
 import numba
 import numpy as np
 
-from qpunet.engine.heralding import count_attempts
-from qpunet.engine.streams import (
+from qpunet.simulation.engine.heralding import count_attempts
+from qpunet.simulation.engine.streams import (
     PAIR_STREAMS,
     derive_key,
     draw_bits,
     to_coarse_exponential,
     to_uniform,
 )
-from qpunet.engine.timeline_format import LANE_COUNT
-from qpunet.kernels.simd import broadcast, convert, get_lane
+from qpunet.simulation.engine.timeline_format import LANE_COUNT
+from qpunet.simulation.kernels.simd import broadcast, convert, get_lane
 
 _PAIR_DRAW, _ROUND_DRAW = range(2)
 

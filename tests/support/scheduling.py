@@ -8,11 +8,17 @@ import random
 from collections import Counter
 from dataclasses import dataclass, field
 
-from qpunet.leases.reports import Availability, ExecutorInfo, LeaseEnded, MemberFailed, Prepared
-from qpunet.scheduler.protocol import LeaseUsage, SessionOpened, ShotCost
-from qpunet.scheduler.scheduler import Scheduler
-from qpunet.scheduler.work import WorkTraits
+from qpunet.control.scheduler.protocol import LeaseUsage, SessionOpened, ShotCost
+from qpunet.control.scheduler.scheduler import Scheduler
+from qpunet.control.scheduler.work import WorkTraits
 from qpunet.spec.plans import ConfigurationKey
+from qpunet.support.leases.reports import (
+    Availability,
+    ExecutorInfo,
+    LeaseEnded,
+    MemberFailed,
+    Prepared,
+)
 
 BATCH_SIZE = 1000
 STEP_S = 0.1

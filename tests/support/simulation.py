@@ -7,13 +7,13 @@ from pathlib import Path
 
 import numpy as np
 
-from qpunet.arrays import map_arrays
-from qpunet.decoding.readout import extract_samples, get_bit_count
-from qpunet.engine.local import run_batch
-from qpunet.engine.streams import derive_batch_key
-from qpunet.pipeline.compilation import CompiledConfiguration, compile_configuration
+from qpunet.simulation.decoding.readout import extract_samples, get_bit_count
+from qpunet.simulation.engine.local import run_batch
+from qpunet.simulation.engine.streams import derive_batch_key
+from qpunet.simulation.pipeline.compilation import CompiledConfiguration, compile_configuration
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics, combine_digests
 from qpunet.spec.configuration import Configuration, hash_circuit_text
+from qpunet.support.arrays import map_arrays
 
 IDEAL_NETWORK = {
     "link": {"fidelity": 1, "memory_t2": "inf"},

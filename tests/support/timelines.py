@@ -4,12 +4,12 @@ import math
 
 import numpy as np
 
-from qpunet.circuit.parser import parse_circuit
-from qpunet.compiler.evaluation import evaluate_routing
-from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.routing_actions import ACTION, Routing
-from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.compiler.verifier import verify_plan
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.compiler.evaluation import evaluate_routing
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.routing_actions import ACTION, Routing
+from qpunet.simulation.compiler.schedule import ScheduleOptions
+from qpunet.simulation.compiler.verifier import verify_plan
 from tests.support.simulation import (
     IDEAL_NETWORK,
     build_configuration,

@@ -6,14 +6,14 @@ import random
 import msgspec
 import numpy as np
 
-from qpunet.circuit import model
-from qpunet.circuit.parser import parse_circuit
-from qpunet.circuit.products import sort_products
-from qpunet.compiler.evaluation import evaluate_routing
-from qpunet.compiler.hardware import Hardware
-from qpunet.compiler.protocols import write_protocols
-from qpunet.compiler.schedule import ScheduleOptions
-from qpunet.compiler.verifier import verify_plan
+from qpunet.simulation.circuit import model
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.circuit.products import sort_products
+from qpunet.simulation.compiler.evaluation import evaluate_routing
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.protocols import write_protocols
+from qpunet.simulation.compiler.schedule import ScheduleOptions
+from qpunet.simulation.compiler.verifier import verify_plan
 from tests.support.event_simulator.network import Network
 from tests.support.event_simulator.operations import OperationGraph
 from tests.support.random_routings import generate_routing

@@ -2,8 +2,8 @@
 
 import math
 
-from qpunet.circuit import model
-from qpunet.compiler import routing_actions as actions
+from qpunet.simulation.circuit import model
+from qpunet.simulation.compiler import routing_actions as actions
 from tests.support.event_simulator.operations import BARRIER, TICK, sum_durations
 
 EXPECTED_FEATURES = {

@@ -1,6 +1,6 @@
 import pytest
 
-from qpunet.deployment.launcher import ClusterSize
+from qpunet.operations.launcher import ClusterSize
 from tests.support.cluster import RunningCluster
 
 

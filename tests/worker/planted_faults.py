@@ -54,7 +54,7 @@ async def wait_for_release(directory, index, is_first_worker):
 
 
 def corrupt_report(report, directory):
-    from qpunet.leases import reports
+    from qpunet.support.leases import reports
 
     fault, is_faulty = directory.name, claim_file(directory / "faulty", os.getpid())
     match report:
@@ -114,7 +114,7 @@ def corrupt_report(report, directory):
 
 
 def plant_faults():
-    from qpunet.worker import executor
+    from qpunet.compute.worker import executor
 
     class FaultyRunner(executor.LeaseRunner):
         def _start_member(self, member, work):

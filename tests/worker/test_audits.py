@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 import stim
 
-from qpunet.circuit import codes
-from qpunet.errors import QpunetError
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.support.errors import QpunetError
 from tests.support.cluster import compute_outcomes, create_sweep, get_outcomes, wait_until
 from tests.support.workers import RunningWorker
 
@@ -216,8 +216,8 @@ def test_two_workers_that_differ_fail_no_configuration(client, start_worker, tmp
 
 WRONG_MODEL_SITE = """
 import sys
-if "qpunet.worker.subprocess_main" in sys.orig_argv:
-    from qpunet.pipeline import compilation
+if "qpunet.compute.worker.subprocess_main" in sys.orig_argv:
+    from qpunet.simulation.pipeline import compilation
     build_model = compilation.build_decoder_model
 
     def build_wrong_model(name, circuit, *arguments, **options):
@@ -319,8 +319,8 @@ def test_a_wrong_model_of_another_decoder_than_matching_is_never_committed(clien
 
 OTHER_STIM_SITE = """
 import sys
-if "qpunet.worker.subprocess_main" in sys.orig_argv:
-    from qpunet.decoding import models
+if "qpunet.compute.worker.subprocess_main" in sys.orig_argv:
+    from qpunet.simulation.decoding import models
     build_model = models.build_chromobius_model
 
     def build_other_model(text):
@@ -351,7 +351,7 @@ import os, socket, sys
 socket.gethostname = lambda: os.environ["WORKER_HOSTNAME"]
 if "worker" in sys.orig_argv and os.environ["WORKER_HOSTNAME"].startswith("faulty"):
     from msgspec.structs import replace
-    from qpunet.worker.batch_groups import BatchSequence
+    from qpunet.compute.worker.batch_groups import BatchSequence
     run_batch = BatchSequence.run_batch
 
     async def run_wrong_batch(*arguments):

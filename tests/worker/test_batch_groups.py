@@ -2,8 +2,8 @@
 
 import asyncio
 
-from qpunet.leases.orders import RunLease
-from qpunet.worker.batch_groups import BatchBarrier, BatchSequence
+from qpunet.compute.worker.batch_groups import BatchBarrier, BatchSequence
+from qpunet.support.leases.orders import RunLease
 from tests.support.node_pools import (
     build_program,
     compute_expected_result,

@@ -5,7 +5,7 @@ import shutil
 import psutil
 import pytest
 
-from qpunet.deployment import launcher
+from qpunet.operations import launcher
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
 from tests.support.plugin_packages import install_distribution, write_files
 from tests.support.workers import RunningWorker

@@ -11,15 +11,15 @@ from msgspec.structs import replace
 
 from faults.deployment import Machine
 from qpunet import Client, InvalidInputError, QpunetError, RefusalError, Sweep
-from qpunet.deployment.launcher import stop_local_cluster
-from qpunet.errors import UnavailableError
-from qpunet.leases.reports import Availability, ExecutorInfo
-from qpunet.network.compression import decompress_blob
-from qpunet.network.tls import create_authority
+from qpunet.compute.worker.connection import HostConnector
+from qpunet.compute.worker.protocol import OpenSession
+from qpunet.compute.worker.worker_file import WorkerFile, read_worker_file
+from qpunet.operations.launcher import stop_local_cluster
 from qpunet.spec.units import parse_duration
-from qpunet.worker.connection import HostConnector
-from qpunet.worker.protocol import OpenSession
-from qpunet.worker.worker_file import WorkerFile, read_worker_file
+from qpunet.support.errors import UnavailableError
+from qpunet.support.leases.reports import Availability, ExecutorInfo
+from qpunet.support.network.compression import decompress_blob
+from qpunet.support.network.tls import create_authority
 from tests.support.cluster import ENDLESS_SHOTS, create_sweep
 from tests.support.commands import read_json_output, run_qpunet
 from tests.support.workers import RunningWorker

@@ -9,9 +9,9 @@ from dataclasses import replace
 
 import pytest
 
-from qpunet.gangs.batch_program import ProgramUnavailableError
-from qpunet.worker.program_cache import ProgramCache
-from qpunet.worker.program_checksums import Checksums
+from qpunet.compute.gangs.batch_program import ProgramUnavailableError
+from qpunet.compute.worker.program_cache import ProgramCache
+from qpunet.compute.worker.program_checksums import Checksums
 from tests.support.cluster import (
     SMALL_SIZE,
     RunningCluster,

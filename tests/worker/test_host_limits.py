@@ -4,8 +4,8 @@ import contextlib
 
 import pytest
 
-from qpunet.deployment.launcher import ClusterSize
-from qpunet.pipeline.compilation import compile_configuration
+from qpunet.operations.launcher import ClusterSize
+from qpunet.simulation.pipeline.compilation import compile_configuration
 from tests.support.cluster import RunningCluster, create_sweep, wait_until
 from tests.support.workers import RunningWorker
 
@@ -39,8 +39,8 @@ random = mine:create_matching
 """
 WRONG_SEARCH_SITE = """
 import sys
-if "qpunet.worker.subprocess_main" in sys.orig_argv:
-    from qpunet.planner import selection
+if "qpunet.compute.worker.subprocess_main" in sys.orig_argv:
+    from qpunet.simulation.planner import selection
     search_candidates = selection.search_candidates
 
     def search_worst_candidate(builders, pool):

@@ -1,4 +1,4 @@
-from qpunet.worker.program_cache import ProgramCache
+from qpunet.compute.worker.program_cache import ProgramCache
 
 
 def publish(cache, name, content="program"):
@@ -9,7 +9,7 @@ def publish(cache, name, content="program"):
 
 
 def test_eviction_bounds_the_cache_and_spares_what_any_host_has_open(tmp_path, monkeypatch):
-    monkeypatch.setattr("qpunet.worker.program_cache._LOW_SPACE_BYTES", 0)
+    monkeypatch.setattr("qpunet.compute.worker.program_cache._LOW_SPACE_BYTES", 0)
     first_host, second_host = ProgramCache(tmp_path), ProgramCache(tmp_path)
     with publish(first_host, "open"):
         for index in range(100):
@@ -31,7 +31,7 @@ def test_a_second_publication_leaves_both_directories_usable(tmp_path):
 
 
 def test_a_nearly_full_disk_keeps_few_unused_directories(tmp_path, monkeypatch):
-    monkeypatch.setattr("qpunet.worker.program_cache._LOW_SPACE_BYTES", 1 << 62)
+    monkeypatch.setattr("qpunet.compute.worker.program_cache._LOW_SPACE_BYTES", 1 << 62)
     cache = ProgramCache(tmp_path)
     for index in range(10):
         publish(cache, f"closed-{index}").close()

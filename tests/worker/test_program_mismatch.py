@@ -8,16 +8,16 @@ import pytest
 
 from faults.deployment import Machine
 from qpunet import Client, QpunetError
-from qpunet.deployment.client_file import read_client_file
-from qpunet.deployment.launcher import stop_local_cluster
+from qpunet.operations.client_file import read_client_file
+from qpunet.operations.launcher import stop_local_cluster
 from tests.support.cluster import ENDLESS_SHOTS, create_sweep, wait_until
 
 OPTIONS = ("--cores", "1", "--qpu-nodes", "2")
 OTHER_COMPILER = """
 import sys
 
-if "qpunet.server.subprocess_main" in sys.orig_argv:
-    from qpunet.pipeline import compilation
+if "qpunet.host.subprocess_main" in sys.orig_argv:
+    from qpunet.simulation.pipeline import compilation
 
     pack_arrays = compilation.pack_arrays
     compilation.pack_arrays = lambda arrays: pack_arrays(arrays) + bytes(64)
@@ -25,8 +25,8 @@ if "qpunet.server.subprocess_main" in sys.orig_argv:
 SMALL_MEMORY = """
 import sys
 
-if "qpunet.server.subprocess_main" in sys.orig_argv:
-    from qpunet.worker import subprocess_operations
+if "qpunet.host.subprocess_main" in sys.orig_argv:
+    from qpunet.compute.worker import subprocess_operations
 
     def raise_memory_error(*arguments):
         raise MemoryError

@@ -7,15 +7,15 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from qpunet.arrays import map_arrays
-from qpunet.decoding.readout import SAMPLE_KINDS, extract_samples
-from qpunet.engine.local import run_batch
-from qpunet.engine.streams import TILE_SHOTS, derive_batch_key
+from qpunet.compute.worker import subprocess_operations
+from qpunet.compute.worker.subprocess_operations import run_task
+from qpunet.compute.worker.subprocess_tasks import CompileTask, SampleTask
+from qpunet.simulation.decoding.readout import SAMPLE_KINDS, extract_samples
+from qpunet.simulation.engine.local import run_batch
+from qpunet.simulation.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.spec.batches import combine_digests
 from qpunet.spec.configuration import hash_circuit_text
-from qpunet.worker import subprocess_operations
-from qpunet.worker.subprocess_operations import run_task
-from qpunet.worker.subprocess_tasks import CompileTask, SampleTask
+from qpunet.support.arrays import map_arrays
 
 
 def compile_programs(directory, noise):

@@ -2,7 +2,7 @@
 
 import csv
 
-from qpunet.deployment.launcher import ClusterSize
+from qpunet.operations.launcher import ClusterSize
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
 from tests.support.workers import RunningWorker
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from qpunet.deployment.ports import PortReservations
+from qpunet.operations.ports import PortReservations
 from tests.support.cluster import compute_outcomes, create_sweep, get_outcomes, wait_until
 
 pytestmark = pytest.mark.xdist_group("workers")
@@ -95,7 +95,9 @@ def test_the_example_job_array_computes_within_its_allocation(
 
 @pytest.mark.parametrize("memory_option", ["--mem=2G", "--mem-per-cpu=1G"])
 def test_the_tasks_of_a_step_divide_their_node(run_slurm_command, memory_option):
-    script = "from qpunet.processes.resources import *; print(count_cores(), get_memory_bytes())"
+    script = (
+        "from qpunet.support.processes.resources import *; print(count_cores(), get_memory_bytes())"
+    )
     allocation = "salloc", "--ntasks=2", memory_option
     output = run_slurm_command(*allocation, "srun", sys.executable, "-c", script)
     assert output.splitlines() == [f"1 {1 << 30}"] * 2

@@ -8,9 +8,9 @@ import psutil
 import pytest
 from playwright.sync_api import expect
 
-from qpunet.deployment.launcher import ClusterSize
-from qpunet.worker.connection import HostConnector
-from qpunet.worker.worker_file import read_worker_file
+from qpunet.compute.worker.connection import HostConnector
+from qpunet.compute.worker.worker_file import read_worker_file
+from qpunet.operations.launcher import ClusterSize
 from tests.support.browser import open_page
 from tests.support.cluster import (
     ENDLESS_SHOTS,
@@ -30,7 +30,7 @@ NO_SESSION_TIMEOUT = """
 import sys
 
 if "worker" in sys.orig_argv:
-    from qpunet.worker import connection
+    from qpunet.compute.worker import connection
 
     connection.SESSION_TIMEOUT_S = None
 """
@@ -38,9 +38,9 @@ if "worker" in sys.orig_argv:
 FAULTY_DECODER = """
 import sys
 
-if "qpunet.nodes.fork_server" in sys.orig_argv:
+if "qpunet.compute.nodes.fork_server" in sys.orig_argv:
     from qpunet.spec.batches import Tally
-    from qpunet.decoding.tally import Tallier
+    from qpunet.simulation.decoding.tally import Tallier
 
     tally = Tallier.tally_range
     Tallier.tally_range = lambda *arguments: tally(*arguments).merge(Tally(errors=1))
@@ -65,8 +65,8 @@ NO_TESSERACT = "import sys; sys.modules['tesseract_decoder'] = None"
 FAULTY_COMPILER = """
 import sys, time
 
-if "qpunet.worker.subprocess_main" in sys.orig_argv:
-    from qpunet.worker import subprocess_operations
+if "qpunet.compute.worker.subprocess_main" in sys.orig_argv:
+    from qpunet.compute.worker import subprocess_operations
 
     run_task = subprocess_operations.run_task
 

@@ -3,7 +3,7 @@
 import os
 import sys
 
-if "qpunet.server.main" in sys.orig_argv:
+if "qpunet.host.main" in sys.orig_argv:
     from benchmarks.cluster.simulated_machines import simulate_host_executor
 
     simulate_host_executor(os.environ["SIMULATION_DIRECTORY"])

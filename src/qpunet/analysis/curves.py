@@ -28,8 +28,8 @@ from qpunet.analysis.naming import (
 )
 from qpunet.analysis.rows import Row, group_by, group_rows
 from qpunet.analysis.series import group_along_key, list_ambiguous_keys, split_by_size
-from qpunet.errors import InvalidInputError
 from qpunet.spec.series import CONTINUOUS_KEYS
+from qpunet.support.errors import InvalidInputError
 
 _RESERVED_KEYS = (DISTANCE_KEY, ENGINE_KEY, USED_DECODER_KEY, VARIANT_KEY, "seed")
 

@@ -10,7 +10,7 @@ from qpunet.analysis.identity import Result, get_engine_version
 from qpunet.analysis.keys import ENGINE_KEY
 from qpunet.analysis.merging import build_pooled_rows
 from qpunet.analysis.rows import Row, build_row, sum_expected_faults
-from qpunet.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError
 
 _TIGHTEST_COLUMNS = ("rate", "rate_low", "rate_high", "rate_is_estimated")
 _SAMPLED_COLUMNS = (

@@ -13,10 +13,10 @@ from qpunet.analysis.formatting import format_list, format_parameter, shorten_ke
 from qpunet.analysis.keys import convert_to_strength
 from qpunet.analysis.rows import Row, build_row
 from qpunet.analysis.slopes import NORMAL_QUANTILE, Slope, fit_slope
-from qpunet.arrays import Array
 from qpunet.spec.aliases import Document
 from qpunet.spec.rates import convert_to_round_rate
 from qpunet.spec.results import count_used_observables
+from qpunet.support.arrays import Array
 
 _REFINED_POINT_COUNT = 65
 _EXTRAPOLATED_LENGTH = 10.0

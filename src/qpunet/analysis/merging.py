@@ -24,12 +24,12 @@ from qpunet.analysis.rows import (
     read_rate,
     unite_series,
 )
-from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import Tally, combine_digests
 from qpunet.spec.estimates import CONFLICT
 from qpunet.spec.results import build_accuracy, build_sweep_results
 from qpunet.spec.states import FINAL_STATES
+from qpunet.support.errors import InvalidInputError
 
 _BATCH_SIZE_KEYS = ("batch_size", "stream_batch_size")
 _ESTIMATE_FIGURE_KEYS = tuple(

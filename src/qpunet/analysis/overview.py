@@ -9,9 +9,9 @@ from qpunet.analysis.estimate_advice import describe_estimate_command
 from qpunet.analysis.fit_documents import fit_rows
 from qpunet.analysis.keys import DISTANCE_KEY
 from qpunet.analysis.merging import build_pooled_rows
-from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import remove_details
+from qpunet.support.errors import InvalidInputError
 
 
 class SweepAnalysis:

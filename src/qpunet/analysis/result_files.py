@@ -8,10 +8,10 @@ import msgspec
 
 from qpunet.analysis.identity import Result, get_engine_version
 from qpunet.analysis.keys import DEFAULT_PARAMETERS
-from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import Document
 from qpunet.spec.series import CONTINUOUS_KEYS
 from qpunet.spec.text_files import read_text_file
+from qpunet.support.errors import InvalidInputError
 
 _MAX_FILE_BYTES = 1 << 30
 

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 import scipy
 
-from qpunet.arrays import Array
+from qpunet.support.arrays import Array
 
 NORMAL_QUANTILE = 1.959964
 ASSUMED_SCATTER = 1.5

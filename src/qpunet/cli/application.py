@@ -27,9 +27,9 @@ from qpunet.cli import (
     worker_commands,
 )
 from qpunet.cli.output import ExitCode, print_message
-from qpunet.errors import InvalidInputError, QpunetError, RefusalError
-from qpunet.processes.linux import SINGLE_THREAD_ENVIRONMENT
-from qpunet.resource_limits import append_limits
+from qpunet.support.errors import InvalidInputError, QpunetError, RefusalError
+from qpunet.support.processes.linux import SINGLE_THREAD_ENVIRONMENT
+from qpunet.support.resource_limits import append_limits
 
 _GC_THRESHOLD = 100_000
 """Imports allocate many objects and leave little garbage."""

@@ -24,11 +24,11 @@ from qpunet.cli.cluster_options import (
     QpusPerNodeOption,
 )
 from qpunet.cli.output import Format, FormatOption, print_json, print_message, print_rich
-from qpunet.deployment.client_file import CLIENT_FILE_NAME, ClientSettings
-from qpunet.errors import InvalidInputError
+from qpunet.operations.client_file import CLIENT_FILE_NAME, ClientSettings
+from qpunet.support.errors import InvalidInputError
 
 if TYPE_CHECKING:
-    from qpunet.deployment.launcher import ClusterSize
+    from qpunet.operations.launcher import ClusterSize
 
 _ROLES = ("agent", "etcd", "qpu", "link", "decoder")
 _STATUS_RETRY_TIMEOUT_S = 10
@@ -47,7 +47,7 @@ def _build_size(
     memory_limit_mib: int | None,
     request_rate: int | None = None,
 ) -> ClusterSize:
-    from qpunet.deployment.launcher import ClusterSize
+    from qpunet.operations.launcher import ClusterSize
 
     memory_limit_bytes = memory_limit_mib and memory_limit_mib << 20
     return ClusterSize(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_bytes, request_rate)
@@ -60,7 +60,7 @@ def _start_hosts(
     output_format: Format,
     port: int | None = None,
 ) -> None:
-    from qpunet.deployment.launcher import start_local_cluster
+    from qpunet.operations.launcher import start_local_cluster
 
     settings = start_local_cluster(data_directory, size, port=port, detach=True, etcd_path=etcd)
     print_message(f"ready at {', '.join(settings.endpoints)}")
@@ -71,7 +71,7 @@ def _start_new_member(
     data_directory: Path, size: ClusterSize, etcd: Path | None, output_format: Format
 ) -> None:
     """Start a host, which may have to wait for the other hosts of a new cluster."""
-    from qpunet.deployment.launcher import MissingHostsError
+    from qpunet.operations.launcher import MissingHostsError
 
     try:
         _start_hosts(data_directory, size, etcd, output_format)
@@ -123,7 +123,7 @@ def start_cluster(
 
     A new directory gets a whole cluster and its client.toml. An existing one resumes its sweeps.
     """
-    from qpunet.deployment.launcher import declare_single_host, run_in_foreground
+    from qpunet.operations.launcher import declare_single_host, run_in_foreground
 
     size = _build_size(hosts, qpu_nodes, qpus_per_node, cores, memory_limit_mib, request_rate)
     if is_single_host:
@@ -138,8 +138,8 @@ def stop_cluster(
     data_directory: DataDirectoryOption, output_format: FormatOption = Format.TEXT
 ) -> None:
     """Stop every process of a data directory. Its sweeps resume at the next start."""
-    from qpunet.deployment.launcher import stop_local_cluster
-    from qpunet.deployment.machine import DataDirectory
+    from qpunet.operations.launcher import stop_local_cluster
+    from qpunet.operations.machine import DataDirectory
 
     directory = DataDirectory(data_directory)
     if not (directory.settings_file.exists() or directory.pid_file.exists()):
@@ -191,7 +191,7 @@ def create_cluster(
 
     The cluster serves once all of them have joined.
     """
-    from qpunet.deployment import join_files, launcher
+    from qpunet.operations import join_files, launcher
 
     if not bool(peers) == bool(keys_directory) != is_single_host:
         raise InvalidInputError(
@@ -228,7 +228,7 @@ def join_cluster(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Add this machine to a cluster, and return when it has caught up or awaits other hosts."""
-    from qpunet.deployment.launcher import create_joining_member
+    from qpunet.operations.launcher import create_joining_member
 
     create_joining_member(data_directory, join_file)
     size = _build_size(1, qpu_nodes, qpus_per_node, cores, memory_limit_mib)
@@ -238,8 +238,8 @@ def join_cluster(
 def _fetch_status(client_file: Path | None) -> dict[str, Any]:
     """Ask the hosts of the data directory that `client_file` is in first: they need no quorum."""
     from qpunet.client.connection import ClusterUnavailableError
-    from qpunet.deployment.administrator_files import read_status_settings
-    from qpunet.deployment.machine import DataDirectory
+    from qpunet.operations.administrator_files import read_status_settings
+    from qpunet.operations.machine import DataDirectory
 
     def request_status(settings: ClientSettings | Path | None) -> dict[str, Any]:
         with qpunet.Client(settings, retry_timeout=_STATUS_RETRY_TIMEOUT_S) as client:
@@ -270,7 +270,7 @@ def show_status(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Show the hosts, their processes, the workers and the users' shares."""
-    from qpunet.deployment.client_file import find_client_file
+    from qpunet.operations.client_file import find_client_file
 
     client_file = data_directory / CLIENT_FILE_NAME if data_directory else find_client_file()
     status = _fetch_status(client_file)

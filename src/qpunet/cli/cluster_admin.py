@@ -12,7 +12,7 @@ from qpunet.cli.cluster_options import DataDirectoryOption
 from qpunet.cli.output import Format, FormatOption, print_json, print_message
 
 if TYPE_CHECKING:
-    from qpunet.ledger.model import Position
+    from qpunet.control.ledger.model import Position
 
 app = typer.Typer()
 
@@ -40,7 +40,7 @@ def recover_cluster(
 
     Run it on one running host. It asserts that none of the running hosts has a rolled-back disk.
     """
-    from qpunet.deployment import administration
+    from qpunet.operations import administration
 
     request = administration.recover_cluster(data_directory)
     _run_and_print_position(request, "the cluster is serving", output_format)
@@ -55,8 +55,8 @@ def drain_host(
     """Give a host no new batches. It finishes its current ones, and keeps its vote."""
     import asyncio
 
-    from qpunet.deployment.administration import change_member
-    from qpunet.deployment.removal import list_host_names
+    from qpunet.operations.administration import change_member
+    from qpunet.operations.removal import list_host_names
 
     name = host or list_host_names(data_directory)[-1]
     asyncio.run(change_member(data_directory, "resume" if undo else "drain", name))
@@ -69,7 +69,7 @@ def remove_host(data_directory: DataDirectoryOption, host: _HostOption = None) -
 
     Of several hosts in one directory, only the last one can leave.
     """
-    from qpunet.deployment import removal
+    from qpunet.operations import removal
 
     name = removal.remove_host(data_directory, host)
     print_message(f"{name} has left the cluster")
@@ -82,7 +82,7 @@ def back_up_cluster(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Copy every sweep, result and account, while the cluster runs."""
-    from qpunet.deployment import administration
+    from qpunet.operations import administration
 
     request = administration.back_up_cluster(data_directory, output)
     _run_and_print_position(request, f"wrote {output}", output_format)
@@ -95,7 +95,7 @@ def restore_cluster(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Verify a backup, and prepare a new cluster from it, with new keys and disabled tokens."""
-    from qpunet.deployment.backup import restore_backup
+    from qpunet.operations.backup import restore_backup
 
     message = f"run `qpunet cluster up` or `qpunet cluster init` with --data-dir {data_directory}"
     _run_and_print_position(restore_backup(backup, data_directory), message, output_format)

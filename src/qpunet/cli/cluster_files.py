@@ -16,7 +16,7 @@ from qpunet.cli.cluster_options import (
 )
 from qpunet.cli.output import Format, FormatOption, print_message
 from qpunet.cli.user import emit_client_file, list_endpoints
-from qpunet.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError
 
 app = typer.Typer()
 
@@ -72,13 +72,13 @@ def update_file(
     ] = None,
 ) -> None:
     """Point a client file or a worker file at a restored cluster. Its token stays."""
-    from qpunet.deployment.client_file import (
+    from qpunet.compute.worker.worker_file import read_worker_file
+    from qpunet.operations.client_file import (
         CLIENT_FILE_VARIABLE,
         find_client_file,
         read_client_file,
     )
     from qpunet.spec.text_files import read_text_file
-    from qpunet.worker.worker_file import read_worker_file
 
     if (path := file or find_client_file()) is None:
         raise InvalidInputError(f"there is no client file; name one, or set {CLIENT_FILE_VARIABLE}")
@@ -119,10 +119,10 @@ def write_join_file(
 
     `cluster leave --host` revokes the file, also if it was never used.
     """
-    from qpunet.deployment import join_files
-    from qpunet.network.identity import AuthorityFile, read_document
-    from qpunet.network.members import Member
-    from qpunet.network.tls import read_serial
+    from qpunet.operations import join_files
+    from qpunet.support.network.identity import AuthorityFile, read_document
+    from qpunet.support.network.members import Member
+    from qpunet.support.network.tls import read_serial
 
     authority = read_document(authority_file, AuthorityFile).authority
     host = join_files.resolve_host(address, port, name)

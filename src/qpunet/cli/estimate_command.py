@@ -19,7 +19,7 @@ from qpunet.cli.output import (
 from qpunet.cli.result_commands import is_sweep_id
 from qpunet.cli.run_command import connect_or_start
 from qpunet.cli.run_records import lock_output
-from qpunet.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError
 
 
 def _find_sweep(source: str) -> tuple[str, contextlib.AbstractContextManager[qpunet.Client]]:

@@ -20,7 +20,7 @@ from qpunet.cli.output import (
     print_rich,
 )
 from qpunet.cli.sweep_commands import IdempotencyKeyOption, print_sweep_id
-from qpunet.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError
 
 SweepFileArgument = Annotated[Path, typer.Argument(metavar="SWEEP_FILE", show_default=False)]
 

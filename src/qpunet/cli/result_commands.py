@@ -32,7 +32,7 @@ SourcesArgument = Annotated[list[str], typer.Argument(metavar="RESULTS...", help
 
 def is_sweep_id(source: str) -> bool:
     """Return whether `source` names a sweep of the configured cluster, and not a file."""
-    from qpunet.deployment.client_file import find_client_file
+    from qpunet.operations.client_file import find_client_file
 
     if os.path.exists(source) or re.search(r"[./]", source):
         return False

@@ -29,11 +29,11 @@ from qpunet.cli.output import (
     print_results,
 )
 from qpunet.cli.run_records import RunRecords, lock_output
-from qpunet.errors import InvalidInputError, QpunetError, UnavailableError
-from qpunet.paths import PLAN_CACHE_VARIABLE, get_plan_cache_directory
 from qpunet.spec.aliases import Document
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
+from qpunet.support.errors import InvalidInputError, QpunetError, UnavailableError
+from qpunet.support.paths import PLAN_CACHE_VARIABLE, get_plan_cache_directory
 
 _MAX_LIST_WIDTH = 100
 _MAX_INDICES_PER_REQUEST = 500
@@ -43,8 +43,8 @@ _OUTPUT_PATTERNS = ("results.json", "solutions.json", ".runs/*.sweep")
 @contextlib.contextmanager
 def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[qpunet.Client]:
     """Yield a client of the configured cluster, else of a local one that stops afterwards."""
-    from qpunet.deployment.client_file import find_client_file
-    from qpunet.deployment.temporary_keys import choose_key_lifetime
+    from qpunet.operations.client_file import find_client_file
+    from qpunet.operations.temporary_keys import choose_key_lifetime
 
     client_file = find_client_file()
     if client_file is None:
@@ -67,7 +67,7 @@ def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[
 def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: str) -> None:
     """Cancel the sweep file's interrupted versions, and name the directory's other sweeps."""
     from qpunet.client.successors import iterate_with_successors
-    from qpunet.deployment.client_file import find_client_file
+    from qpunet.operations.client_file import find_client_file
 
     other_ids = set()
     for other_id in set(records.list_sweep_ids()) - {sweep_id}:
@@ -201,8 +201,8 @@ def _wait_for_sweep(
 
 
 def _has_stopped_cluster(output: Path) -> bool:
-    from qpunet.deployment.client_file import find_client_file
-    from qpunet.deployment.machine import DataDirectory
+    from qpunet.operations.client_file import find_client_file
+    from qpunet.operations.machine import DataDirectory
 
     return not (find_client_file() or DataDirectory(output / "cluster").get_watchdog_pid())
 

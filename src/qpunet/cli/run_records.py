@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from qpunet.analysis.output_files import write_output_file
-from qpunet.file_locks import FileLock
+from qpunet.support.file_locks import FileLock
 
 _DIRECTORY_NAME = ".runs"
 _SUFFIX = ".sweep"
@@ -68,7 +68,7 @@ class RunRecords:
 
     def _hash_output(self, submission: bytes) -> bytes:
         """The settings file of the local cluster is rewritten whenever that starts."""
-        from qpunet.deployment.machine import DataDirectory
+        from qpunet.operations.machine import DataDirectory
         from qpunet.spec.code_digest import hash_source_code
         from qpunet.spec.optional_decoders import get_decoder_versions
 

@@ -11,7 +11,7 @@ from qpunet.cli.cluster_options import CoresOption
 from qpunet.cli.file_commands import SweepFileArgument
 from qpunet.cli.output import Format, FormatOption, print_json, print_message, print_rich
 from qpunet.cli.run_command import connect_or_start
-from qpunet.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError
 
 
 def solve_sweep(

@@ -23,7 +23,7 @@ from qpunet.cli.output import (
     print_results,
     print_rich,
 )
-from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.support.errors import InvalidInputError, QpunetError
 
 SweepIdArgument = Annotated[str, typer.Argument(metavar="ID", show_default=False)]
 IdempotencyKeyOption = Annotated[

@@ -15,7 +15,7 @@ import typer
 import qpunet
 from qpunet.cli.cluster_options import ClientFileOption
 from qpunet.cli.output import Format, FormatOption, print_json, print_message
-from qpunet.errors import QpunetError
+from qpunet.support.errors import QpunetError
 
 if TYPE_CHECKING:
     from qpunet.client.cluster_client import Client
@@ -57,8 +57,8 @@ def _create_account(client: "Client", name: str, is_administrator: bool) -> Iter
     The cluster stores only the token's hash, so the token waits in the user's state directory.
     """
     from qpunet.client.connection import ClusterUnavailableError
-    from qpunet.durable_files import create_private_directory, delete_durably, write_durably
-    from qpunet.paths import get_state_directory
+    from qpunet.support.durable_files import create_private_directory, delete_durably, write_durably
+    from qpunet.support.paths import get_state_directory
 
     def request_account(token: str) -> str:
         account = {"name": name, "is_administrator": is_administrator, "token": token}

@@ -50,8 +50,8 @@ def run_worker(
     It needs no root and opens no port. Exit code 3 means that the cluster refuses this worker.
     """
     signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+    from qpunet.compute.worker import main
     from qpunet.spec.units import parse_duration
-    from qpunet.worker import main
 
     main.run_worker(
         file,
@@ -114,7 +114,7 @@ def list_worker_files(output_format: FormatOption = Format.TEXT) -> None:
 
 
 def _read_worker_file_id(id_or_path: str) -> str:
-    from qpunet.worker.worker_file import read_worker_file
+    from qpunet.compute.worker.worker_file import read_worker_file
 
     return read_worker_file(path).id if (path := Path(id_or_path)).is_file() else id_or_path
 

@@ -2,20 +2,20 @@
 
 from pathlib import Path
 
-from qpunet.circuit import limits
-from qpunet.circuit.alternation import alternate_rounds, alternate_with_noise
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.importers.conversion import convert_circuit_object, convert_qasm
-from qpunet.circuit.noise_model import add_noise
-from qpunet.circuit.parser import parse_circuit, validate_circuit_text
-from qpunet.circuit.text import normalize_circuit_text
-from qpunet.errors import InvalidInputError
-from qpunet.planner.plan_files.schema import locate_plan_errors, parse_plan_file
+from qpunet.simulation.circuit import limits
+from qpunet.simulation.circuit.alternation import alternate_rounds, alternate_with_noise
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object, convert_qasm
+from qpunet.simulation.circuit.noise_model import add_noise
+from qpunet.simulation.circuit.parser import parse_circuit, validate_circuit_text
+from qpunet.simulation.circuit.text import normalize_circuit_text
+from qpunet.simulation.planner.plan_files.schema import locate_plan_errors, parse_plan_file
 from qpunet.spec.configuration import Configuration, GeneratedCircuit
 from qpunet.spec.expansion import CircuitOptions
 from qpunet.spec.submission import Submission
 from qpunet.spec.text_files import FileReader
 from qpunet.spec.validation import format_value
+from qpunet.support.errors import InvalidInputError
 
 _QASM_SUFFIXES = (".qasm", ".qasm2", ".qasm3")
 

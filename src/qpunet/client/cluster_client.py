@@ -24,17 +24,17 @@ from qpunet.analysis.output_files import write_secret_file
 from qpunet.analysis.results import Results
 from qpunet.client.connection import ClusterConnection, decode_document
 from qpunet.client.successors import iterate_with_successors, select_latest_results
-from qpunet.deployment.client_file import (
+from qpunet.operations.client_file import (
     CLIENT_FILE_VARIABLE,
     OUTDATED_HEADER,
     ClientSettings,
     find_client_file,
     read_client_file,
 )
-from qpunet.errors import InvalidInputError
 from qpunet.spec.aliases import AuditMode, Document, SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
+from qpunet.support.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from qpunet.analysis.solutions import Solutions

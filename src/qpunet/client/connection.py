@@ -17,13 +17,13 @@ from typing import Any
 import httpx
 import msgspec
 
-from qpunet.deployment.client_file import (
+from qpunet.operations.client_file import (
     HEARTBEAT_HEADER,
     IDEMPOTENCY_HEADER,
     POSITION_HEADER,
     ClientSettings,
 )
-from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.support.errors import InvalidInputError, QpunetError
 
 _RESPONSE_TIMEOUTS_S = (2.0, 5.0, 15.0)
 """By pass over the hosts; the last repeats. A paused host accepts connections and never replies,

@@ -13,8 +13,8 @@ from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
 
 from qpunet.client.subprocesses import LazyFunction, Reply, TaskSender, open_pool
-from qpunet.paths import get_plan_cache_directory
-from qpunet.processes.resources import count_cores
+from qpunet.support.paths import get_plan_cache_directory
+from qpunet.support.processes.resources import count_cores
 
 if TYPE_CHECKING:
     from qpunet.spec.submission import Submission

@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from qpunet.client.subprocesses import run_in_subprocesses
-from qpunet.pipeline.example_plans import EXAMPLE_CIRCUIT, EXAMPLE_SETTINGS
+from qpunet.simulation.pipeline.example_plans import EXAMPLE_CIRCUIT, EXAMPLE_SETTINGS
 
 _KERNEL_MODULES = (
     "decoding.models",
@@ -24,11 +24,11 @@ _KERNEL_MODULES = (
 
 
 def _load_kernels(module_name: str) -> None:
-    importlib.import_module(f"qpunet.{module_name}").load_kernels()
+    importlib.import_module(f"qpunet.simulation.{module_name}").load_kernels()
 
 
 def _compile_plan(settings: dict[str, Any]) -> None:
-    from qpunet.pipeline.compilation import compile_configuration
+    from qpunet.simulation.pipeline.compilation import compile_configuration
     from qpunet.spec.configuration import Configuration
 
     compiled = compile_configuration(Configuration.model_validate(settings), None)
@@ -37,16 +37,16 @@ def _compile_plan(settings: dict[str, Any]) -> None:
 
 
 def _build_decoder_model() -> None:
-    from qpunet.circuit.generators import generate_circuit_text
-    from qpunet.circuit.parser import parse_circuit
-    from qpunet.decoding.models import add_lookup_tables, build_decoder_model
+    from qpunet.simulation.circuit.generators import generate_circuit_text
+    from qpunet.simulation.circuit.parser import parse_circuit
+    from qpunet.simulation.decoding.models import add_lookup_tables, build_decoder_model
 
     circuit = parse_circuit(generate_circuit_text(**EXAMPLE_CIRCUIT))
     add_lookup_tables(build_decoder_model("auto", circuit))
 
 
 def _install_etcd() -> None:
-    from qpunet.replication.etcd.binary import find_etcd
+    from qpunet.control.replication.etcd.binary import find_etcd
 
     find_etcd()
 

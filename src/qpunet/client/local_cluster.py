@@ -9,8 +9,8 @@ import tempfile
 from pathlib import Path
 from typing import Self
 
-from qpunet.deployment import launcher
-from qpunet.deployment.client_file import CLIENT_FILE_NAME
+from qpunet.operations import launcher
+from qpunet.operations.client_file import CLIENT_FILE_NAME
 
 _CLIENT_MODULES = (
     "qpunet.client.cluster_client",

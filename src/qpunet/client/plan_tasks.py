@@ -3,18 +3,22 @@
 from pathlib import Path
 
 from qpunet.analysis.output_files import write_output_file
-from qpunet.circuit.model import Circuit
-from qpunet.circuit.parser import parse_circuit
-from qpunet.decoding.models import get_decoder_name
-from qpunet.decoding.timing import measure_decoder_seconds
-from qpunet.error_model.distance import compute_distance
-from qpunet.errors import InvalidInputError, RefusalError
-from qpunet.pipeline.compilation import compile_configuration, get_circuit_text, run_search
-from qpunet.pipeline.suggestions import list_suggestions
+from qpunet.simulation.circuit.model import Circuit
+from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding.models import get_decoder_name
+from qpunet.simulation.decoding.timing import measure_decoder_seconds
+from qpunet.simulation.error_model.distance import compute_distance
+from qpunet.simulation.pipeline.compilation import (
+    compile_configuration,
+    get_circuit_text,
+    run_search,
+)
+from qpunet.simulation.pipeline.suggestions import list_suggestions
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.results import build_configuration_result
+from qpunet.support.errors import InvalidInputError, RefusalError
 
 _MAX_EARLY_OPERATION_COUNT = 200_000
 

@@ -8,13 +8,13 @@ from pathlib import Path
 import numpy as np
 
 from qpunet.analysis.results import Results
-from qpunet.arrays import Array
 from qpunet.client.subprocesses import LazyFunction, run_in_subprocesses
-from qpunet.compiler.cache import StageCache
-from qpunet.paths import get_plan_cache_directory
-from qpunet.processes.resources import count_cores
+from qpunet.simulation.compiler.cache import StageCache
 from qpunet.spec.results import build_sweep_results
 from qpunet.spec.submission import Submission
+from qpunet.support.arrays import Array
+from qpunet.support.paths import get_plan_cache_directory
+from qpunet.support.processes.resources import count_cores
 
 
 def plan_sweep(

@@ -8,10 +8,10 @@ from typing import Any
 
 import numpy as np
 
-from qpunet.errors import InvalidInputError
 from qpunet.spec.expansion import MAX_LIST_ENTRY_COUNT
 from qpunet.spec.indexed_lists import IndexedList
 from qpunet.spec.validation import format_value
+from qpunet.support.errors import InvalidInputError
 
 _FIXED_TIME_UNITS = ("W", "D", "h", "m", "s", "ms", "us", "ns", "ps", "fs")
 

@@ -11,7 +11,7 @@ import numpy as np
 import numpy.typing as npt
 import stim
 
-from qpunet.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError
 
 _PTB64_GROUP_SHOTS = 64
 

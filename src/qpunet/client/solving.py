@@ -26,13 +26,13 @@ from qpunet.analysis.requirement_search import (
 )
 from qpunet.analysis.rows import Row, build_row, group_by
 from qpunet.analysis.solutions import Solutions
-from qpunet.circuit.generators import list_distances
-from qpunet.errors import InvalidInputError, QpunetError
+from qpunet.simulation.circuit.generators import list_distances
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.parameters import get_parameters
 from qpunet.spec.results import build_configuration_result
 from qpunet.spec.sweep_keys import CONFIGURATION_KEYS, check_key, normalize_key
+from qpunet.support.errors import InvalidInputError, QpunetError
 
 if TYPE_CHECKING:
     from qpunet.client.cluster_client import Client

@@ -10,11 +10,11 @@ from multiprocessing import Pipe
 from subprocess import Popen
 from typing import Any, TypeVar
 
-from qpunet.errors import QpunetError
-from qpunet.processes.linux import COMPILER_ENVIRONMENT
-from qpunet.processes.resources import count_cores
-from qpunet.processes.supervisor import build_fork_server_command
-from qpunet.resource_limits import append_limits
+from qpunet.support.errors import QpunetError
+from qpunet.support.processes.linux import COMPILER_ENVIRONMENT
+from qpunet.support.processes.resources import count_cores
+from qpunet.support.processes.supervisor import build_fork_server_command
+from qpunet.support.resource_limits import append_limits
 
 _Result = TypeVar("_Result")
 
@@ -46,7 +46,7 @@ def open_pool(*module_names: str, stderr: int | None = None) -> Iterator[TaskSen
             connection.send((list(tasks), process_count))
         return (connection.recv() for _ in tasks)
 
-    command = build_fork_server_command("qpunet.processes.pool_server", *module_names)
+    command = build_fork_server_command("qpunet.support.processes.pool_server", *module_names)
     connection, server_end = Pipe()
     with server_end:  # In its own session the server gets no Ctrl-C from the terminal.
         environment = os.environ | COMPILER_ENVIRONMENT

@@ -7,21 +7,21 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Self
 
 from qpunet.analysis.results import Results
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.circuit.parser import parse_circuit
 from qpunet.client.circuits import check_circuits, load_circuit
 from qpunet.client.python_values import convert_to_plain_values
-from qpunet.errors import InvalidInputError
-from qpunet.paths import get_plan_cache_directory
-from qpunet.processes.resources import count_cores
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit.parser import parse_circuit
 from qpunet.spec.configuration import Configuration, GeneratedCircuit
 from qpunet.spec.expansion import SweepExpansion
 from qpunet.spec.submission import Submission
 from qpunet.spec.sweep_files import read_sweep_file
 from qpunet.spec.validation import check_index, format_value
+from qpunet.support.errors import InvalidInputError
+from qpunet.support.paths import get_plan_cache_directory
+from qpunet.support.processes.resources import count_cores
 
 if TYPE_CHECKING:
-    from qpunet.pipeline.compilation import CompiledConfiguration
+    from qpunet.simulation.pipeline.compilation import CompiledConfiguration
 
 
 def _count_qubits(circuit: bytes | GeneratedCircuit) -> int:
@@ -164,7 +164,7 @@ class Sweep:
         return self._compile_configuration(index).export_plan(resolve_policy=resolve_policy)
 
     def _compile_configuration(self, index: int) -> "CompiledConfiguration":
-        from qpunet.pipeline.compilation import compile_configuration
+        from qpunet.simulation.pipeline.compilation import compile_configuration
 
         configuration = self.configurations[check_index("index", index, len(self))]
         text = self.submission.get_circuit_text(configuration)

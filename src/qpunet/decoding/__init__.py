@@ -1,1 +1,1 @@
-"""Detector assembly and decoders. No I/O."""
+"""Decoders for use outside a sweep."""

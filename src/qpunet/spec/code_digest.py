@@ -5,9 +5,7 @@ import hashlib
 from importlib import metadata
 from pathlib import Path
 
-SERVICE_PACKAGES = frozenset(
-    {"analysis", "cli", "client", "deployment", "ledger", "network", "replication", "scheduler"}
-)
+SERVICE_PACKAGES = frozenset({"analysis", "cli", "client", "control", "operations"})
 """The packages that compute no plan or result. All others are hashed, new ones included."""
 
 RESULT_LIBRARIES = (

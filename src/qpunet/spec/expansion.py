@@ -13,7 +13,6 @@ from typing import Any, Self
 
 from pydantic import Field, ValidationError
 
-from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import (
     DEFAULT_DATA_QUBITS,
     MAX_QPU_SIZE,
@@ -60,6 +59,7 @@ from qpunet.spec.validation import (
     describe_validation_error,
     format_value,
 )
+from qpunet.support.errors import InvalidInputError
 
 MAX_LIST_ENTRY_COUNT = 8_000_000
 """Entries of partitions, topologies and other lists, summed over a sweep's configurations."""

@@ -2,8 +2,8 @@
 
 from typing import Any
 
-from qpunet.errors import InvalidInputError
 from qpunet.spec.validation import format_value
+from qpunet.support.errors import InvalidInputError
 
 _EXPECTED_INDEXES = {
     "plan.partition": "a named index of distinct qubits, as from rename_axis('qubit')",

@@ -6,7 +6,7 @@ from importlib.util import find_spec
 
 import msgspec
 
-from qpunet.errors import UnavailableError
+from qpunet.support.errors import UnavailableError
 
 PLUGIN_PREFIX = "plugin:"
 """Starts the name of a decoder that the operator has installed as an entry point."""

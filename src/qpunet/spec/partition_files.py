@@ -10,9 +10,9 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
-from qpunet.errors import InvalidInputError
 from qpunet.spec.text_files import FileReader, read_file, read_text_file
 from qpunet.spec.validation import format_value
+from qpunet.support.errors import InvalidInputError
 
 PARTITION_SUFFIXES = (".json", ".csv")
 MAX_PARTITION_FILE_BYTES = 8 << 20

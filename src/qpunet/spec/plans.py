@@ -24,7 +24,7 @@ class Plan(msgspec.Struct, frozen=True):
         reuse_key: equal for plans whose batches have equal results; None disables their reuse.
         timeline_digest: equal for plans whose batches can run together on one timeline.
         decoder_version: of an optional decoder's package. Only machines that have it run batches.
-        detail_digests: only in the ledger's rows. See `qpunet.ledger.plan_details`.
+        detail_digests: only in the ledger's rows. See `qpunet.control.ledger.plan_details`.
         is_model_portable: every machine builds the same decoder model, so none is stored.
     """
 

@@ -3,10 +3,10 @@
 from collections.abc import Mapping, Sequence
 from typing import Any
 
-from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import Link, Qpu
 from qpunet.spec.sweep_keys import Settings, normalize_key
 from qpunet.spec.validation import format_value
+from qpunet.support.errors import InvalidInputError
 
 SIZE_SETTINGS = {
     "circuit": "circuit.digest",

@@ -5,9 +5,9 @@ import tomllib
 from pathlib import Path
 from typing import Any
 
-from qpunet.errors import InvalidInputError
 from qpunet.spec.sweep_keys import merge_uniquely, normalize_key
 from qpunet.spec.text_files import read_text_file
+from qpunet.support.errors import InvalidInputError
 
 MAX_SWEEP_FILE_BYTES = 1 << 20
 MAX_KEY_PART_COUNT = 16

@@ -5,7 +5,6 @@ import re
 from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
-from qpunet.errors import InvalidInputError
 from qpunet.spec.configuration import (
     DEFAULT_PRECISION,
     Budget,
@@ -21,6 +20,7 @@ from qpunet.spec.configuration import (
 )
 from qpunet.spec.decoder_options import DecoderOptions
 from qpunet.spec.validation import FrozenModel, format_value, suggest_nearest
+from qpunet.support.errors import InvalidInputError
 
 Settings = dict[str, Any]
 """Values by dotted key. A circuit that is no table is under `circuit.path`."""

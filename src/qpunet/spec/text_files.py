@@ -4,7 +4,7 @@ import codecs
 from collections.abc import Callable
 from pathlib import Path
 
-from qpunet.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError
 
 FileReader = Callable[[Path, int], bytes]
 """`read_file`, or a cache of it."""

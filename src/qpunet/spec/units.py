@@ -3,7 +3,7 @@
 import re
 from decimal import Decimal
 
-from qpunet.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError
 
 _UNIT_EXPONENTS = {"ns": -9, "us": -6, "\N{GREEK SMALL LETTER MU}s": -6, "ms": -3, "s": 0}
 _TIME = re.compile(r"([+-]?(?:\d++\.?+\d*+|\.\d++)(?:e[+-]?\d{1,3})?)\s*+([^\W\d]*)")

@@ -19,8 +19,8 @@ from pydantic import (
 )
 from pydantic_core import ErrorDetails
 
-from qpunet.errors import InvalidInputError
 from qpunet.spec.units import parse_time
+from qpunet.support.errors import InvalidInputError
 
 UNION_TAG_PREFIX = "@"
 """Starts the name of a union's member, which error messages leave out of a key."""

@@ -5,8 +5,8 @@ import pytest
 import stim
 
 from benchmarks.decoding.error_floor import Problem
-from qpunet.circuit import codes
-from qpunet.circuit.generators import generate_circuit_text
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.circuit.generators import generate_circuit_text
 from tests.decoding.test_detector_selection import ERASURE_CIRCUITS, spell_heralds_with_flags
 from tests.support.decoding import (
     count_correlated_errors,
@@ -27,7 +27,9 @@ CIRCUITS = {
 @pytest.fixture(params=[True, False], ids=["search", "no search"])
 def has_search(request, monkeypatch):
     if not request.param:
-        monkeypatch.setattr("qpunet.decoding.correlated.model._MAX_SEARCHED_FAULT_COUNT", 0)
+        monkeypatch.setattr(
+            "qpunet.simulation.decoding.correlated.model._MAX_SEARCHED_FAULT_COUNT", 0
+        )
     return request.param
 
 

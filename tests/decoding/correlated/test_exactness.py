@@ -5,13 +5,13 @@ import pytest
 import stim
 
 from benchmarks.decoding.matching_problems import CUT_OBSERVABLES, create_random_problem
-from qpunet.circuit import codes
-from qpunet.circuit.generators import generate_circuit_text
-from qpunet.decoding.correlated import propagation
-from qpunet.decoding.correlated.matcher import CorrelatedMatcher, build_correlated_tables
-from qpunet.decoding.correlated.rows import ARC_LANES, MAX_WEIGHT
-from qpunet.decoding.matching.fallback import build_pymatching
-from qpunet.decoding.packed_rows import convert_to_words
+from qpunet.simulation.circuit import codes
+from qpunet.simulation.circuit.generators import generate_circuit_text
+from qpunet.simulation.decoding.correlated import propagation
+from qpunet.simulation.decoding.correlated.matcher import CorrelatedMatcher, build_correlated_tables
+from qpunet.simulation.decoding.correlated.rows import ARC_LANES, MAX_WEIGHT
+from qpunet.simulation.decoding.matching.fallback import build_pymatching
+from qpunet.simulation.decoding.packed_rows import convert_to_words
 from tests.support.decoding import create_model, generate_memory
 
 CIRCUITS = {

@@ -3,15 +3,15 @@
 import numpy as np
 import pytest
 
-from qpunet.decoding.matching.fallback import build_pymatching
-from qpunet.decoding.matching.incremental import (
+from qpunet.simulation.decoding.matching.fallback import build_pymatching
+from qpunet.simulation.decoding.matching.incremental import (
     clear_defects,
     create_matching,
     toggle_defect,
     update_matching,
 )
-from qpunet.kernels.intrinsics import get_pointers
-from qpunet.kernels.jit import kernel
+from qpunet.simulation.kernels.intrinsics import get_pointers
+from qpunet.simulation.kernels.jit import kernel
 
 
 @kernel

@@ -11,11 +11,11 @@ from benchmarks.decoding.matching_problems import (
     create_random_problem,
     list_defects,
 )
-from qpunet.decoding.matching import Matcher, build_matching_tables
-from qpunet.decoding.matching.contraction import ContractedGraph
-from qpunet.decoding.matching.paths import INFINITE_DISTANCE, MAX_EDGE_WEIGHT
-from qpunet.decoding.matching.shots import MAX_VERTEX_BASE
-from qpunet.errors import QpunetError
+from qpunet.simulation.decoding.matching import Matcher, build_matching_tables
+from qpunet.simulation.decoding.matching.contraction import ContractedGraph
+from qpunet.simulation.decoding.matching.paths import INFINITE_DISTANCE, MAX_EDGE_WEIGHT
+from qpunet.simulation.decoding.matching.shots import MAX_VERTEX_BASE
+from qpunet.support.errors import QpunetError
 from tests.support.decoding import generate_memory, store_and_load
 
 

@@ -5,8 +5,8 @@ import pytest
 from scipy.sparse import csgraph
 
 from benchmarks.decoding.matching_problems import create_lattice_problem, create_random_problem
-from qpunet.decoding.matching.paths import LABEL_BITS
-from qpunet.decoding.matching.tables import build_matching_tables, load_tables
+from qpunet.simulation.decoding.matching.paths import LABEL_BITS
+from qpunet.simulation.decoding.matching.tables import build_matching_tables, load_tables
 
 LATTICE = create_lattice_problem((9, 9, 9), (0.05, 0.01, 0.002), 1, is_periodic=True).graph
 THREE_PARTS = create_lattice_problem((22, 10, 10), (0.05, 0.01, 0.02), 1, is_periodic=False).graph

@@ -3,8 +3,8 @@
 import collections
 import dataclasses
 
-from qpunet.circuit import model
-from qpunet.compiler.protocols.writer import CAT_PAIR
+from qpunet.simulation.circuit import model
+from qpunet.simulation.compiler.protocols.writer import CAT_PAIR
 from tests.support.event_simulator.network import to_picoseconds
 
 _TIMED_KINDS = (model.GATE1, model.GATE2, model.MEASURE, model.RESET, model.PAIR, model.TRANSFER)

@@ -1,0 +1,1 @@
+"""The processes that run the simulation: nodes, their gangs, and workers."""

@@ -1,0 +1,151 @@
+"""The work of a link node: the link timeline and its errors for whole tiles of a batch's shots.
+
+Each attempt has its own task, which reports, fails and is cancelled by itself. The tasks of one
+`RunLinks` request form a group, and a step of any of them advances all.
+"""
+
+import errno
+import time
+from collections import defaultdict
+from functools import partial
+from pathlib import Path
+
+from qpunet.compute.nodes.messages import EVENT_FRAME, LinkAttempt, LinkResult, RunLinks, ShotRange
+from qpunet.compute.nodes.task import LoadedPrograms, StepSizer, Task
+from qpunet.compute.nodes.transport import Transport
+from qpunet.simulation.engine.links import (
+    GROUPS_PER_TILE,
+    LinkMember,
+    LinkProgram,
+    LinkRun,
+    can_share_timeline,
+)
+from qpunet.simulation.engine.streams import TILE_SHOTS, derive_batch_key
+from qpunet.spec.batches import LinkStatistics
+from qpunet.support.arrays import map_arrays
+
+
+class LinkTask(Task):
+    """Sends every QPU of one attempt one frame of events for each run of its group."""
+
+    role = "link"
+
+    def __init__(self, attempt: LinkAttempt, transport: Transport, group: "LinkGroup") -> None:
+        super().__init__(attempt.header, transport)
+        self._qpu_nodes = attempt.qpu_nodes
+        self._statistics = LinkStatistics()
+        self.join_group(group)
+
+    def join_group(self, group: "LinkGroup") -> None:
+        self._group = group
+        group.tasks.append(self)
+
+    def is_runnable(self) -> bool:
+        return not self.is_finished
+
+    def list_step_members(self) -> list[Task]:
+        return list(self._group.tasks)
+
+    def estimate_remaining_ns(self) -> float:
+        return (
+            0 if self.is_finished else self._group.estimate_remaining_ns() / len(self._group.tasks)
+        )
+
+    def run_step(self) -> None:
+        self._group.run_step()
+
+    def close(self) -> None:
+        self._group.remove_task(self)
+
+    def send_output(self, member: LinkMember, shots: ShotRange, is_last: bool) -> None:
+        """Send the results of a finished run of `shots`."""
+        events, statistics = member.take_output()
+        for qpu, (node, buffer) in enumerate(zip(self._qpu_nodes, events, strict=True)):
+            self._send(node, (EVENT_FRAME, qpu, shots.first_shot, shots.shot_count), buffer, "link")
+        self._statistics = self._statistics.merge(statistics)
+        if is_last:
+            self.results.append(LinkResult(self._statistics))
+            self.is_finished = True
+
+
+class LinkGroup:
+    """Simulates runs of one or more tiles for `tasks`, which have one timeline."""
+
+    def __init__(self, request: RunLinks, programs: LoadedPrograms) -> None:
+        self.tasks: list[LinkTask] = []
+        self._request = request
+        self._programs = programs
+        self._members: dict[LinkTask, LinkMember] = {}
+        self._initial_members: list[LinkMember] = []
+        self._step_sizer = StepSizer()
+        self._next_shot = request.shots.first_shot
+        self._run: LinkRun | None = None
+
+    def estimate_remaining_ns(self) -> float:
+        next_shot = self._next_shot + (self._run.simulated_shot_count if self._run else 0)
+        return (self._request.shots.end_shot - next_shot) * self._request.shot_ns
+
+    def remove_task(self, task: LinkTask) -> None:
+        if task in self.tasks:
+            self.tasks.remove(task)
+        if (member := self._members.pop(task, None)) and self._run:
+            self._run.remove_member(member)
+
+    def run_step(self) -> None:
+        """Advance all tasks. An error that is not one task's own fails them all."""
+        try:
+            if not self._members:
+                self._load_members()
+            if self._members:
+                self._advance_run()
+        except Exception as error:
+            for task in list(self.tasks):
+                task.fail(error)
+
+    def _load_members(self) -> None:
+        for task in list(self.tasks):
+            header = task.header
+            try:
+                path = Path(header.directory, "link.bin")
+                program, step_sizers = self._programs.get(
+                    header.program_key, partial(_load_program, path)
+                )
+            except Exception as error:
+                task.fail(error)
+                continue
+            member = LinkMember(program, derive_batch_key(header.stream_key, header.batch_index))
+            if not self._members:
+                self._step_sizer = step_sizers[len(self.tasks)]
+            elif not can_share_timeline([*self._list_sources(member), member]):
+                self.remove_task(task)
+                task.join_group(LinkGroup(self._request, self._programs))
+                continue
+            self._members[task] = member
+        self._initial_members = list(self._members.values())
+
+    def _list_sources(self, member: LinkMember) -> list[LinkMember]:
+        """Return the members whose timeline and whose sites would stand for those of `member`."""
+        members, digest = list(self._members.values()), member.program.site_digest
+        return members[:1] + [other for other in members if other.program.site_digest == digest][:1]
+
+    def _advance_run(self) -> None:
+        step_sizer, end_shot = self._step_sizer, self._request.shots.end_shot
+        if self._run is None:
+            tile_count = max(step_sizer.unit_count // GROUPS_PER_TILE, 1)
+            shot_count = min(tile_count * TILE_SHOTS, end_shot - self._next_shot)
+            self._run = LinkRun(list(self._members.values()), self._next_shot, shot_count)
+        start_ns = time.monotonic_ns()
+        group_count = self._run.advance(step_sizer.unit_count)
+        step_sizer.record_step(group_count, time.monotonic_ns() - start_ns)
+        if self._run.is_finished:
+            shots = ShotRange(self._next_shot, self._run.shot_count)
+            self._run, self._next_shot = None, shots.end_shot
+            if shots.end_shot == end_shot and not can_share_timeline(self._initial_members):
+                raise OSError(errno.EBADMSG, "A link.bin changed during a shared batch")
+            for task, member in self._members.items():
+                task.send_output(member, shots, shots.end_shot == end_shot)
+
+
+def _load_program(path: Path) -> tuple[LinkProgram, defaultdict[int, StepSizer]]:
+    """Return a link program, and its step size for each size of a group."""
+    return LinkProgram(map_arrays(path)), defaultdict(StepSizer)

@@ -1,0 +1,262 @@
+"""What subprocesses do: compile, replay batches and run estimates."""
+
+import errno
+import importlib
+import json
+import math
+import operator
+import os
+import secrets
+import shutil
+import tempfile
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+import numpy as np
+
+from qpunet.compute.nodes.kernel_lock import lock_kernel_compilation
+from qpunet.compute.worker.program_checksums import Checksums, create_damage_error
+from qpunet.compute.worker.subprocess_tasks import (
+    MANIFEST_FILE_NAME,
+    MODEL_FILE_NAME,
+    SEARCH_FILE_NAME,
+    BatchTask,
+    Compilation,
+    CompileTask,
+    EstimateRun,
+    EstimateTask,
+    LocalBatch,
+    Manifest,
+    PlanExport,
+    PlanExportTask,
+    Result,
+    Samples,
+    SampleTask,
+    Task,
+)
+from qpunet.simulation.compiler.program_files import list_program_files, read_program_digest
+from qpunet.simulation.compiler.verifier import verify_plan
+from qpunet.simulation.decoding.readout import extract_samples, get_bit_count
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.simulation.engine.frames import FrameProgram
+from qpunet.simulation.engine.local import run_batch, run_batch_in_ranges
+from qpunet.simulation.engine.streams import TILE_SHOTS, derive_batch_key
+from qpunet.simulation.estimation.runs import ESTIMATION_FILE, Estimator
+from qpunet.simulation.kernels.jit import load_cached_kernels
+from qpunet.simulation.pipeline.compilation import (
+    CompiledConfiguration,
+    compile_configuration,
+    write_decoder_file,
+)
+from qpunet.simulation.pipeline.estimation_file import write_estimation_file
+from qpunet.simulation.pipeline.example_plans import EXAMPLE_SETTINGS
+from qpunet.spec.batches import BatchResult
+from qpunet.spec.configuration import Configuration
+from qpunet.spec.plans import Plan
+from qpunet.support.arrays import Array, map_arrays
+from qpunet.support.network.compression import compute_digest
+from qpunet.support.threads import ThreadPool
+
+_REFERENCE_FILE_NAME = "reference.npy"
+_LAZY_MODULES = ("numpy.ma", "numpy.random", "scipy.special")
+"""Each task would import them on first use."""
+_EVENT_BYTES = 4
+_REPLAY_RANGE_BYTES = 32 << 20
+"""The frames and samples that a replay holds at once. A whole batch may need several machines."""
+
+
+def run_task(task: Task) -> Result:
+    """Run `task` in this process."""
+    if isinstance(task, EstimateTask):
+        estimator = Estimator(Path(task.program_directory))
+        return EstimateRun(estimator.execute_run(task.stream_key, task.run_index))
+    if isinstance(task, BatchTask):
+        return _run_local_batch(task)
+    if isinstance(task, PlanExportTask):
+        configuration = Configuration.model_validate_json(task.configuration_json)
+        compiled = compile_configuration(
+            configuration, task.circuit, serialized_plan=task.serialized_plan
+        )
+        text = compiled.export_plan(resolve_policy=task.resolve_policy)
+        return PlanExport(memoryview(text.encode()))
+    return _compile_programs(task) if isinstance(task, CompileTask) else _replay_batch(task)
+
+
+def load_kernels(cache_directory: Path) -> None:
+    """Load the compiler's kernels. Planning tiny configurations first fills an empty cache."""
+    cache_directory.mkdir(parents=True, exist_ok=True)
+    with lock_kernel_compilation("compiler") as must_compile:
+        for settings in EXAMPLE_SETTINGS if must_compile else ():
+            # Mt-KaHyPar's first use would fix the thread count of every forked task.
+            tiled = settings | {"plan": settings["plan"] | {"partition": "tiles"}}
+            with tempfile.TemporaryDirectory(dir=cache_directory) as path:
+                _compile_programs(CompileTask(json.dumps(tiled), None, path, path))
+    load_cached_kernels()
+    for module_name in _LAZY_MODULES:
+        importlib.import_module(module_name)
+
+
+def build_manifest(directory: Path, qpu_count: int) -> Manifest:
+    """Describe the QPU programs in `directory`."""
+    record_counts, peers, frame_bytes = [], [], 0.0
+    link_bytes = _EVENT_BYTES * float(
+        map_arrays(directory / "link.bin")["expected_event_count"].item()
+    )
+    for qpu in range(qpu_count):
+        program = FrameProgram(map_arrays(directory / f"qpu-{qpu}.bin"))
+        record_counts.append(program.record_count)
+        peers.append(tuple(program.peers))
+        frame_bytes += program.row_count / 8
+        link_bytes += program.sizes["packed_sites"] / 4
+    return Manifest(tuple(record_counts), tuple(peers), frame_bytes + link_bytes, link_bytes)
+
+
+def build_ledger_plan(compiled: CompiledConfiguration, decoder_digest: str | None) -> Plan:
+    """Return the plan of `compiled` as the ledger stores it."""
+    return Plan(
+        compiled.serialized_plan,
+        msgspec.json.encode(compiled.summary).decode(),
+        compiled.program_digest,
+        compiled.engine_version,
+        compiled.stream_key,
+        compiled.batch_size,
+        compiled.qpu_count,
+        decoder_digest,
+        timeline_digest=compiled.timeline_digest,
+    )
+
+
+class _ProgramWriter:
+    """Fills the output directory of `task`. Its methods may run in different threads."""
+
+    def __init__(self, task: CompileTask) -> None:
+        self.checksums = Checksums(secrets.token_hex(8), {})
+        self.decoder_digest: str | None = None
+        self._task, self._directory = task, Path(task.output_directory)
+
+    def write_files(self) -> CompiledConfiguration:
+        """Compile, and meanwhile build the tables of a model that the directory already has."""
+        task, directory = self._task, self._directory
+        steps: list[Callable[[], CompiledConfiguration | None]] = [self._write_compiled_files]
+        if task.model_digest:
+            steps.append(self._write_received_model)
+        compiled = ThreadPool(task.thread_count).map_items(operator.call, steps)[0]
+        assert compiled is not None
+        if "estimation" in task.extra_files:  # It reads the decoder's tables.
+            write_estimation_file(compiled, directory)
+            self.checksums.add_files(directory, [ESTIMATION_FILE])
+        if "reference_sample" in task.extra_files:
+            np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
+            self.checksums.add_files(directory, [_REFERENCE_FILE_NAME])
+        return compiled
+
+    def _write_compiled_files(self) -> CompiledConfiguration:
+        task, call_directory = self._task, self._task.call_cache_directory
+        compiled = compile_configuration(
+            Configuration.model_validate_json(task.configuration_json),
+            task.circuit,
+            Path(task.cache_directory),
+            task.serialized_plan,
+            plan_file_text=task.plan_file,
+            search_result=task.search_result,
+            thread_count=task.thread_count,
+            share_search=None if task.search_result else self._write_search_file,
+            should_verify=False,
+            call_cache_directory=Path(call_directory) if call_directory else None,
+        )
+        writers = [partial(self._write_programs, compiled)]
+        if "decoder_model" in task.extra_files:
+            writers.append(partial(self._write_new_model, compiled))
+        if task.is_committed:
+            ThreadPool(task.thread_count).map_items(operator.call, writers)
+        else:
+            compiled.build_outputs(partial(verify_plan, compiled.plan.evaluation), *writers)
+        return compiled
+
+    def _write_search_file(self, content: bytes) -> None:
+        path = self._directory / f"{SEARCH_FILE_NAME}.partial"
+        path.write_bytes(content)
+        path.replace(self._directory / SEARCH_FILE_NAME)
+
+    def _write_programs(self, compiled: CompiledConfiguration) -> None:
+        directory = self._directory
+        compiled.write_programs(directory)
+        self.checksums.add_files(directory, list_program_files(compiled.qpu_count))
+        if read_program_digest(directory, compiled.qpu_count) != compiled.program_digest:
+            raise create_damage_error(directory)
+        manifest = build_manifest(directory, compiled.qpu_count)
+        (directory / MANIFEST_FILE_NAME).write_bytes(msgspec.json.encode(manifest))
+        self.checksums.add_files(directory, [MANIFEST_FILE_NAME])
+
+    def _write_new_model(self, compiled: CompiledConfiguration) -> None:
+        model = compiled.build_decoder_model()
+        self.decoder_digest = compute_digest(model)
+        (self._directory / MODEL_FILE_NAME).write_bytes(model)
+        self._write_decoder_tables(model)
+
+    def _write_received_model(self) -> None:
+        model = (path := self._directory / MODEL_FILE_NAME).read_bytes()
+        if compute_digest(model) != self._task.model_digest:
+            raise create_damage_error(path)
+        self._write_decoder_tables(model)
+
+    def _write_decoder_tables(self, model: bytes) -> None:
+        write_decoder_file(model, self._directory, self._task.thread_count)
+        self.checksums.add_files(self._directory, ["decoder.bin"])
+
+
+def _compile_programs(task: CompileTask) -> Compilation:
+    directory, writer = Path(task.output_directory), _ProgramWriter(task)
+    directory.mkdir(parents=True, exist_ok=True)
+    try:
+        compiled = writer.write_files()
+    except Exception:
+        writer.checksums.verify_files(directory)  # Damage is no fault of the configuration.
+        raise
+    writer.checksums.write(directory)
+    plan = None if task.is_committed else build_ledger_plan(compiled, writer.decoder_digest)
+    return Compilation(compiled.program_digest, writer.decoder_digest, compiled.stream_key, plan)
+
+
+def _run_local_batch(task: BatchTask) -> LocalBatch:
+    directory = Path(task.program_directory)
+    batch_key = derive_batch_key(task.stream_key, task.batch_index)
+    records, qpu_records, link_statistics = run_batch(directory, batch_key, task.shot_count)
+    tallier = Tallier(map_arrays(directory / "readout.bin"), map_arrays(directory / "decoder.bin"))
+    tally = tallier.tally(records, task.shot_count)
+    return LocalBatch(BatchResult(task.shot_count, qpu_records, link_statistics, tally))
+
+
+def _reserve_space(file: BinaryIO, size_bytes: int) -> None:
+    """Take at most half of the free space, since the ledger may be on the same disk."""
+    if size_bytes > (free_bytes := shutil.disk_usage(file.name).free) // 2:
+        message = f"{size_bytes:,} bytes of samples exceed half of the {free_bytes:,} free bytes"
+        raise OSError(errno.ENOSPC, message)
+    if size_bytes:
+        os.posix_fallocate(file.fileno(), 0, size_bytes)
+
+
+def _replay_batch(task: SampleTask) -> Samples:
+    directory = Path(task.program_directory)
+    batch_key = derive_batch_key(task.stream_key, task.batch_index)
+    readout = map_arrays(directory / "readout.bin")
+    reference = np.load(directory / _REFERENCE_FILE_NAME) if task.kind == "measurements" else None
+    bit_count = get_bit_count(readout, task.kind)
+    manifest = msgspec.json.decode((directory / MANIFEST_FILE_NAME).read_bytes(), type=Manifest)
+    sample_bytes = math.ceil(bit_count / 8)
+    shot_bytes = max(manifest.qpu_shot_bytes + sample_bytes, 1)
+    tile_count = math.ceil(_REPLAY_RANGE_BYTES / TILE_SHOTS / shot_bytes)
+    with open(task.output_path, "wb") as file:
+        _reserve_space(file, task.shot_count * sample_bytes)
+
+        def write_samples(shots: range, records: Array) -> None:
+            samples = extract_samples(readout, records, len(shots), task.kind, reference)
+            file.write(samples.tobytes())
+
+        digest = run_batch_in_ranges(
+            directory, batch_key, task.shot_count, tile_count * TILE_SHOTS, write_samples
+        )
+    return Samples(bit_count, digest)

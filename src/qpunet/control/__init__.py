@@ -1,0 +1,1 @@
+"""The control plane: the ledger, its replication, and the scheduler."""

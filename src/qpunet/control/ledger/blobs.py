@@ -1,0 +1,202 @@
+"""A host's content-addressed, compressed blobs."""
+
+import asyncio
+import errno
+import logging
+import os
+import re
+import time
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator, Set
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from pathlib import Path
+
+import cachetools
+import xxhash
+
+from qpunet.support.durable_files import create_private_directory, sync_path, write_durably
+from qpunet.support.errors import UnavailableError
+from qpunet.support.network.compression import compress_blob, compute_digest, decompress_blob
+
+BLOB_DIRECTORY_NAME = "blobs"
+_CHECKSUM_CACHE_SIZE = 1024
+_MAX_CLOCK_STEP_S = 2.0
+_SCRUB_INTERVAL_S = 3600.0
+_MAX_SCRUB_PAUSE_S = 10.0
+"""After one blob. A failing sector may take a minute to read."""
+
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+"""The read errors that say nothing about the file."""
+
+_logger = logging.getLogger(__name__)
+
+
+class BlobStore:
+    """One Zstandard file per blob. Compression, hashing and syncing run in threads.
+
+    Each write runs inside `track_write()`, so that the host notices if it hangs.
+    """
+
+    def __init__(
+        self, directory: Path, track_write: Callable[[], AbstractContextManager[None]] = nullcontext
+    ) -> None:
+        self._directory = directory
+        self._track_write = track_write
+        self._checksums = cachetools.LRUCache[str, int](_CHECKSUM_CACHE_SIZE)
+        """Of recently verified files."""
+        self._pin_counts: Counter[str] = Counter()
+        self._unreadable_digests: set[str] = set()
+        """Absent blobs whose files stay: the error may pass, and there may be no other copy."""
+        create_private_directory(directory)
+        for path in directory.glob("*.partial"):
+            path.unlink()
+        sync_path(directory)  # A killed process may have renamed a blob without syncing that.
+        self._clock_s, self._collection_time = 0.0, time.monotonic()
+        self._use_times = {path.stem: 0.0 for path in directory.glob("*.zst")}
+
+    def _read_clock(self) -> float:
+        """Return the seconds that count as retention time.
+
+        The clock stops if no collection runs, since a pause or a stalled disk also holds up the
+        record that is about to refer to a blob.
+        """
+        return self._clock_s + min(time.monotonic() - self._collection_time, _MAX_CLOCK_STEP_S)
+
+    def __contains__(self, digest: str) -> bool:
+        return digest in self._use_times
+
+    def get_path(self, digest: str) -> Path:
+        """Return the file of the blob `digest`."""
+        if not re.fullmatch("[0-9a-f]{64}", digest):
+            raise ValueError(f"blob digest {digest!r} is not 64 hexadecimal digits")
+        return self._directory / f"{digest}.zst"
+
+    def retain(self, digest: str) -> bool:
+        """Restart a blob's retention time, and return whether the blob is present."""
+        if digest in self and self.get_path(digest).exists():
+            self._use_times[digest] = self._read_clock()
+            return True
+        self._use_times.pop(digest, None)
+        return False
+
+    def retain_all(self) -> None:
+        """Restart the retention time of every blob."""
+        self._use_times = dict.fromkeys(self._use_times, self._read_clock())
+
+    @contextmanager
+    def pin(self, digests: Collection[str]) -> Iterator[None]:
+        """Exempt `digests` from garbage collection. Their retention time starts after the block."""
+        self._pin_counts.update(digests := set(digests))
+        try:
+            yield
+        finally:
+            for digest in digests:
+                self._pin_counts[digest] -= 1
+                if not self._pin_counts[digest]:
+                    del self._pin_counts[digest]
+                if digest in self:
+                    self._use_times[digest] = self._read_clock()
+
+    async def put(self, data: bytes) -> str:
+        """Store `data` durably, unless a correct copy is present, and return its digest."""
+        digest = await asyncio.to_thread(compute_digest, data)
+        if not (self.retain(digest) and await self.get_compressed(digest)):
+            await self._write(digest, await asyncio.to_thread(compress_blob, data))
+        return digest
+
+    async def put_compressed(
+        self, digest: str, compressed: bytes, checksum: int | None = None
+    ) -> bool:
+        """Store a copy of another host's file if it matches `digest`, and return whether it did.
+
+        A file that matches `checksum`, from that host's `compute_checksum`, is not decompressed.
+        """
+        if (
+            xxhash.xxh3_64_intdigest(compressed) != checksum
+            and await asyncio.to_thread(decompress_blob, digest, compressed) is None
+        ):
+            return False
+        await self._write(digest, compressed)
+        return True
+
+    async def _write(self, digest: str, compressed: bytes) -> None:
+        create_private_directory(self._directory)
+        with self._track_write():
+            await asyncio.to_thread(write_durably, self.get_path(digest), compressed)
+        self._use_times[digest] = self._read_clock()
+        self._unreadable_digests.discard(digest)
+        self._checksums[digest] = xxhash.xxh3_64_intdigest(compressed)
+
+    async def compute_checksum(self, digest: str) -> int | None:
+        """Return the checksum of `get_compressed`."""
+        compressed = await self.get_compressed(digest)
+        return None if compressed is None else xxhash.xxh3_64_intdigest(compressed)
+
+    async def get_compressed(self, digest: str) -> bytes | None:
+        """Return the verified file of a blob. See `get`."""
+
+        def verify_file(compressed: bytes) -> bytes | None:
+            is_known = xxhash.xxh3_64_intdigest(compressed) == expected
+            is_correct = is_known or decompress_blob(digest, compressed) is not None
+            return compressed if is_correct else None
+
+        expected = self._checksums.get(digest)
+        if content := await self._read_file(digest, verify_file):
+            self._checksums[digest] = xxhash.xxh3_64_intdigest(content)
+        return content
+
+    async def get(self, digest: str) -> bytes | None:
+        """Return a blob, or None if it is absent. A corrupt or unreadable one becomes absent."""
+        return await self._read_file(digest, lambda content: decompress_blob(digest, content))
+
+    async def _read_file(
+        self, digest: str, decode_file: Callable[[bytes], bytes | None]
+    ) -> bytes | None:
+        if digest not in self and digest not in self._unreadable_digests:
+            return None
+        path = self.get_path(digest)
+        try:
+            data = await asyncio.to_thread(lambda: decode_file(path.read_bytes()))
+        except FileNotFoundError:
+            data = None
+        except OSError as error:
+            if error.errno in _RESOURCE_ERRORS:
+                raise UnavailableError(f"cannot read blob {digest}: {error}") from error
+            if self._use_times.pop(digest, None) is not None:
+                _logger.error("blob %s is unreadable: %s", digest, error)
+                self._unreadable_digests.add(digest)
+            return None
+        if data is None and digest in self:
+            _logger.error("blob %s is corrupt or missing", digest)
+            self._delete_blob(digest)
+        return data
+
+    def forget_deleted_files(self) -> None:
+        """Treat the blobs whose files something else has deleted as absent."""
+        names = set(os.listdir(self._directory)) if self._directory.is_dir() else set()
+        self._use_times = {d: t for d, t in self._use_times.items() if f"{d}.zst" in names}
+
+    async def scrub(self) -> None:
+        """Verify every blob now and then, with about 1% of one core, until cancelled."""
+        while True:
+            for digest in list(self._use_times):
+                start_time = time.monotonic()
+                with suppress(UnavailableError):
+                    await self.get(digest)
+                await asyncio.sleep(min(100 * (time.monotonic() - start_time), _MAX_SCRUB_PAUSE_S))
+            await asyncio.sleep(_SCRUB_INTERVAL_S)
+
+    def collect_garbage(self, referenced_digests: Set[str], retention_s: float) -> None:
+        """Delete the blobs that nothing has referenced, pinned or retained for `retention_s`."""
+        now = self._clock_s = self._read_clock()
+        self._collection_time = time.monotonic()
+        for digest, use_time in list(self._use_times.items()):
+            if digest in referenced_digests or digest in self._pin_counts:
+                self._use_times[digest] = now
+            elif now - use_time > retention_s:
+                self._delete_blob(digest)
+
+    def _delete_blob(self, digest: str) -> None:
+        del self._use_times[digest]
+        with suppress(OSError):  # A repair replaces the file, and the next start finds any other.
+            self.get_path(digest).unlink()

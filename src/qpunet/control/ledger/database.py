@@ -1,0 +1,368 @@
+"""A replica's SQLite file: the log's tail, a checkpoint of the state, and metadata."""
+
+import os
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager, suppress
+from itertools import chain, pairwise
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from qpunet.control.ledger.errors import CorruptReplicaError
+from qpunet.control.ledger.model import Position
+from qpunet.control.ledger.records import FORMAT_VERSION, Record
+from qpunet.control.ledger.row_checksums import RowChecksums, compute_checksum
+from qpunet.control.ledger.tables import RowGroup
+from qpunet.support.durable_files import replace_durably, sync_path
+from qpunet.support.errors import QpunetError, StorageFullError, UnavailableError
+
+_PLAUSIBLE_FORMAT_VERSIONS = range(64)
+"""Any other value in the header is taken for corruption."""
+_UNWRITABLE_CODES = (
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_PROTOCOL,
+    sqlite3.SQLITE_READONLY,
+    sqlite3.SQLITE_PERM,
+)
+_READ_ERROR_CODES = (
+    sqlite3.SQLITE_IOERR_READ,
+    sqlite3.SQLITE_IOERR_SHORT_READ,
+    sqlite3.SQLITE_IOERR | 33 << 8,  # SQLITE_IOERR_CORRUPTFS, which earlier libraries lack.
+)
+
+_SCHEMA = f"""
+PRAGMA auto_vacuum = FULL;
+BEGIN;
+CREATE TABLE log (record_index INTEGER PRIMARY KEY, data BLOB NOT NULL);
+CREATE TABLE rows (
+    table_name TEXT, key TEXT, checksum INTEGER NOT NULL, value BLOB NOT NULL,
+    PRIMARY KEY (table_name, key)
+);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+# In WAL mode, only `synchronous = FULL` syncs every commit.
+_WRITER_SETTINGS = """
+PRAGMA journal_mode = WAL;
+PRAGMA synchronous = FULL;
+PRAGMA journal_size_limit = 4194304;
+"""
+_SELECT_ROW = "SELECT checksum, value FROM rows WHERE table_name = ? AND key = ?"
+_SELECT_RECORD = "SELECT record_index, data FROM log WHERE record_index = ?"
+_SELECT_RECORDS = "SELECT record_index, data FROM log WHERE record_index >= ? ORDER BY record_index"
+_METADATA_TABLE = "metadata"
+_READ_AHEAD_BYTES = 4 << 20
+
+
+class Metadata(msgspec.Struct, frozen=True):
+    """Values that are stored with the checkpoint.
+
+    Attributes:
+        position: the last record that the checkpoint includes.
+        row_checksum: XOR of the checksums of the state's rows. It reveals a lost or old row.
+        promised_epoch: this host refuses the leaders of lower epochs.
+        is_intact: the replica was complete once, as opposed to empty or still catching up.
+        format_version: the header's copy has no checksum. Formats 1 to 4 lack this one.
+    """
+
+    position: Position = Position()
+    row_checksum: int = 0
+    promised_epoch: int = 0
+    is_intact: bool = False
+    format_version: int = 0
+
+
+class _RowChange(NamedTuple):
+    table_name: str
+    key: str
+    old_checksum: int | None
+    new_checksum: int | None
+
+
+def list_database_files(path: Path) -> list[Path]:
+    """Return the files that make up the database at `path`."""
+    return [path, *(path.with_name(path.name + suffix) for suffix in ("-wal", "-shm"))]
+
+
+def replace_database(source: Path, target: Path) -> None:
+    """Replace the closed database `target` with `source`, whose write-ahead log is empty."""
+    for path in list_database_files(target)[1:]:
+        path.unlink(missing_ok=True)
+    replace_durably(source, target)
+
+
+def _connect_database(path: Path) -> sqlite3.Connection:
+    """Open an existing file. SQLite would create a missing one, and delete its write-ahead log."""
+    return sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True, check_same_thread=False)
+
+
+def _read_ahead(path: Path) -> None:
+    """Load `path` into the page cache in order, since SQLite would read scattered 4 KiB pages.
+
+    Call it before connecting: closing the file releases this process's POSIX locks on it.
+    """
+    buffer = bytearray(_READ_AHEAD_BYTES)
+    with suppress(OSError), path.open("rb", buffering=0) as file:
+        while file.readinto(buffer):
+            pass
+
+
+def _get_inodes(path: Path) -> list[int | None]:
+    return [file.stat().st_ino if file.exists() else None for file in list_database_files(path)]
+
+
+def _verify_row(table_name: str, key: str, checksum: int, value: Any) -> bytes:
+    if not isinstance(value, bytes) or checksum != compute_checksum(table_name, key, value):
+        raise CorruptReplicaError(f"row {key!r} of {table_name} does not match its checksum")
+    return value
+
+
+def _decode_record(index: int, data: Any) -> Record:
+    if not isinstance(data, bytes) or (record := Record.decode(data)).position.index != index:
+        raise CorruptReplicaError(f"row {index} of the log does not hold that record")
+    return record
+
+
+def _read_metadata(connection: sqlite3.Connection) -> Metadata:
+    row = connection.execute(_SELECT_ROW, (_METADATA_TABLE, "")).fetchone()
+    stored = _verify_row(_METADATA_TABLE, "", *row) if row else b"{}"
+    return msgspec.json.decode(stored, type=Metadata)
+
+
+def _check_integrity(connection: sqlite3.Connection) -> None:
+    (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+    if verdict != "ok":
+        raise CorruptReplicaError(verdict)
+
+
+def _verify_contents(
+    connection: sqlite3.Connection, second_connection: sqlite3.Connection
+) -> RowChecksums:
+    """Check every page, row and record, because SQLite has no checksums of its own."""
+    # The order makes the scan use the index, some of whose faults the integrity check misses.
+    statement = "SELECT table_name, key, checksum, value FROM rows ORDER BY table_name, key"
+    with ThreadPoolExecutor(1) as executor:
+        integrity_check = executor.submit(_check_integrity, second_connection)
+        try:
+            checksums = RowChecksums(connection.execute(statement))
+        finally:
+            integrity_check.result()
+    metadata = _read_metadata(connection)
+    metadata_checksum = checksums.get_checksum(_METADATA_TABLE, "")
+    if checksums.initial_checksum ^ (metadata_checksum or 0) != metadata.row_checksum:
+        raise CorruptReplicaError("the rows do not match the checkpoint's checksum")
+    records = (_decode_record(*row) for row in connection.execute(_SELECT_RECORDS, (0,)))
+    for previous, record in pairwise(records):
+        if record.previous_digest != previous.digest:
+            raise CorruptReplicaError(f"the hash chain breaks at record {record.position}")
+    index = metadata.position.index
+    if index and not connection.execute(_SELECT_RECORD, (index,)).fetchone():
+        raise CorruptReplicaError(f"the checkpoint's record {index} is missing")
+    return checksums
+
+
+class Database:
+    """An open, verified replica file.
+
+    Reads and writes use separate connections: one thread may read while another one writes.
+
+    Args:
+        report_corruption: called, in any thread, before a `CorruptReplicaError` is raised.
+    """
+
+    def __init__(self, path: Path, report_corruption: Callable[[], object] = lambda: None) -> None:
+        self.path = path
+        self._report_corruption = report_corruption
+        path.touch(mode=0o600)
+        _read_ahead(path)
+        with ExitStack() as cleanup, self._translate_errors():
+            self._writer = cleanup.enter_context(closing(_connect_database(path)))
+            self._reader = cleanup.enter_context(closing(_connect_database(path)))
+            self._prepare_schema()
+            self._inodes = _get_inodes(path)
+            self._checksums = _verify_contents(self._reader, self._writer)
+            self.metadata = _read_metadata(self._reader)
+            cleanup.pop_all()
+
+    def close(self) -> None:
+        """Close both connections."""
+        self._reader.close()
+        self._writer.close()
+
+    @property
+    def is_unlinked(self) -> bool:
+        """Whether something has deleted or replaced one of the open files."""
+        return _get_inodes(self.path) != self._inodes
+
+    def _read_format_version(self, header_version: int) -> int:
+        """The metadata decides, so a later format must raise it together with the header."""
+        try:
+            return _read_metadata(self._writer).format_version
+        except (sqlite3.DatabaseError, CorruptReplicaError, msgspec.DecodeError):
+            return header_version  # A later format may have another schema.
+
+    def _prepare_schema(self) -> None:
+        (header_version,) = self._writer.execute("PRAGMA user_version").fetchone()
+        (object_count,) = self._writer.execute("SELECT count(*) FROM sqlite_master").fetchone()
+        if header_version == 0 and not object_count:
+            self._writer.executescript(_SCHEMA)
+        elif header_version not in _PLAUSIBLE_FORMAT_VERSIONS:
+            raise CorruptReplicaError(f"the header has format {header_version}")
+        elif (version := self._read_format_version(header_version)) > FORMAT_VERSION:
+            raise QpunetError(f"{self.path} has format {version}, expected {FORMAT_VERSION}")
+        elif header_version != FORMAT_VERSION:
+            self._writer.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+        self._writer.executescript(_WRITER_SETTINGS)
+        # SQLite finds out only at a write that a header forbids writing.
+        self._writer.executescript("DELETE FROM log WHERE record_index < 0")
+        # A process that was killed within a commit leaves it readable, but perhaps not synced.
+        if (log_path := list_database_files(self.path)[1]).exists():
+            sync_path(log_path)
+        sync_path(self.path.parent)
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except sqlite3.ProgrammingError as error:
+            raise UnavailableError(f"{self.path} is not open: {error}") from error
+        except (sqlite3.DatabaseError, CorruptReplicaError, UnicodeDecodeError) as error:
+            code = getattr(error, "sqlite_errorcode", 0)
+            has_bad_header = code == sqlite3.SQLITE_READONLY and all(
+                os.access(path, os.W_OK) for path in list_database_files(self.path) if path.exists()
+            )
+            is_unreadable = has_bad_header or code in _READ_ERROR_CODES
+            if code & 0xFF in _UNWRITABLE_CODES and not is_unreadable:
+                raise StorageFullError(f"cannot write {self.path}: {error}") from error
+            self._report_corruption()
+            raise CorruptReplicaError(f"{self.path} is corrupt: {error}") from error
+
+    def _verify_current_row(self, table_name: str, key: str, checksum: int, value: Any) -> bytes:
+        if checksum != self._checksums.get_checksum(table_name, key):
+            raise CorruptReplicaError(f"row {key!r} of {table_name} is not the last one written")
+        return _verify_row(table_name, key, checksum, value)
+
+    def read_row(self, table_name: str, key: str) -> bytes | None:
+        """Return one row of the checkpoint. No thread may be writing that row."""
+        if (checksum := self._checksums.get_checksum(table_name, key)) is None:
+            return None
+        with self._translate_errors():
+            row = self._reader.execute(_SELECT_ROW, (table_name, key)).fetchone()
+            if row is None or row[0] != checksum:
+                raise CorruptReplicaError(f"row {key!r} of {table_name} is missing or old")
+            return _verify_row(table_name, key, *row)
+
+    def read_rows(self, table_name: str) -> list[tuple[str, bytes]]:
+        """Return one table of the checkpoint. No thread may be writing that table."""
+        statement = "SELECT key, checksum, value FROM rows WHERE table_name = ?"
+        with self._translate_errors():
+            rows = self._reader.execute(statement, (table_name,))
+            values = {row[0]: self._verify_current_row(table_name, *row) for row in rows}
+            if len(values) != self._checksums.row_counts[table_name]:
+                raise CorruptReplicaError(f"rows of {table_name} are missing")
+            return list(values.items())
+
+    def read_record(self, index: int) -> Record | None:
+        """Return the record at `index`, or None if the log does not hold it."""
+        with self._translate_errors():
+            row = self._reader.execute(_SELECT_RECORD, (index,)).fetchone()
+            return _decode_record(index, row[1]) if row else None
+
+    def iterate_records(self, first_index: int) -> Iterator[Record]:
+        """Yield the log's records from `first_index` on."""
+        with self._translate_errors():
+            for row in self._reader.execute(_SELECT_RECORDS, (first_index,)):
+                yield _decode_record(*row)
+
+    def _require_linked(self) -> None:
+        if self.is_unlinked:
+            raise CorruptReplicaError("the file or its write-ahead log was deleted or replaced")
+
+    @contextmanager
+    def _run_transaction(self) -> Iterator[None]:
+        with self._translate_errors():
+            with self._writer:
+                yield
+            self._require_linked()  # A write to an unlinked file succeeds, but is not durable.
+
+    def write_records(self, first_index: int, records: Sequence[Record]) -> None:
+        """Replace the log from `first_index` on with `records`, durably."""
+        with self._run_transaction():
+            self._writer.execute("DELETE FROM log WHERE record_index >= ?", (first_index,))
+            rows = [(record.position.index, record.encode()) for record in records]
+            self._writer.executemany("INSERT INTO log VALUES (?, ?)", rows)
+
+    def _write_rows(self, table_name: str, rows: Mapping[str, bytes | None]) -> list[_RowChange]:
+        """Replace or delete `rows`.
+
+        Each statement covers all rows, because a thread competes for the GIL after each step.
+        """
+        old_checksums = {key: self._checksums.get_checksum(table_name, key) for key in rows}
+        key_list = ",".join("?" * len(rows))
+        statement = f"DELETE FROM rows WHERE table_name = ? AND key IN ({key_list})"
+        deleted_count = self._writer.execute(statement, (table_name, *rows)).rowcount
+        if deleted_count != sum(checksum is not None for checksum in old_checksums.values()):
+            raise CorruptReplicaError(f"the index of {table_name} does not match its rows")
+        new_rows = [
+            (table_name, key, compute_checksum(table_name, key, value), value)
+            for key, value in rows.items()
+            if value is not None
+        ]
+        if new_rows:
+            placeholders = ",".join(["(?, ?, ?, ?)"] * len(new_rows))
+            self._writer.execute(f"INSERT INTO rows VALUES {placeholders}", [*chain(*new_rows)])
+        new_checksums = {row[1]: row[2] for row in new_rows}
+        return [_RowChange(table_name, k, old_checksums[k], new_checksums.get(k)) for k in rows]
+
+    def update_metadata(self, **values: object) -> None:
+        """Change fields of `metadata` durably."""
+        self._commit_checkpoint([], replace(self.metadata, **values), 0)
+
+    def write_checkpoint(
+        self, groups: Iterable[RowGroup], position: Position, trim_index: int
+    ) -> None:
+        """Store the state's changes up to `position`, and trim the log below `trim_index`."""
+        trim_index = min(trim_index, position.index)
+        self._commit_checkpoint(groups, replace(self.metadata, position=position), trim_index)
+
+    def _commit_checkpoint(
+        self, groups: Iterable[RowGroup], metadata: Metadata, trim_index: int
+    ) -> None:
+        row_checksum = metadata.row_checksum
+        with self._run_transaction():
+            changes = [change for group in groups for change in self._write_rows(*group)]
+            for change in changes:
+                row_checksum ^= (change.old_checksum or 0) ^ (change.new_checksum or 0)
+            metadata = replace(metadata, row_checksum=row_checksum, format_version=FORMAT_VERSION)
+            changes += self._write_rows(_METADATA_TABLE, {"": msgspec.json.encode(metadata)})
+            self._writer.execute("DELETE FROM log WHERE record_index < ?", (trim_index,))
+        for change in changes:
+            self._checksums.set_checksum(change.table_name, change.key, change.new_checksum)
+        self.metadata = metadata
+
+    def empty_write_ahead_log(self) -> None:
+        """Make the main file complete by itself. `close` does so too, but reports no failure."""
+        with self._translate_errors():
+            is_blocked, *_ = self._writer.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchone()
+        if is_blocked:
+            raise StorageFullError(f"cannot write {self.path}: another connection is reading it")
+
+    def write_snapshot(self, target: Path) -> None:
+        """Write a verified copy to `target`. Reads and writes may continue meanwhile."""
+        target.touch(mode=0o600)
+        with self._translate_errors():
+            self._require_linked()  # A new connection would not see the open write-ahead log.
+            with closing(_connect_database(self.path)) as connection:
+                connection.execute("VACUUM INTO ?", (str(target),))
+            with (
+                closing(_connect_database(target)) as connection,
+                closing(_connect_database(target)) as second_connection,
+            ):
+                _verify_contents(connection, second_connection)

@@ -1,0 +1,151 @@
+"""Flags the committed results that a repetition contradicts. Their counts and figures stay."""
+
+from msgspec.structs import replace
+
+from qpunet.control.ledger import estimates, reuse, sampling, unaudited
+from qpunet.control.ledger.entries import (
+    APPLIED,
+    DUPLICATE,
+    CommitBatches,
+    CommitEstimateRun,
+    DisputeBatch,
+    EndRepetition,
+    Outcome,
+    ResultEntry,
+)
+from qpunet.control.ledger.errors import MismatchError
+from qpunet.control.ledger.holders import list_holders
+from qpunet.control.ledger.model import ConfigurationKey
+from qpunet.control.ledger.state import LedgerState, format_row_key
+from qpunet.control.ledger.statuses import require_current_plan, require_status, update_status
+from qpunet.spec.states import DisputeCause
+
+
+def commit_result(state: LedgerState, entry: ResultEntry) -> Outcome:
+    """Apply `entry`. If it contradicts a recorded result, dispute that and raise MismatchError."""
+    require_current_plan(state, entry.key, entry.discard_count)
+    if isinstance(entry, CommitBatches):
+        outcome = _commit_batches(state, entry)
+    else:
+        outcome = _commit_run(state, entry)
+    if entry.is_self_audited and outcome == APPLIED:
+        sampling.mark_self_audited(state, entry.key)
+    if entry.unaudited and outcome == APPLIED:
+        unaudited.record_results(state, entry.unaudited)
+    return outcome
+
+
+def _commit_batches(state: LedgerState, entry: CommitBatches) -> Outcome:
+    sampling.require_valid_batches(state, entry)
+    if not (mismatches := sampling.list_mismatches(state, entry)):
+        return sampling.commit_batches(state, entry)
+    for batch in mismatches:
+        repetition = DisputeBatch(entry.key, batch.batch_index, batch.shot_digest)
+        _dispute_batch(state, repetition, DisputeCause.DUPLICATE_MISMATCH)
+    raise MismatchError(
+        f"batch {batch.batch_index} is not reproducible: a repetition gave the shot digest "
+        f"{batch.shot_digest}, which is not the recorded one"
+    )
+
+
+def _commit_run(state: LedgerState, entry: CommitEstimateRun) -> Outcome:
+    try:
+        return estimates.commit_run(state, entry)
+    except MismatchError:
+        cause = DisputeCause.DUPLICATE_MISMATCH
+        _dispute_run(state, entry.key, entry.runs_key, entry.run_index, cause)
+        raise
+
+
+def dispute_replayed_batch(state: LedgerState, entry: DisputeBatch) -> Outcome:
+    """Apply `entry`."""
+    if state.get_recorded_digest(entry.key, entry.batch_index) in (None, entry.shot_digest):
+        return DUPLICATE
+    _dispute_batch(state, entry, DisputeCause.REPLAY_MISMATCH)
+    return APPLIED
+
+
+def end_repetition(state: LedgerState, entry: EndRepetition) -> Outcome:
+    """Apply `entry`."""
+    if (results := unaudited.get_results(state, entry.worker_id, entry.number)) is None:
+        return DUPLICATE
+    unaudited.remove_results(state, entry.worker_id, entry.number)
+    indices, cause = entry.wrong_indices, DisputeCause.FAULTY_WORKER
+    if indices is None:
+        indices, cause = tuple(results.fingerprints), DisputeCause.UNREPEATABLE
+    if results.runs_key:
+        for index in indices:
+            _dispute_run(state, results.key, results.runs_key, index, cause)
+    elif indices and require_status(state, results.key).discard_count == results.discard_count:
+        _dispute_copies(state, results.key, indices, cause)
+    return APPLIED
+
+
+def _dispute_copies(
+    state: LedgerState, source: ConfigurationKey, indices: tuple[int, ...], cause: DisputeCause
+) -> None:
+    """Dispute `source` and whatever may have reused them, as far as they hold one of `indices`."""
+    reuse_key = state.get_reuse_key(source)
+    get_shot_count = require_status(state, source).get_shot_count
+    reuse.mark_disputed(state, reuse_key)
+    for key in [source, *list_holders(state, reuse_key)]:
+        status = require_status(state, key)
+        may_have_copies = status.reused_shots or (status.is_active and status.later_batches)
+        if (
+            (key == source or may_have_copies)
+            and state.get_reuse_key(key) == reuse_key
+            and any(
+                state.get_recorded_digest(key, i) and status.get_shot_count(i) == get_shot_count(i)
+                for i in indices
+            )
+        ):
+            dispute_configuration(state, key, cause)
+
+
+def _dispute_batch(state: LedgerState, repetition: DisputeBatch, cause: DisputeCause) -> None:
+    """A batch of another length has other shots, so `repetition` does not contradict it."""
+    index, reuse_key = repetition.batch_index, state.get_reuse_key(repetition.key)
+    shot_count = require_status(state, repetition.key).get_shot_count(index)
+    reuse.mark_disputed(state, reuse_key)
+    for key in [repetition.key, *list_holders(state, reuse_key)]:
+        if (
+            state.get_recorded_digest(key, index) not in (None, repetition.shot_digest)
+            and require_status(state, key).get_shot_count(index) == shot_count
+            and state.get_reuse_key(key) == reuse_key
+        ):
+            dispute_configuration(state, key, cause)
+
+
+def _append_description(reason: str | None, cause: DisputeCause) -> str:
+    return f"{reason}; {cause.description}" if reason else cause.description
+
+
+def dispute_configuration(state: LedgerState, key: ConfigurationKey, cause: DisputeCause) -> None:
+    """Flag the counts of `key`, withdraw them and its plan from reuse, and end its active work."""
+    if require_status(state, key).dispute:
+        return
+    plan = state.plans[format_row_key(key)]
+    reuse.withdraw_plan(state, key, plan)
+    reuse.mark_disputed(state, plan.reuse_key)
+    estimates.stop_estimate(state, key, "failed", f"its configuration is {cause.description}")
+    if key in state.active_statuses:
+        sampling.finish_configuration(state, key, "failed", None)
+    status = require_status(state, key)
+    reason = _append_description(status.reason, cause)
+    update_status(state, replace(status, reason=reason, dispute=cause))
+
+
+def _dispute_run(
+    state: LedgerState, source: ConfigurationKey, runs_key: str, index: int, cause: DisputeCause
+) -> None:
+    """Delete the run, and flag each estimate that covers it, or may be about to."""
+    runs = state.get_estimate_runs(runs_key)
+    state.estimate_runs[runs_key] = {other: runs[other] for other in runs if other != index}
+    for key in [source, *list_holders(state, runs_key)]:
+        estimate = state.estimates[format_row_key(key)]
+        is_affected = estimate.is_active or estimate.run_count > index
+        if is_affected and estimate.runs_key == runs_key and not estimate.dispute:
+            if estimate.is_active:
+                estimate = replace(estimate, state="failed", reason=None)
+            reason = _append_description(estimate.reason, cause)
+            estimates.store_estimate(state, key, replace(estimate, reason=reason, dispute=cause))

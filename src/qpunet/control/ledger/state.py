@@ -1,0 +1,280 @@
+"""The ledger's state, and the queries on it. Only `transitions` changes it."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from qpunet.control.ledger.caches import BoundedCache
+from qpunet.control.ledger.digest_pages import DIGEST_PAGE_SIZE as DIGEST_PAGE_SIZE
+from qpunet.control.ledger.digest_pages import DigestPageTable
+from qpunet.control.ledger.entries import Outcome
+from qpunet.control.ledger.model import (
+    BatchFormat,
+    Certificate,
+    ConfigurationKey,
+    ConfigurationSpec,
+    ConfigurationStatus,
+    EstimateStatus,
+    Phase,
+    Plan,
+    Position,
+    ReuseSources,
+    StoredSweep,
+    Totals,
+    UnauditedResults,
+    User,
+    hash_token,
+)
+from qpunet.control.ledger.plan_details import insert_details
+from qpunet.control.ledger.shared_values import insert_shared_values
+from qpunet.control.ledger.sweep_table import SweepTable
+from qpunet.control.ledger.tables import ResidentTable, RowCache, RowSource, Table
+from qpunet.control.ledger.worker_credentials import WorkerCredential
+from qpunet.spec.batch_sums import BatchSums
+from qpunet.spec.estimates import RunResult
+from qpunet.support.network.members import Member
+
+
+def format_row_key(key: ConfigurationKey, index: int | None = None) -> str:
+    """Return the table key of a configuration, or of one of its pages or batches."""
+    prefix = f"{key.sweep_id}/{key.configuration_index}"
+    return prefix if index is None else f"{prefix}/{index}"
+
+
+class LedgerState:
+    """The result of applying every record up to `position`.
+
+    Memory holds the users, members, and active sweeps and statuses. Other rows load on demand.
+
+    Attributes:
+        active_statuses: the queued and running configurations, in order of submission.
+        active_estimates: the queued and running estimates.
+        estimate_groups: their keys, by `runs_key`.
+        plan_sources, reuse_sources, prefix_totals, shared_*: see `qpunet.control.ledger.reuse`.
+        held_results: by first index, the `later_batches` of a configuration with `max_errors`.
+        plan_details: by sweep ID, `/` and digest. See `qpunet.control.ledger.plan_details`.
+        source: the rows of the last checkpoint.
+        holder_pages: see `qpunet.control.ledger.holders`.
+        entry_parts, open_entries: see `qpunet.control.ledger.entry_parts`.
+        unaudited_*, suspect_workers: see `qpunet.control.ledger.unaudited`.
+        epoch_ends: the last index of each earlier epoch that has a record.
+        epoch_labels: by epoch, the number that clients see in its stead: see `LabelEpoch`.
+        versions: under `engine`, that of the last `SetEngineVersion`. Under `ledger`, the format
+            of the rows, from format 9 on.
+        request_outcomes: by `RequestEntry.request_id`. No row expires, as no delay is bounded.
+        batch_formats: caches `get_batch_format` for running configurations.
+        changed_keys: the configurations that changed since the owner last cleared this set.
+    """
+
+    def __init__(self, source: RowSource, position: Position) -> None:
+        self.source, self.position = source, position
+        cache: RowCache = BoundedCache("table_rows")
+        self.sweeps = SweepTable(source, cache)
+        self.users = ResidentTable("users", User, source)
+        self.worker_credentials = ResidentTable("worker_credentials", WorkerCredential, source)
+        self.hosts = ResidentTable("hosts", Member, source)
+        self.epoch_ends = ResidentTable("epoch_ends", int, source)
+        self.epoch_labels = ResidentTable("epoch_labels", int, source)
+        self.certificates = ResidentTable("certificates", Certificate, source)
+        self.blob_references = ResidentTable("blob_references", int, source)
+        self.versions = ResidentTable("versions", int, source)
+        self.request_outcomes = Table("request_outcomes", Outcome, source)
+        self.specs = Table("specs", ConfigurationSpec, source, cache, expansion=1)
+        self.shared_values = Table("shared_values", str, source, cache, expansion=1)
+        self.statuses = Table("statuses", ConfigurationStatus, source, cache, expansion=2)
+        self.plans = Table("plans", Plan, source, cache, expansion=1)
+        self.plan_details = Table("plan_details", str, source, cache, expansion=1)
+        self.totals = Table("totals", Totals, source, cache)
+        self.digest_pages = DigestPageTable(source, cache)
+        self.held_results = Table("held_results", BatchSums, source, cache)
+        self.estimates = Table("estimates", EstimateStatus, source, cache, expansion=2)
+        self.estimate_runs = Table("estimate_runs", dict[int, RunResult], source, cache)
+        self.plan_sources = Table("plan_sources", ConfigurationKey, source, cache)
+        self.reuse_sources = Table("reuse_sources", ReuseSources, source, cache)
+        self.prefix_totals = Table("prefix_totals", Totals, source, cache)
+        self.shared_batches = Table("shared_batches", BatchSums, source, cache)
+        self.shared_pages = Table("shared_pages", dict[str, int], source, cache)
+        self.shared_counts = ResidentTable("shared_counts", int, source)
+        self.holder_pages = Table("holder_pages", tuple[ConfigurationKey, ...], source, cache)
+        self.entry_parts = Table("entry_parts", bytes, source)
+        self.open_entries = ResidentTable("open_entries", tuple[int, int], source)
+        self.unaudited_results = Table("unaudited_results", UnauditedResults, source, cache)
+        self.unaudited_counts = Table("unaudited_counts", int, source, cache)
+        self.suspect_workers = ResidentTable("suspect_workers", int, source)
+        self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
+        self.batch_formats: dict[ConfigurationKey, BatchFormat] = {}
+        self.changed_keys: set[ConfigurationKey] = set()
+        self.active_statuses: dict[ConfigurationKey, ConfigurationStatus] = {}
+        self.active_estimates: dict[ConfigurationKey, EstimateStatus] = {}
+        self.estimate_groups: dict[str, set[ConfigurationKey]] = {}
+        for sweep_id, sweep in self.sweeps.active.items():
+            statuses = self.list_statuses(sweep_id)
+            self.active_statuses.update((s.key, s) for s in statuses if s.is_active)
+            for status in statuses if sweep.active_estimate_count else ():
+                self._load_estimate(status.key)
+
+    def _load_estimate(self, key: ConfigurationKey) -> None:
+        if (estimate := self.get_estimate(key)) and estimate.is_active:
+            self.active_estimates[key] = estimate
+            self.estimate_groups.setdefault(estimate.runs_key, set()).add(key)
+
+    @property
+    def members(self) -> dict[str, Member]:
+        """The cluster's hosts by name."""
+        return self.hosts.rows
+
+    def is_in_service(self, host_name: str) -> bool:
+        """Return whether a host is a member that is not draining."""
+        return host_name in self.members and not self.members[host_name].is_draining
+
+    def includes(self, position: Position) -> bool:
+        """Return whether `position` is in this state's history, as opposed to later or a
+        rolled-back host's."""
+        if position.epoch >= self.position.epoch:
+            return position <= self.position
+        if (last_index := self.epoch_ends.get(str(position.epoch))) is not None:
+            return position.index <= last_index
+        # A ledger from before `epoch_ends` existed lacks the ends of its first epochs.
+        return all(position.epoch < int(epoch) for epoch in self.epoch_ends.rows)
+
+    @property
+    def client_position(self) -> Position:
+        """`position` in the form that clients send back, which also names this history."""
+        epoch = self.position.epoch
+        return Position(self.epoch_labels.get(str(epoch)) or epoch, self.position.index)
+
+    def includes_client_position(self, position: Position) -> bool:
+        """Return whether `position` is this or an earlier `client_position` of this history."""
+        for epoch, label in reversed(self.epoch_labels.rows.items()):
+            if label == position.epoch:
+                return self.includes(Position(int(epoch), position.index))
+        return self.epoch_labels.get(str(position.epoch)) is None and self.includes(position)
+
+    def has_request(self, request_id: str) -> bool:
+        """Return whether an entry with `request_id` has been applied."""
+        return self.request_outcomes.get(request_id) is not None
+
+    def get_sweep(self, sweep_id: str) -> StoredSweep | None:
+        """Return a sweep, or None if `sweep_id` is unknown."""
+        return self.sweeps.get(sweep_id)
+
+    def list_sweeps(self) -> list[StoredSweep]:
+        """Return every sweep, oldest first."""
+        return list(self.sweeps.iterate_newest())[::-1]
+
+    def get_status(self, key: ConfigurationKey) -> ConfigurationStatus | None:
+        """Return a configuration's progress, or None if `key` is unknown."""
+        return self.active_statuses.get(key) or self.statuses.get(format_row_key(key))
+
+    def _get_existing_status(self, key: ConfigurationKey) -> ConfigurationStatus:
+        return self.active_statuses.get(key) or self.statuses[format_row_key(key)]
+
+    def list_statuses(self, sweep_id: str) -> list[ConfigurationStatus]:
+        """Return the progress of each configuration of an existing sweep, in index order."""
+        indices = range(self.sweeps[sweep_id].configuration_count)
+        return [self._get_existing_status(ConfigurationKey(sweep_id, i)) for i in indices]
+
+    def get_spec(self, key: ConfigurationKey) -> ConfigurationSpec:
+        """Return an existing configuration as it was submitted."""
+        spec = self.specs[format_row_key(key)]
+        text = insert_shared_values(spec.configuration_json, self.shared_values.__getitem__)
+        return replace(spec, configuration_json=text)
+
+    def get_plan(self, key: ConfigurationKey) -> Plan | None:
+        """Return a configuration's plan, or None if none is committed."""
+        plan, prefix = self.get_stored_plan(key), f"{key.sweep_id}/"
+        return plan and insert_details(plan, lambda digest: self.plan_details[prefix + digest])
+
+    def get_stored_plan(self, key: ConfigurationKey) -> Plan | None:
+        """Like `get_plan`, but it may lack the large parts: see `plan_details`."""
+        return self.plans.get(format_row_key(key))
+
+    def get_batch_format(self, key: ConfigurationKey) -> BatchFormat | None:
+        """Return the part of `get_plan` that each commit needs. Plans outgrow their cache."""
+        batch_format = self.batch_formats.get(key)
+        if batch_format is None and (plan := self.get_stored_plan(key)):
+            batch_format = BatchFormat(plan.program_digest, plan.reuse_key)
+            if key in self.active_statuses:
+                self.batch_formats[key] = batch_format
+        return batch_format
+
+    def get_reuse_key(self, key: ConfigurationKey) -> str | None:
+        """Return the `Plan.reuse_key` of a configuration, or None if it has no plan."""
+        return batch_format.reuse_key if (batch_format := self.get_batch_format(key)) else None
+
+    def get_packed_totals(self, key: ConfigurationKey) -> Totals:
+        """Return the stored form of `get_totals`, in which the lists may be incomplete."""
+        return self.totals.get(format_row_key(key)) or Totals()
+
+    def get_totals(self, key: ConfigurationKey) -> Totals:
+        """Return the sums over a configuration's committed batches."""
+        return self.get_packed_totals(key).unpack()
+
+    def get_batch_digest(self, key: ConfigurationKey, batch_index: int) -> str | None:
+        """Return the shot digest of a committed batch, or None if it is not committed."""
+        page = self.digest_pages.get(format_row_key(key, batch_index // DIGEST_PAGE_SIZE))
+        return page.get(batch_index) if page else None
+
+    def get_recorded_digest(self, key: ConfigurationKey, batch_index: int) -> str | None:
+        """Return the shot digest of a batch that is committed or held, or None."""
+        if digest := self.get_batch_digest(key, batch_index):
+            return digest
+        status = self.get_status(key)
+        if status is None or not status.has_batch(batch_index):
+            return None
+        return self._get_held_digest(key, batch_index)
+
+    def _get_held_digest(self, key: ConfigurationKey, batch_index: int) -> str | None:
+        for first_index in range(batch_index, -1, -1):
+            if sums := self.held_results.get(format_row_key(key, first_index)):
+                return sums.batches[batch_index - first_index].shot_digest
+        return None
+
+    def get_batch_digests(self, key: ConfigurationKey) -> dict[int, str]:
+        """Return the shot digests of an existing configuration's committed batches, in order."""
+        digests: dict[int, str] = {}
+        for page_index in self.list_digest_pages(key):
+            digests.update(self.digest_pages.list_digests(format_row_key(key), page_index))
+        return digests
+
+    def list_digest_pages(self, key: ConfigurationKey) -> list[int]:
+        """Return the indices of the pages that may hold an existing configuration's digests."""
+        status = self._get_existing_status(key)
+        page_indices = {index // DIGEST_PAGE_SIZE for index in status.later_batches}
+        page_indices.update(range(-(-status.prefix_length // DIGEST_PAGE_SIZE)))
+        return sorted(page_indices)
+
+    def get_outcome_digest(self, key: ConfigurationKey) -> str:
+        """Return the hash of an existing configuration's committed shot digests."""
+        final_digest = self._get_existing_status(key).outcome_digest
+        return final_digest or self.digest_pages.compute_outcome_digest(
+            format_row_key(key), self.list_digest_pages(key)
+        )
+
+    def get_estimate(self, key: ConfigurationKey) -> EstimateStatus | None:
+        """Return a configuration's estimate, or None if none was requested."""
+        return self.active_estimates.get(key) or self.estimates.get(format_row_key(key))
+
+    def get_estimate_runs(self, runs_key: str) -> dict[int, RunResult]:
+        """Return the committed runs of `EstimateStatus.runs_key`, by run index."""
+        return self.estimate_runs.get(runs_key) or {}
+
+    def get_phase(self, key: ConfigurationKey) -> Phase | None:
+        """Return the kind of work that a configuration needs now, or None if it needs none."""
+        if key in self.active_statuses:
+            return "sample"
+        return "estimate" if key in self.active_estimates else None
+
+    def authenticate(self, token: str) -> User | None:
+        """Return the user who holds `token`, or None if it is unknown or revoked."""
+        user = self.users.get(hash_token(token))
+        return user if user and not user.is_revoked else None
+
+    def list_users(self) -> list[User]:
+        """Return the users with an unrevoked token, by name."""
+        users = (user for user in self.users.rows.values() if not user.is_revoked)
+        return sorted(users, key=lambda user: user.name)
+
+    def accepts_workers(self, now: float) -> bool:
+        """Return whether any worker file is valid at the Unix time `now`."""
+        return any(row.get_state(now) == "valid" for row in self.worker_credentials.rows.values())

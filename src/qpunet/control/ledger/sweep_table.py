@@ -1,0 +1,115 @@
+"""The table of sweeps. An ended sweep keeps only its ID in memory."""
+
+import bisect
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from sortedcontainers import SortedList
+
+from qpunet.control.ledger.model import StoredSweep
+from qpunet.control.ledger.tables import RowCache, RowSource, Table
+
+_ID_LENGTH = 16
+
+
+class SweepTable(Table[StoredSweep]):
+    """Sweeps by ID, with an index in order of submission. A sweep is never deleted.
+
+    Attributes:
+        active: the sweeps with a queued or running configuration or estimate.
+        queued_counts: by owner of an active sweep, the number of queued configurations.
+        state_counts, committed_shots: the sums over all sweeps.
+    """
+
+    def __init__(self, source: RowSource, cache: RowCache) -> None:
+        super().__init__("sweeps", StoredSweep, source, cache, expansion=2)
+        self.active: dict[str, StoredSweep] = {}
+        self.state_counts: Counter[str] = Counter()
+        self.committed_shots = 0
+        self.queued_counts: Counter[str] = Counter()
+        self._active_keys: dict[str | None, SortedList[tuple[int, str]]] = defaultdict(SortedList)
+        """By owner, `_get_order_key` of the active sweeps. None has those of all owners."""
+        self._packed_ids: dict[str | None, bytearray] = defaultdict(bytearray)
+        """By owner, the concatenated IDs, oldest first. None has those of all owners."""
+        self._last_record_index = -1
+        self._last_record_ids: dict[str | None, list[str]] = {}
+        """By owner, the sorted IDs that end `_packed_ids` and were submitted in one record."""
+        sweeps = [self._decode(data)[0] for _, data in source.read_rows(self.name)]
+        for sweep in sorted(sweeps, key=_get_order_key):
+            self._update_indices(sweep, None)
+
+    def get(self, key: str) -> StoredSweep | None:
+        return self.active.get(key) or super().get(key)
+
+    def __setitem__(self, key: str, value: StoredSweep | None) -> None:
+        assert value is not None
+        self._update_indices(value, self.get(key))
+        super().__setitem__(key, value)
+
+    def iterate_newest(self, owner: str | None = None, offset: int = 0) -> Iterator[StoredSweep]:
+        """Yield the sweeps of `owner`, or of everyone, newest first, after the first `offset`."""
+        ids = self._packed_ids.get(owner, b"")
+        for stop in range(len(ids) - offset * _ID_LENGTH, 0, -_ID_LENGTH):
+            yield self[ids[stop - _ID_LENGTH : stop].decode()]
+
+    def iterate_newest_active(
+        self, owner: str | None = None, offset: int = 0
+    ) -> Iterator[StoredSweep]:
+        """Like `iterate_newest` for the active sweeps. The table may change between two values."""
+        keys = self._active_keys.get(owner) or SortedList()
+        stop = len(keys) - offset
+        while stop > 0:
+            key = keys[stop - 1]
+            yield self.active[key[1]]
+            stop = keys.bisect_left(key)
+
+    def get_active_rank(self, sweep: StoredSweep) -> tuple[int, int]:
+        """Return how many active sweeps of the owner precede and follow the active `sweep`."""
+        keys = self._active_keys[sweep.owner]
+        older_count = keys.bisect_left(_get_order_key(sweep))
+        return older_count, len(keys) - older_count - 1
+
+    def _update_indices(self, sweep: StoredSweep, previous: StoredSweep | None) -> None:
+        if previous is None:
+            assert len(sweep.sweep_id) == _ID_LENGTH
+            self._insert_id(sweep)
+        if previous is None or previous.state_counts is not sweep.state_counts:
+            self.state_counts.update(sweep.state_counts)
+            self.state_counts.subtract(previous.state_counts if previous else ())
+            self._update_active_indices(sweep, previous)
+        elif previous.active_estimate_count != sweep.active_estimate_count:
+            self._update_active_indices(sweep, previous)
+        self.committed_shots += sweep.committed_shots - (
+            previous.committed_shots if previous else 0
+        )
+        if sweep.is_active:
+            self.active[sweep.sweep_id] = sweep
+        else:
+            self.active.pop(sweep.sweep_id, None)
+
+    def _insert_id(self, sweep: StoredSweep) -> None:
+        """Keep the order of `_get_order_key`, which a host that loads its replica has too."""
+        if sweep.submission_index != self._last_record_index:
+            self._last_record_index, self._last_record_ids = sweep.submission_index, {}
+        for owner in (None, sweep.owner):
+            record_ids, packed_ids = (
+                self._last_record_ids.setdefault(owner, []),
+                self._packed_ids[owner],
+            )
+            later_count = len(record_ids) - bisect.bisect(record_ids, sweep.sweep_id)
+            bisect.insort(record_ids, sweep.sweep_id)
+            offset = len(packed_ids) - later_count * _ID_LENGTH
+            packed_ids[offset:offset] = sweep.sweep_id.encode()
+
+    def _update_active_indices(self, sweep: StoredSweep, previous: StoredSweep | None) -> None:
+        previous_count = previous.state_counts.get("queued", 0) if previous else 0
+        self.queued_counts[sweep.owner] += sweep.state_counts.get("queued", 0) - previous_count
+        if sweep.is_active != (sweep.sweep_id in self.active):
+            for keys in (self._active_keys[None], self._active_keys[sweep.owner]):
+                (keys.add if sweep.is_active else keys.remove)(_get_order_key(sweep))
+        if not self._active_keys[sweep.owner]:
+            del self.queued_counts[sweep.owner]
+
+
+def _get_order_key(sweep: StoredSweep) -> tuple[int, str]:
+    return sweep.submission_index, sweep.sweep_id

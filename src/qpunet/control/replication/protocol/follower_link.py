@@ -1,0 +1,62 @@
+"""What the leader knows of one follower."""
+
+from qpunet.control.replication.protocol.messages import Contact, ReplicaReport
+from qpunet.control.replication.protocol.term import LeaderProgress, Term
+from qpunet.support.network.members import Member
+
+
+class FollowerLink:
+    """The answers of one host, whether they come directly or through a relay.
+
+    Attributes:
+        report: the host's last answer.
+        is_active: the host is still a member.
+        synced_index: the host holds the leader's log up to here, with its blobs.
+        confirmed_round: the last confirmation round that the host answered while admitted.
+        progress_time: when the host last synced a record, or lacked none.
+    """
+
+    def __init__(self, term: Term, member: Member, report: ReplicaReport | None) -> None:
+        self.member = member
+        self.report = report
+        self.is_active = True
+        self.synced_index = 0
+        self.confirmed_round = 0
+        self.answer_time = self.progress_time = term.host.runner.now
+        self._term = term
+        self._answered_progress: LeaderProgress | None = None
+
+    @property
+    def acknowledged_index(self) -> int:
+        """The index up to which the host counts towards a majority."""
+        is_admitted = self.report is not None and self.report.admission == "admitted"
+        return self.synced_index if is_admitted else 0
+
+    def get_contact(self) -> Contact:
+        """Return when and how the host last answered."""
+        admission = self.report.admission if self.report and self._answered_progress else None
+        return Contact(self._term.host.runner.now - self.answer_time, admission)
+
+    def has_reached(self, progress: LeaderProgress) -> bool:
+        """Return whether the host has answered a request at `progress`, and synced its head."""
+        is_synced = self.report is not None and self.report.head == progress.head
+        return is_synced and self._answered_progress == progress
+
+    def accept_report(self, report: ReplicaReport, progress: LeaderProgress) -> None:
+        """Count `report`, the host's answer to a request that was sent at `progress`."""
+        term, replica = self._term, self._term.host.replica
+        if report.term != term.position or report.promised_epoch != term.position.epoch:
+            term.resign(f"host {self.member.name} has seen a later term or epoch")
+            return
+        previous_index = self.synced_index
+        self.report, self._answered_progress = report, progress
+        self.answer_time = term.host.runner.now
+        if not replica.has_record(report.head):
+            self.synced_index = 0
+        elif report.has_blobs:
+            self.synced_index = report.head.position.index
+        if self.synced_index > previous_index or report.head == replica.head:
+            self.progress_time = self.answer_time
+        if report.admission == "admitted":
+            self.confirmed_round = progress.round_number
+        term.request_count()

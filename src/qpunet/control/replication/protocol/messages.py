@@ -1,0 +1,285 @@
+"""The messages and timeouts of ledger replication. Timeouts affect progress, never correctness."""
+
+from collections.abc import Iterable, Mapping
+from types import NoneType
+from typing import Literal
+
+import msgspec
+
+from qpunet.control.ledger.entries import Outcome
+from qpunet.control.ledger.model import Position
+from qpunet.control.ledger.records import Record, RecordId
+from qpunet.support.network.members import Member
+from qpunet.support.network.methods import Method, RpcReply
+from qpunet.support.network.transfer import Chunk
+
+HEARTBEAT_INTERVAL_S = 0.25
+LEADER_TIMEOUT_S = 1.25
+"""Time without a request after which a follower considers its leader lost."""
+ETCD_TIMEOUT_S = 2.0
+"""Time without an answer after which etcd is replaced. Its own election takes 0.6 to 1.2 s."""
+POLL_TIMEOUT_S = 0.5
+RETRY_DELAY_S = 0.05
+_MIN_BYTES_PER_S = 2e6
+
+MIN_VOTER_COUNT = 2
+"""No change of members starts or ends with fewer, so no disk image is a majority by itself."""
+
+MemberAction = Literal["join", "drain", "resume", "remove"]
+Admission = Literal["none", "pending", "admitted"]
+"""A host that starts may have an old or empty disk, so it counts towards no majority. It becomes
+`pending` once it is told a position that covers everything that it may have acknowledged before,
+and `admitted` once it has synced that position."""
+DiskState = Literal["responsive", "slow", "stalled"]
+"""A `stalled` disk has had a write open for seconds. A `slow` one has lately needed a second."""
+
+
+def list_voters(members: Mapping[str, Member]) -> list[Member]:
+    """Return the members that count towards a majority."""
+    return [member for member in members.values() if member.is_voter]
+
+
+def get_voter_names(members: Mapping[str, Member]) -> set[str]:
+    """Return the names of `list_voters(members)`."""
+    return {name for name, member in members.items() if member.is_voter}
+
+
+def get_majority_size(members: Mapping[str, Member]) -> int:
+    """Return the smallest number of voters that is more than half of them."""
+    return len(list_voters(members)) // 2 + 1
+
+
+def is_majority(members: Mapping[str, Member], names: Iterable[str]) -> bool:
+    """Return whether the hosts `names` include more than half of the voters."""
+    voter_names = get_voter_names(members)
+    return len(voter_names.intersection(names)) > len(voter_names) // 2
+
+
+class EtcdReport(msgspec.Struct, frozen=True, array_like=True):
+    """A host's etcd member.
+
+    Attributes:
+        epoch: the epoch of the running process, or None if none runs.
+        start_token: permits one start. An empty member must never reuse an earlier one's ID.
+        minor_version: of the program, or 0 until it has been started.
+        failure: why it has lately failed to start, repeatedly.
+    """
+
+    epoch: int | None
+    start_token: str
+    minor_version: int = 0
+    failure: str | None = None
+
+
+class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
+    """A host's replication state.
+
+    Attributes:
+        incarnation: random, and new whenever the host opens its replica.
+        head: its last synced record.
+        term: the highest term that it has seen.
+        is_intact: its replica is not empty or half filled, though it may be old.
+        has_blobs: it holds every blob that its records refer to.
+        leader_name: the leader, or coordinator of a new epoch, that it has heard from lately.
+        membership_index: a ledger index that it knows to be durable, even if its replica is older.
+        has_current_disk: it restarted, but its high-water mark proves that its disk lost nothing.
+        can_call_leader: false once its calls to the leader of `term` have failed for seconds.
+        is_demoted: its last epochs or terms failed, so other candidates stand first.
+        has_initial_ledger: it holds the ledger with which the cluster was created, and no more.
+    """
+
+    member: Member
+    incarnation: str
+    head: RecordId
+    term: Position
+    promised_epoch: int
+    admission: Admission
+    is_intact: bool
+    has_blobs: bool
+    has_space: bool
+    is_writable: bool
+    leader_name: str | None
+    etcd: EtcdReport
+    membership_index: int = 0
+    has_current_disk: bool = False
+    disk_state: DiskState = "responsive"
+    can_call_leader: bool = True
+    is_demoted: bool = False
+    has_initial_ledger: bool = False
+
+
+def find_highest_report(reports: Iterable[ReplicaReport]) -> ReplicaReport:
+    """Return the report whose last record has the highest position."""
+    return max(reports, key=lambda report: report.head.position)
+
+
+class SyncRequest(msgspec.Struct, frozen=True, array_like=True):
+    """The leader's heartbeat, with the `records` that follow `previous` in its log.
+
+    Attributes:
+        trim_index: no host needs the records below it.
+        admission: an incarnation, and the position that it must sync to be admitted.
+        relay: the host through which this request comes, and through which to call the leader.
+    """
+
+    term: Position
+    leader: Member
+    previous: RecordId
+    records: list[Record]
+    durable_index: int
+    trim_index: int
+    admission: tuple[str, Position] | None
+    relay: Member | None
+
+    @property
+    def transfer_timeout_s(self) -> float:
+        """The part of a call's timeout that allows for the size of `records`."""
+        return sum(len(record.payload) for record in self.records) / _MIN_BYTES_PER_S
+
+
+class RelayRequest(msgspec.Struct, frozen=True, array_like=True):
+    """Asks a host to send `request` to `hosts`, and return the reports that come in `timeout_s`."""
+
+    request: SyncRequest
+    hosts: list[Member]
+    timeout_s: float
+
+
+class ForwardRequest(msgspec.Struct, frozen=True, array_like=True):
+    """Asks a relay to call `leader`, at least `interval_s` after its last call of the method."""
+
+    leader: Member
+    method_name: str
+    body: msgspec.Raw
+    interval_s: float
+    timeout_s: float
+
+
+class CombinedCalls(msgspec.Struct, frozen=True, array_like=True):
+    """The encoded requests of several hosts to one method."""
+
+    method_name: str
+    bodies: list[msgspec.Raw]
+
+
+class PromiseRequest(msgspec.Struct, frozen=True):
+    """Asks a host to refuse all epochs below `epoch`.
+
+    Attributes:
+        attempt: unique to one attempt.
+        previous_failure: why earlier attempts failed, for the hosts' status.
+    """
+
+    epoch: int
+    coordinator: Member
+    attempt: str
+    previous_failure: str | None = None
+
+
+class PromiseResponse(msgspec.Struct, frozen=True, array_like=True):
+    """`report` is None while the host is still syncing the promise."""
+
+    report: ReplicaReport | None
+
+
+class StartEtcdRequest(msgspec.Struct, frozen=True):
+    """Starts an empty etcd member, an initial one of `epoch` or one that was added later."""
+
+    epoch: int
+    start_token: str
+    peer_urls: dict[str, str]
+    is_initial_member: bool = msgspec.field(name="is_founder")  # The name in protocol qpunet/2.
+
+
+class LogPage(msgspec.Struct, frozen=True):
+    """`records` is None if the requested record is not in the log."""
+
+    records: list[Record] | None
+    head: RecordId
+    durable_index: int
+
+
+class ChunkRequest(msgspec.Struct, frozen=True):
+    """Asks for part of a blob, by digest, or of a snapshot, by ID."""
+
+    kind: Literal["blob", "snapshot"]
+    name: str
+    offset: int
+
+
+class FetchRequest(msgspec.Struct, frozen=True):
+    """Asks a host to copy blobs from `source`. `checksums` has their files' checksums by digest."""
+
+    source: Member
+    checksums: dict[str, int | None]
+
+
+class AppendRequest(msgspec.Struct, frozen=True, array_like=True):
+    """An entry as JSON, from a host that holds the entry's blobs."""
+
+    origin: Member
+    entry_json: bytes
+
+
+class AppendResponse(msgspec.Struct, frozen=True, array_like=True):
+    """An entry's outcome, and a majority-durable position that includes it."""
+
+    outcome: Outcome
+    position: Position
+
+
+class Contact(msgspec.Struct, frozen=True, array_like=True):
+    """The leader's view of a host.
+
+    Attributes:
+        silence_s: the time since its last answer, or since the start of the term.
+        admission: None until it has answered in this term.
+    """
+
+    silence_s: float
+    admission: Admission | None
+
+
+class MemberChange(msgspec.Struct, frozen=True):
+    """A change to the membership. For any `action` but `join`, only `member.name` is used.
+
+    Attributes:
+        request_id: only one change with this ID takes effect.
+        certificate_serial: of a joining host, so that even an early removal revokes it.
+        requires_declaration: the join is refused unless `member` is already a member.
+    """
+
+    action: MemberAction
+    member: Member
+    request_id: str | None = None
+    certificate_serial: str | None = None
+    requires_declaration: bool = False
+
+
+REPORT = Method("ledger.report", NoneType, ReplicaReport)
+PING = Method("ledger.ping", bytes, NoneType)
+LIST_MEMBERS = Method("ledger.list_members", NoneType, dict[str, Member])
+SYNC = Method("ledger.sync", SyncRequest, ReplicaReport)
+RELAY_SYNC = Method("ledger.relay_sync", RelayRequest, dict[str, ReplicaReport])
+FORWARD_CALL = Method("ledger.forward_call", ForwardRequest, RpcReply)
+PROMISE = Method("ledger.promise", PromiseRequest, PromiseResponse)
+START_ETCD = Method("ledger.start_etcd", StartEtcdRequest, NoneType)
+READ_LOG = Method("ledger.read_log", RecordId, LogPage)
+CREATE_SNAPSHOT = Method("ledger.create_snapshot", NoneType, str)
+READ_CHUNK = Method("ledger.read_chunk", ChunkRequest, Chunk)
+FETCH_BLOBS = Method("ledger.fetch_blobs", FetchRequest, NoneType)
+
+# Served by the leader.
+APPEND = Method("ledger.append", AppendRequest, AppendResponse)
+APPEND_BATCH = Method("ledger.append_batch", AppendRequest, AppendResponse, relay_interval_s=0.25)
+COMBINED_CALLS = Method("ledger.combined_calls", CombinedCalls, list[RpcReply])
+REQUIRE_SPACE = Method("ledger.require_space", NoneType, NoneType)
+CONFIRM_POSITION = Method("ledger.confirm_position", NoneType, Position)
+LIST_CONTACTS = Method("ledger.list_contacts", NoneType, dict[str, Contact])
+LEADER_CHANGE_MEMBER = Method("ledger.leader_change_member", MemberChange, Outcome)
+
+# Served by every host, for the operator's commands and for joining hosts.
+CHANGE_MEMBER = Method("ledger.change_member", MemberChange, Outcome)
+RETAIN_BLOBS = Method("ledger.retain_blobs", NoneType, NoneType)
+SYNCHRONIZE = Method("ledger.synchronize", NoneType, Position)
+RECOVER = Method("ledger.recover", NoneType, Position)

@@ -1,0 +1,64 @@
+"""Refuses the certificates of removed hosts.
+
+Each host registers its certificate in the ledger, and the removal of a host revokes its
+certificates for good. A name may join again with a new one, so a host whose ledger is behind never
+refuses a member.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+
+from qpunet.control.ledger.entries import Entry, RegisterCertificate
+from qpunet.control.replication.driver import Driver
+from qpunet.control.replication.protocol.messages import LEADER_TIMEOUT_S
+from qpunet.support.errors import UnavailableError
+from qpunet.support.network.identity import HostIdentity
+
+_logger = logging.getLogger(__name__)
+
+
+class Revocations:
+    """One host's part. It also keeps the list beside its identity, for etcd and for the nodes."""
+
+    def __init__(self, driver: Driver, identity: HostIdentity) -> None:
+        self._driver = driver
+        self._credentials = identity.credentials
+        self._own_serial = identity.credentials.read_serial()
+        self._stored_serials = identity.credentials.read_revoked_serials()
+        driver.rpc.is_revoked = self._is_revoked
+
+    def _is_revoked(self, serial: str) -> bool:
+        """The host's own certificate passes, so that its operator's commands can still reach it."""
+        certificate = self._driver.replica.state.certificates.get(serial)
+        is_revoked = serial in self._stored_serials or bool(certificate and certificate.is_revoked)
+        return is_revoked and serial != self._own_serial
+
+    async def register_certificate(self, append: Callable[[Entry], Awaitable[object]]) -> None:
+        """Register this host's certificate whenever the ledger lacks it, until cancelled."""
+        driver, name = self._driver, self._driver.machine.host.member.name
+        while True:
+            await driver.changed.wait_until(
+                lambda: (
+                    driver.machine.host.admission == "admitted"
+                    and name in driver.replica.state.members
+                    and not driver.replica.state.certificates.get(self._own_serial)
+                )
+            )
+            with suppress(UnavailableError):
+                await append(RegisterCertificate(name, self._own_serial))
+            await asyncio.sleep(LEADER_TIMEOUT_S)
+
+    async def store_serials(self) -> None:
+        """Copy the ledger's revocations to the host's files, until cancelled."""
+        while True:
+            certificates = self._driver.replica.state.certificates.rows
+            serials = self._stored_serials.union(s for s, c in certificates.items() if c.is_revoked)
+            if serials != self._stored_serials or not self._credentials.crl_path.exists():
+                try:
+                    await asyncio.to_thread(self._credentials.write_revoked_serials, serials)
+                    self._stored_serials = serials
+                except OSError as error:
+                    _logger.warning("cannot store the revoked certificates: %s", error)
+            await asyncio.sleep(LEADER_TIMEOUT_S / 2)

@@ -1,0 +1,67 @@
+"""A host's periodic work on its own files: checkpoints, repairs and garbage collection."""
+
+import asyncio
+import logging
+import time
+
+from qpunet.control.replication.driver import Driver
+from qpunet.control.replication.protocol import events
+from qpunet.control.replication.storage import StorageSettings
+from qpunet.support.errors import UnavailableError
+
+_INTERVAL_S = 1.0
+_CHECKPOINT_ROWS_PER_S = 100
+_MAX_BUFFERED_ROW_COUNT = 4000
+_ROWS_PER_CONFIGURATION = 3
+_MAX_CHECKPOINT_INTERVAL_S = 15.0
+
+_logger = logging.getLogger(__name__)
+
+
+class StorageMaintenance:
+    """Maintains the replica, the blobs and the etcd directory of `driver`."""
+
+    def __init__(self, driver: Driver, settings: StorageSettings) -> None:
+        self._driver = driver
+        self._settings = settings
+        self._checkpoint_time = time.monotonic()
+
+    def _is_checkpoint_due(self) -> bool:
+        """Running configurations change the same rows repeatedly, so a busy host waits longer."""
+        state = self._driver.replica.state
+        row_count = sum(len(table.changes) for table in state.tables)
+        repeated_count = _ROWS_PER_CONFIGURATION * min(
+            len(state.batch_formats), len(state.totals.changes)
+        )
+        age_s = time.monotonic() - self._checkpoint_time
+        return (
+            row_count <= _CHECKPOINT_ROWS_PER_S * age_s
+            or row_count - repeated_count >= _MAX_BUFFERED_ROW_COUNT
+            or age_s >= _MAX_CHECKPOINT_INTERVAL_S
+        )
+
+    async def _maintain_files(self) -> None:
+        driver, replica, host = self._driver, self._driver.replica, self._driver.machine.host
+        if await replica.needs_reopening():
+            _logger.error("the replica is damaged, and is being reloaded")
+            await driver.send_request(events.OPEN, None)
+        driver.blobs.forget_deleted_files()
+        driver.send_event(events.BlobsScanned())
+        driver.transfer.delete_abandoned_snapshots()
+        await driver.etcd.stop(below_epoch=host.term.epoch)
+        if self._is_checkpoint_due():
+            await replica.write_checkpoint(host.trim_index)
+            self._checkpoint_time = time.monotonic()
+        if replica.is_intact:  # Otherwise the blobs may be all that remains of a corrupt ledger.
+            driver.blobs.collect_garbage(replica.referenced_blobs, self._settings.blob_retention_s)
+
+    async def run_periodically(self) -> None:
+        """Checkpoint, trim, repair and collect garbage, until cancelled."""
+        while True:
+            await asyncio.sleep(_INTERVAL_S)
+            try:
+                await self._maintain_files()
+            except (UnavailableError, OSError) as error:
+                _logger.warning("maintenance failed: %s", error)
+            except Exception:
+                _logger.exception("maintenance failed")

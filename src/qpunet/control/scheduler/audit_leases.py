@@ -1,0 +1,79 @@
+"""Starts and revokes the leases that repeat windows."""
+
+from itertools import islice
+
+from qpunet.control.scheduler.auditors import Auditors, can_audit
+from qpunet.control.scheduler.grants import Granter
+from qpunet.control.scheduler.machines import Executor, Task
+from qpunet.control.scheduler.windows import Window, WindowTable
+
+_MAX_MEMBER_COUNT = 16
+_MAX_WAKE_COUNT = 32
+
+
+class AuditLeases:
+    """A window that finds no room waits for the end of an audit on its preferred auditor."""
+
+    def __init__(self, windows: WindowTable, auditors: Auditors, granter: Granter) -> None:
+        self._windows = windows
+        self._auditors = auditors
+        self._granter = granter
+        self._waiting: dict[Executor, dict[Window, None]] = {}
+
+    def offer_window(self, window: Window, candidates: list[Executor], now: float) -> bool:
+        """Lease the next round of `window` to one of `candidates`, or return False."""
+        workers = [executor for executor in candidates if executor.machine.is_worker]
+        if executor := self._auditors.choose_auditor(window, candidates, now):
+            windows = [window]
+            # A host that only checks on the workers needs no whole family for that.
+            if executor.machine.is_worker or not workers:
+                windows += self._list_siblings(window, executor, now)
+            self._add_lease(executor, windows)
+            return True
+        executor = (workers or candidates)[0]
+        if any(lease.assignment.is_audit for lease in executor.leases.values()):
+            self._waiting.setdefault(executor, {})[window] = None
+        return False
+
+    def revoke_audits(self, window: Window) -> None:
+        """Take `window` out of its audits, and end those that have no other."""
+        while window.audit_leases:
+            lease, _ = window.audit_leases.popitem()
+            del lease.windows[window.work.key]
+            if not lease.windows:
+                self._granter.revoke_lease(lease)
+                self.wake_windows(lease.executor)
+
+    def wake_windows(self, executor: Executor) -> None:
+        """Record that an audit has ended on `executor`."""
+        for window in islice(self._waiting.pop(executor, ()), _MAX_WAKE_COUNT):
+            if window in self._windows.closed:
+                self._windows.changed[window] = None
+
+    def _list_siblings(self, lead: Window, executor: Executor, now: float) -> list[Window]:
+        """Return the worker's other windows that need the same batches of the same timeline."""
+        work, index = lead.work, lead.rounds[0][0]
+        if lead.plan_lease or lead.votes or work.audit_restriction or not work.timeline:
+            return []
+        siblings = {
+            other: window
+            for window in self._windows.closed_by_worker[lead.worker_id]
+            if (other := window.work) is not work
+            and (other.timeline, other.sweep) == (work.timeline, work.sweep)
+            and (window.rounds[0], window.capability) == (lead.rounds[0], lead.capability)
+            and other.get_shot_count(index) == work.get_shot_count(index)
+            and other.is_long == work.is_long
+            and not (window.votes or window.audit_leases or other.audit_restriction)
+            and can_audit(executor, other, now)
+        }
+        return list(siblings.values())[: _MAX_MEMBER_COUNT - 1]
+
+    def _add_lease(self, executor: Executor, windows: list[Window]) -> None:
+        lead, works = windows[0], tuple(window.work for window in windows)
+        task = Task("run", works, lead.rounds[0], True)
+        if lead.plan_lease:
+            task = Task("plan", works, (), True, lead.plan_lease.assignment)
+        lease = self._granter.add_lease(executor, task, lead.is_urgent)
+        lease.windows = {window.work.key: window for window in windows}
+        for window in windows:
+            window.audit_leases[lease] = None

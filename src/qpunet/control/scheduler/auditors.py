@@ -1,0 +1,262 @@
+"""Chooses the machine that repeats a window's results."""
+
+import math
+from collections.abc import Iterable
+from itertools import chain, islice
+
+import xxhash
+from sortedcontainers import SortedSet
+
+from qpunet.control.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
+from qpunet.control.scheduler.trust import Trust
+from qpunet.control.scheduler.windows import Window
+from qpunet.control.scheduler.work import Work
+
+_NEIGHBOR_COUNT, _MAX_RING_DISTANCE = 8, 64
+_HOLDER_COUNT = 4
+_MAX_SIZE_RATIO = 4
+"""A worker prefers auditors with at least its own cores divided by this."""
+
+_PREFERENCE_TIMEOUT_S = 15.0
+"""How long a window waits for its preferred worker. Others may have to compile."""
+
+_SLOTS_PER_AUDIT = 4
+"""A full host still takes one audit for this many compile slots, since results wait for it."""
+
+_MAX_EXTRA_AUDIT_COUNT = 8
+"""For users without a running audit on the machine, and for short audits beside long ones."""
+
+_HOST_AUDIT_INTERVAL_S = 60.0
+"""A host takes an audit this often even if workers could, since they may all have one fault."""
+
+_MIN_BLOCKED_S, _BLOCKED_FACTOR = 120.0, 10
+"""An audit is blocked after this time, and this multiple of its CPU time and the worker's time."""
+
+_MIN_SPINNING_S, _SPINNING_FACTOR = 480.0, 100
+"""So is one that decodes no shot for this time, and this multiple of the worker's time."""
+
+
+def get_hostname(worker_id: str) -> str:
+    """Return the part of a worker's ID that names its machine."""
+    return worker_id.partition(":")[0]
+
+
+def is_same_machine(first_id: str, second_id: str) -> bool:
+    """Return whether two workers' IDs have one hostname."""
+    return get_hostname(first_id) == get_hostname(second_id)
+
+
+def has_timed_out(lease: ActiveLease, window: Window, now: float) -> bool:
+    """Return whether the audit `lease` takes far longer than the worker did.
+
+    A decoder may compute in another program, which shows only in the worker's elapsed time.
+    """
+    blocked_s = _BLOCKED_FACTOR * (lease.cpu_seconds + window.worker_seconds)
+    spinning_s = _SPINNING_FACTOR * window.worker_seconds + _BLOCKED_FACTOR * lease.expected_seconds
+    is_blocked = now > lease.started_at + max(_MIN_BLOCKED_S, blocked_s)
+    is_spinning = now > max(lease.started_at, lease.decoded_at) + max(_MIN_SPINNING_S, spinning_s)
+    return bool(window.fingerprints) and (is_blocked or is_spinning)
+
+
+def can_audit(executor: Executor, work: Work, now: float) -> bool:
+    """Return whether nothing is known that keeps `executor` from repeating a result of `work`."""
+    machine, restriction, decoder = executor.machine, work.restriction, work.traits.decoder
+    return (
+        (decoder is None or decoder in machine.decoders)
+        and not (restriction and restriction.has_other_version(machine))
+        and (work.audit_restriction is None or work.audit_restriction.allows(machine, now))
+    )
+
+
+def _has_capacity(machine: Machine, work: Work, allows_extra: bool) -> bool:
+    leases = [
+        lease
+        for lease in machine.list_leases()
+        if lease.assignment.is_audit and lease.running_count and not lease.has_timed_out
+    ]
+    max_count: float = sum(executor.info.compile_slot_count for executor in machine.executors)
+    if machine.is_full and not machine.is_worker:
+        max_count /= _SLOTS_PER_AUDIT
+    own_leases = (lease for lease in leases if lease.sweep.user is work.sweep.user)
+    if allows_extra and all(lease.is_long and not work.is_long for lease in own_leases):
+        max_count += _MAX_EXTRA_AUDIT_COUNT
+    return len(leases) < max_count
+
+
+def _is_first_sample(window: Window) -> bool:
+    """Return whether `window` has batches or runs of a new sweep, of which no host had any."""
+    audits = window.work.sweep.audits
+    return not (
+        window.plan_lease or audits.is_resumed or window.capability in audits.host_capabilities
+    )
+
+
+def _get_ring_item(worker_id: str) -> tuple[int, str]:
+    return xxhash.xxh3_64_intdigest(worker_id.encode()), worker_id
+
+
+class Auditors:
+    """Workers form a ring, in the order of their IDs' hashes, and audit their near predecessors.
+
+    Within a sweep, a worker's plans and batches thus all go to one auditor, which compiles each
+    configuration once. The load is even, and a new leader makes the same choice.
+
+    Attributes:
+        exclusions: by worker ID, why that worker may not compute any more.
+    """
+
+    def __init__(self, machines: MachineTable, trust: Trust) -> None:
+        self.exclusions: dict[str, str] = {}
+        self._machines = machines
+        self._trust = trust
+        self._ring: SortedSet[tuple[int, str]] = SortedSet()
+
+    def add_worker(self, executor: Executor) -> None:
+        """Let a worker audit its predecessors, for as long as it is connected."""
+        executor.machine.is_returning = (item := _get_ring_item(executor.identity)) in self._ring
+        self._ring.add(item)
+
+    def record_timeout(self, lease: ActiveLease, now: float) -> None:
+        """Keep a sweep's audits off a blocked auditor. It may be only slow, so it gets more time.
+
+        Until that has passed too, no process of the worker's own machine replaces it.
+        """
+        lease.has_timed_out = True
+        deadline = lease.started_at + _BLOCKED_FACTOR * (now - lease.started_at)
+        auditor = lease.executor.identity, lease.works[0].traits.decoder
+        lease.sweep.audits.blocked_auditors.setdefault(auditor, deadline)
+
+    def choose_auditor(
+        self, window: Window, candidates: list[Executor], now: float
+    ) -> Executor | None:
+        """Return the first of `candidates` that has room for the audit now."""
+        work = window.work
+        needs_host = bool(window.votes) or not any(x.machine.is_worker for x in candidates)
+        for executor in candidates:
+            machine = executor.machine
+            allows_extra = machine.is_worker or needs_host
+            if can_audit(executor, work, now) and _has_capacity(machine, work, allows_extra):
+                if not machine.is_worker:
+                    executor.next_audit_time = now + _HOST_AUDIT_INTERVAL_S
+                    work.sweep.audits.host_capabilities.add(window.capability)
+                return executor
+        return None
+
+    def list_hosts(self, window: Window, now: float) -> list[Executor]:
+        """Return the hosts that can give `window` a further vote, now or later."""
+        table = self._machines
+        return self._filter_usable(window, (*table.hosts, *table.standby_hosts), now)
+
+    def list_candidates(self, window: Window, now: float) -> list[Executor] | None:
+        """Return the auditors in the order of preference, or None if no connected one can audit.
+
+        A host decides a disagreement. If it has room, it also takes a sweep's first batch or run,
+        and whatever no verified worker is near. Otherwise workers of another hostname come first.
+        """
+        hosts, capability = self.list_hosts(window, now), window.capability
+        if hosts and window.votes and not window.is_unanimous:
+            return hosts
+        workers = self._list_near_workers(window, now)
+        is_verified = self._trust.is_verified(window.worker_id, capability)
+        trusted = [
+            x for x in workers if is_verified or self._trust.is_verified(x.identity, capability)
+        ]
+        computing_hosts = [x for x in hosts if x.accepts_runs]
+        if not trusted:
+            first_hosts = computing_hosts or hosts
+            if hosts and (window.votes or window.host is None):
+                return first_hosts
+        elif window.votes or window.host is None:
+            return trusted + computing_hosts
+        else:
+            is_first = _is_first_sample(window)
+            # A host is slower, since it must compile, so it takes none of a sweep's last audits.
+            has_time = window.work.sweep.waiting or window.work.count_pending_batches()
+            first_hosts = [x for x in hosts if is_first or (has_time and now >= x.next_audit_time)]
+        if window.is_urgent:
+            workers = trusted + workers
+        elif now < window.started_at + _PREFERENCE_TIMEOUT_S:
+            workers[1:] = [x for x in workers[1:] if window.work in x.prepared]
+        return first_hosts + workers + computing_hosts or self._list_last_candidates(window, now)
+
+    def _list_last_candidates(self, window: Window, now: float) -> list[Executor] | None:
+        """This visits every machine, since a sample may miss the only independent one."""
+        table, work = self._machines, window.work
+        workers = self._filter_usable(window, table.by_worker_id.values(), now)
+        separate = [x for x in workers if not is_same_machine(x.identity, window.worker_id)]
+        if separate or window.host is None:  # A suspect worker's own machine clears nothing.
+            return separate or None
+        blocked = work.sweep.audits.blocked_auditors
+        deadlines = [blocked[x] for x in blocked if x[1] == work.traits.decoder]
+        machines = *table.hosts, *table.standby_hosts, *table.by_worker_id.values()
+        unreliable = self._filter_usable(window, machines, now, allows_unreliable=True)
+        if now < max(deadlines, default=now) or not (table.hosts or table.standby_hosts):
+            return [  # A blocked auditor whose lease has ended tries again.
+                executor
+                for executor in unreliable
+                if (executor.identity, work.traits.decoder) in blocked
+                and not any(lease.has_timed_out for lease in executor.leases.values())
+            ]
+        others = [x for x in workers if x.identity != window.worker_id]
+        return others or workers or unreliable or None
+
+    def _filter_usable(
+        self,
+        window: Window,
+        machines: Iterable[Machine],
+        now: float,
+        allows_unreliable: bool = False,
+    ) -> list[Executor]:
+        """Those that hold the programs come first. A worker cannot settle its own disagreement."""
+        work, restriction = window.work, window.work.audit_restriction
+        used_ids = {*window.votes, *(lease.executor.identity for lease in window.audit_leases)}
+        if window.votes or window.host is None:
+            used_ids.add(window.worker_id)
+
+        def is_reliable(executor: Executor) -> bool:
+            is_blocked = (
+                executor.identity,
+                work.traits.decoder,
+            ) in work.sweep.audits.blocked_auditors
+            is_failing = restriction and restriction.has_lasting_failures(executor.machine, now)
+            is_ready = executor.accepts_runs or not executor.machine.is_worker
+            return is_ready and not (is_blocked or is_failing)
+
+        executors = [
+            executor
+            for machine in machines
+            for executor in machine.executors
+            if executor.identity not in used_ids
+            and executor.identity not in self.exclusions
+            and can_audit(executor, work, math.inf)
+            and (allows_unreliable or is_reliable(executor))
+        ]
+        return sorted(
+            executors,
+            key=lambda x: (work not in x.prepared, not x.machine.is_worker and x.machine.load),
+        )
+
+    def _list_near_workers(self, window: Window, now: float) -> list[Executor]:
+        """Return workers of other hostnames: holders of the programs, then ring neighbors."""
+        by_id, item = self._machines.by_worker_id, _get_ring_item(window.worker_id)
+        ring = chain(self._ring.irange(item), self._ring.irange(None, item, (True, False)))
+        neighbors = list[Machine]()
+        for item in list(islice(ring, _MAX_RING_DISTANCE)):
+            if (machine := by_id.get(item[1])) is None:
+                self._ring.remove(item)
+            elif not is_same_machine(item[1], window.worker_id):
+                neighbors.append(machine)
+                if len(neighbors) == _NEIGHBOR_COUNT:
+                    break
+        offset = xxhash.xxh3_64_intdigest(window.work.key.sweep_id.encode()) % (len(neighbors) or 1)
+        neighbors = neighbors[offset:] + neighbors[:offset]
+        if own_machine := by_id.get(window.worker_id):
+            neighbors.sort(key=lambda x: _MAX_SIZE_RATIO * x.core_count < own_machine.core_count)
+        holders = [
+            machine
+            for machine in islice(window.work.machines, _HOLDER_COUNT)
+            if machine.worker_id
+            and not is_same_machine(machine.worker_id, window.worker_id)
+            and not window.plan_lease
+        ]
+        return self._filter_usable(window, dict.fromkeys(holders + neighbors), now)

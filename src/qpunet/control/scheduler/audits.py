@@ -1,0 +1,393 @@
+"""Has windows audited, and releases or discards each one by its auditors' votes."""
+
+import math
+from collections.abc import Callable, Iterable
+from itertools import islice
+
+import xxhash
+from msgspec.structs import replace
+
+from qpunet.control.scheduler.audit_leases import AuditLeases
+from qpunet.control.scheduler.auditors import Auditors, has_timed_out
+from qpunet.control.scheduler.failures import Restriction
+from qpunet.control.scheduler.fingerprints import REFUSAL
+from qpunet.control.scheduler.grants import Granter
+from qpunet.control.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
+from qpunet.control.scheduler.protocol import (
+    AuditFinished,
+    Capability,
+    Fingerprint,
+    HoldId,
+    Release,
+    ResultsHeld,
+)
+from qpunet.control.scheduler.trust import Trust
+from qpunet.control.scheduler.votes import (
+    Agreement,
+    differ_exactly,
+    find_agreement,
+    is_undecidable,
+    spans_machines,
+)
+from qpunet.control.scheduler.windows import Vote, Window, WindowTable
+from qpunet.control.scheduler.work import Work
+from qpunet.spec.plans import ConfigurationKey
+from qpunet.support.leases.reports import MemberFailed
+
+_MAX_OFFER_COUNT = 128
+"""Bounds the time of one round of offers."""
+
+_REVIEW_COUNT, _REVIEW_INTERVAL_S = 32, 0.05
+"""This many unchanged windows are visited in turn at this interval, for timeouts and retries."""
+
+_MAX_WAIT_S = 600.0
+"""For a machine that can decide a disagreement, or repeat committed results."""
+
+_WAIT_REASON = "waiting for a machine that can repeat a worker's result"
+_BLOCKED_REASON = f"{_WAIT_REASON}: an audit is blocked, so start a worker with another hostname"
+_DISAGREEMENT_REASON = (
+    f"{_WAIT_REASON}: two workers differ on it, so start one with a third hostname"
+)
+
+RejectResult = Callable[[Machine, Work, str, bool], None]
+"""Gets a worker whose result was not confirmed, the reason, and whether that was a plan."""
+
+
+def _describe_results(window: Window) -> str:
+    kind = "run" if window.work.phase == "estimate" else "batch"
+    subject = "plan" if window.plan_lease else f"{kind} {' or '.join(map(str, window.rounds[0]))}"
+    return f"{subject} of configuration {'/'.join(map(str, window.work.key))}"
+
+
+class AuditTable:
+    """A result is confirmed by an `Agreement`.
+
+    While a host can audit, that must include a host or a verified worker, since others may share
+    a fault.
+    """
+
+    def __init__(
+        self,
+        windows: WindowTable,
+        machines: MachineTable,
+        granter: Granter,
+        reject_result: RejectResult,
+    ) -> None:
+        self.windows = windows
+        self.trust = Trust()
+        self.auditors = Auditors(machines, self.trust)
+        self._machines = machines
+        self._granter = granter
+        self._reject_result = reject_result
+        self._wait_reasons: dict[Window, str] = {}
+        self._leases = AuditLeases(windows, self.auditors, granter)
+        self._next_review_time = -math.inf
+        self._now = 0.0
+
+    def add_executor(self, executor: Executor) -> None:
+        """Record a new session."""
+        if reason := self.auditors.exclusions.get(executor.identity):
+            self._granter.grants[executor.host].exclusions[executor.identity] = reason
+        elif executor.machine.is_worker:
+            self.auditors.add_worker(executor)
+
+    def restore_trust(self, worker_id: str, capabilities: Iterable[Capability]) -> None:
+        """Adopt a former leader's verifications, unless a worker has been wrong since."""
+        for capability in () if self.trust.was_withdrawn else capabilities:
+            self._verify_workers({worker_id}, capability)
+
+    def describe_waits(self) -> dict[ConfigurationKey, str]:
+        """Return the reason of each work with an audit that no connected machine can run."""
+        return {
+            window.work.key: reason for window, reason in self._wait_reasons.items() if window.host
+        }
+
+    def add_hold(self, host: str, event: ResultsHeld, work: Work | None, now: float) -> None:
+        """Record results that `host` holds for `work`, or discard them if they are of no use."""
+        machine, window = self._machines.by_worker_id.get(event.worker_id), None
+        lease = machine.executors[0].leases.get(event.hold_id[0]) if machine else None
+        is_usable = work and work.phase == event.phase and bool(work.batch_size) != event.is_plan
+        if work is None or not is_usable or event.worker_id in self.auditors.exclusions:
+            self._granter.grants[host].discards.append(event.hold_id)
+        elif not event.is_plan and event.discard_count == work.discard_count:
+            window = self.windows.add_hold(host, event, work, now)
+        elif event.is_plan and lease and lease.works[0] is work:
+            window = self.windows.open_plan_window(lease, now)
+            window.holds, window.fingerprints = [event], event.fingerprints
+        else:
+            self._granter.grants[host].discards.append(event.hold_id)
+        if window and machine and lease:
+            seconds = (now - lease.started_at) * machine.core_count
+            window.worker_seconds = max(window.worker_seconds, seconds)
+        if window and window.votes:
+            self._count_votes(window)
+
+    def end_hold(self, hold_id: HoldId) -> None:
+        """Record that a host has committed or dropped `hold_id`."""
+        if window := self.windows.find_window(hold_id):
+            self._discard_window(window)
+        self.windows.remove_hold(hold_id)
+
+    def remove_work(self, work: Work) -> None:
+        """Discard the windows of `work`."""
+        for window in list(work.windows):
+            self._discard_window(window)
+
+    def remove_host(self, host: str) -> None:
+        """Forget what `host` holds."""
+        for window in self.windows.list_windows():
+            if window.host == host:
+                self._discard_window(window)
+        self.windows.remove_host(host)
+
+    def remove_lease(self, lease: ActiveLease) -> None:
+        """Record the end of an audit, or of a worker's plan lease, which takes its plan along."""
+        for window in list(lease.windows.values()):
+            if window.plan_lease is lease:
+                self._discard_window(window)
+            else:
+                del window.audit_leases[lease]
+                self.windows.changed[window] = None
+        lease.windows.clear()
+        if lease.assignment.is_audit:
+            self._leases.wake_windows(lease.executor)
+
+    def lease_audits(self, now: float) -> None:
+        """Lease the audits of the changed windows, and of a few others in turn."""
+        self._now = now
+        self.windows.close_due_windows(now)
+        closed, changed = self.windows.closed, self.windows.changed
+        if now >= self._next_review_time or len(closed) <= _REVIEW_COUNT:
+            self._next_review_time = now + _REVIEW_INTERVAL_S
+            for window in list(islice(closed, _REVIEW_COUNT)):
+                closed.move_to_end(window)
+                changed[window] = None
+        for _ in range(_MAX_OFFER_COUNT):
+            if changed:
+                del changed[window := next(iter(changed))]
+                self._lease_audit(window, now)
+
+    def confirm_search(self, lease: ActiveLease, content: bytes) -> bool:
+        """Return whether workers of two hostnames have now found the search result `content`."""
+        for window in lease.windows.values():
+            digests, digest = window.search_digests, xxhash.xxh3_128_hexdigest(content)
+            digests[lease.executor.identity] = digest
+            if spans_machines([x for x in digests if digests[x] == digest]):
+                return True
+        return False
+
+    def record_result(self, lease: ActiveLease, event: AuditFinished) -> None:
+        """Count the vote of an auditor."""
+        window = lease.windows.get(event.key)
+        if window and (window.plan_lease or event.discard_count == window.work.discard_count):
+            self._add_vote(window, lease, tuple(event.fingerprints[i] for i in window.rounds[0]))
+
+    def record_failure(self, lease: ActiveLease, failure: MemberFailed, now: float) -> None:
+        """A refusal contradicts a plan. The worker had no other failure, so that is local."""
+        if (window := lease.windows.get(failure.key)) is None:
+            return
+        if window.plan_lease and failure.cause == "refused":
+            self._add_vote(window, lease, (REFUSAL,))
+            return
+        work = window.work
+        work.audit_restriction = work.audit_restriction or Restriction()
+        if failure.cause != "transient":
+            failure = replace(failure, cause="unsupported")
+        work.audit_restriction.record_failure(lease.executor.machine, failure, now)
+
+    def _lease_audit(self, window: Window, now: float) -> None:
+        for lease in window.audit_leases:
+            if not lease.has_timed_out and has_timed_out(lease, window, now):
+                self.auditors.record_timeout(lease, now)
+        self._wait_reasons.pop(window, None)
+        if window.is_unanimous and (self._count_votes(window) or self._has_anchor_audit(window)):
+            return
+        if any(not lease.has_timed_out for lease in window.audit_leases):
+            return
+        if window.votes and not window.fingerprints:  # The worker is still planning.
+            return
+        candidates = self.auditors.list_candidates(window, now)
+        if candidates is None and window.fingerprints:
+            window.deadline = min(window.deadline, now + _MAX_WAIT_S)
+        if candidates is None and now > window.deadline:
+            self._reject_window(window)
+        elif candidates is None and not window.audit_leases:
+            self._settle_without_auditor(window)
+        elif not candidates:
+            is_blocked = bool(window.work.sweep.audits.blocked_auditors)
+            self._wait_reasons[window] = _BLOCKED_REASON if is_blocked else _WAIT_REASON
+        elif not self._leases.offer_window(window, candidates, now):
+            restriction = window.work.audit_restriction
+            if restriction and restriction.is_retrying:
+                reason = f"retrying an audit after failures: {restriction.reason}"
+                self._wait_reasons[window] = reason
+
+    def _has_anchor_audit(self, window: Window) -> bool:
+        """Return whether a running audit will verify the worker, and thereby decide `window`."""
+        return any(
+            other.capability == window.capability
+            and other.votes
+            and any(not lease.has_timed_out for lease in other.audit_leases)
+            for other in self.windows.closed_by_worker[window.worker_id]
+        )
+
+    def _add_vote(
+        self, window: Window, lease: ActiveLease, fingerprints: tuple[Fingerprint, ...]
+    ) -> None:
+        executor, work = lease.executor, window.work
+        del lease.windows[work.key], window.audit_leases[lease]
+        window.deadline, self.windows.changed[window] = math.inf, None
+        work.sweep.audits.blocked_auditors.pop((executor.identity, work.traits.decoder), None)
+        if work.audit_restriction:
+            work.audit_restriction.record_success(executor.machine)
+        if executor.identity not in self.auditors.exclusions:
+            window.votes[executor.identity] = Vote(fingerprints, not executor.machine.is_worker)
+            if window.fingerprints:
+                self._count_votes(window)
+
+    def _count_votes(self, window: Window) -> bool:
+        """Return whether that ends the round."""
+        if (agreement := find_agreement(window)) is None:
+            if has_failed := is_undecidable(window):
+                self._reject_window(window)
+            return has_failed
+        is_trusted = agreement.has_host or any(
+            self.trust.is_verified(x, window.capability) for x in agreement.worker_ids
+        )
+        if not (is_trusted or agreement.is_local) and self._awaits_host(window):
+            if window.is_unanimous:
+                self.trust.record_agreement(agreement.worker_ids, window.capability)
+            return False
+        self._apply_agreement(window, agreement)
+        if is_trusted and not window.is_self_audited:
+            self._verify_workers(agreement.worker_ids, window.capability)
+        return True
+
+    def _awaits_host(self, window: Window) -> bool:
+        return bool(self.auditors.list_hosts(window, self._now)) or any(
+            not (lease.executor.machine.is_worker or lease.has_timed_out)
+            for lease in window.audit_leases
+        )
+
+    def _apply_agreement(self, window: Window, agreement: Agreement) -> None:
+        window.is_self_audited |= agreement.is_local
+        reason = (
+            f"{' and '.join(agreement.voter_ids)} agree against its {_describe_results(window)}"
+        )
+        if agreement.result == window.get_claim():
+            self._end_round(window)
+        elif window.host is None:
+            self._end_repetition(window, [agreement.result])
+        elif window.worker_id not in agreement.wrong_ids:
+            self._reject_window(window)
+        for worker_id in sorted(agreement.wrong_ids - self.auditors.exclusions.keys()):
+            self._exclude_worker(worker_id, reason)
+
+    def _verify_workers(self, worker_ids: set[str], capability: Capability) -> None:
+        """Their hosts remember that for the next leader."""
+        worker_ids = {x for x in worker_ids if x not in self.auditors.exclusions}
+        for worker_id in self.trust.verify_workers(worker_ids, capability):
+            self.windows.changed |= self.windows.closed_by_worker.get(worker_id, {})
+            if machine := self._machines.by_worker_id.get(worker_id):
+                executor = machine.executors[0]
+                verification = executor.session_id, capability
+                self._granter.grants[executor.host].verifications.append(verification)
+
+    def _withdraw_trust(self) -> None:
+        self.trust.withdraw()
+        for host in self._machines.sessions:
+            grant = self._granter.grants[host]
+            grant.withdraws_trust, grant.verifications = True, []
+
+    def _settle_without_auditor(self, window: Window) -> None:
+        """Only a disagreement between connected workers is worth waiting for another machine."""
+        if not window.fingerprints or (window.host is None and not window.votes):
+            return
+        is_connected = window.worker_id in self._machines.by_worker_id
+        votes, claim = window.votes.values(), window.get_claim()
+        if not votes or not is_connected or any(vote.is_from_host for vote in votes):
+            self._reject_window(window)
+        elif window.plan_lease and not any(differ_exactly(x.fingerprints, claim) for x in votes):
+            window.is_self_audited |= not spans_machines([window.worker_id, *window.votes])
+            self._end_round(window)  # Only predictions differ, as on two kinds of processor.
+        else:
+            self._wait_reasons[window] = _DISAGREEMENT_REASON
+
+    def _end_round(self, window: Window) -> None:
+        if window.host is None:
+            self._end_repetition(window, [window.get_claim()])
+            return
+        self._leases.revoke_audits(window)
+        indices, window.votes = window.rounds.pop(0), {}
+        if not window.is_self_audited:
+            window.audited_indices += indices
+        if window.rounds:
+            self.windows.changed[window] = None
+        else:
+            window.work.sweep.audits.has_release |= not window.plan_lease
+            self._remove_window(window)
+            for event in window.holds:
+                audited = tuple(i for i in window.audited_indices if i in event.fingerprints)
+                release = Release(event.hold_id, window.is_self_audited, audited)
+                self._granter.grants[window.host].releases.append(release)
+
+    def _end_repetition(self, window: Window, results: list[tuple[Fingerprint, ...]]) -> None:
+        """Decide against the committed results that any of `results` contradicts."""
+        if results:
+            columns = zip(window.rounds[0], window.get_claim(), *results, strict=True)
+            window.wrong_indices = tuple(i for i, *values in columns if len(set(values)) > 1)
+        self._leases.revoke_audits(window)
+        self._remove_window(window)
+
+    def _reject_window(self, window: Window) -> None:
+        """Discard `window`, and keep its worker from computing the same again."""
+        if window.host is None:
+            self._end_repetition(window, [vote.fingerprints for vote in window.votes.values()])
+            return
+        work, restriction = window.work, window.work.audit_restriction
+        reason = f"no audit reproduces its {_describe_results(window)}"
+        if not window.votes and restriction:
+            reason += f": {restriction.reason}"
+        elif work.traits.decoder:
+            reason += f'; if decoder "{work.traits.decoder}" is nondeterministic, it must say so'
+        is_contradicted = any(
+            not window.plan_lease or differ_exactly(vote.fingerprints, window.get_claim())
+            for vote in window.votes.values()
+        )
+        self._discard_window(window)
+        if is_contradicted:
+            self._withdraw_trust()
+            self.windows.audit_all_results(window.worker_id, work.traits.decoder)
+            if not work.traits.decoder:  # That may be random, or faulty on every worker.
+                self._suspect_worker(window.worker_id)
+        if machine := self._machines.by_worker_id.get(window.worker_id):
+            reason = f"worker {window.worker_id}: {reason}"
+            self._reject_result(machine, work, reason, window.plan_lease is not None)
+
+    def _exclude_worker(self, worker_id: str, reason: str) -> None:
+        self.auditors.exclusions[worker_id] = reason
+        self._withdraw_trust()
+        for window in self.windows.list_windows():
+            if window.worker_id == worker_id and window.host:
+                self._discard_window(window)
+            else:
+                window.votes.pop(worker_id, None)
+        for host in self._machines.sessions:
+            self._granter.grants[host].exclusions[worker_id] = reason
+        self._suspect_worker(worker_id)
+
+    def _suspect_worker(self, worker_id: str) -> None:
+        for host in self._machines.sessions:
+            self._granter.grants[host].suspect_ids.append(worker_id)
+
+    def _discard_window(self, window: Window) -> None:
+        assert window.host is not None
+        self._leases.revoke_audits(window)
+        self._remove_window(window)
+        for event in window.holds:
+            self._granter.grants[window.host].discards.append(event.hold_id)
+            self.windows.remove_hold(event.hold_id)
+
+    def _remove_window(self, window: Window) -> None:
+        self.windows.remove_window(window)
+        self._wait_reasons.pop(window, None)

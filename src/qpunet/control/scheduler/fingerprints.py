@@ -1,0 +1,81 @@
+"""Derives what an audit compares from a plan, a batch or a run."""
+
+import msgspec
+import xxhash
+import zstandard
+from msgspec.structs import replace
+
+from qpunet.control.scheduler.protocol import Fingerprint
+from qpunet.spec.batches import BatchResult
+from qpunet.spec.decoder_options import DECODER_NAMES
+from qpunet.spec.estimates import RunResult
+from qpunet.spec.plans import Plan
+
+REFUSAL = Fingerprint("refused")
+"""That of an audit which finds no plan."""
+
+_PREDICTION_KEYS = (
+    "predicted_error_rate",
+    "predicted",
+    "expected_faults",
+    "cpu_s_per_shot",
+    "bottleneck",
+    "timeline",
+    "alternatives",
+)
+"""The keys of a summary whose last bits may depend on the processor."""
+
+
+class _DecoderSummary(msgspec.Struct):
+    decoder: object = None
+
+
+def _hash_values(*values: object) -> str:
+    return xxhash.xxh3_128_hexdigest(msgspec.json.encode(values, order="deterministic"))
+
+
+def _hash_result(result: BatchResult | RunResult) -> str:
+    if isinstance(result, RunResult):
+        return _hash_values(result)
+    outcome_counts = sorted(result.tally.outcome_counts.items())
+    tally = replace(result.tally, outcome_counts={})
+    return _hash_values(replace(result, tally=tally, costs={}), outcome_counts)
+
+
+def compute_result_fingerprint(
+    result: BatchResult | RunResult, has_plugin: bool = False
+) -> Fingerprint:
+    """Cover everything but the measured costs.
+
+    With `has_plugin` the decoder may be random without declaring it, so its counts blame no worker.
+    """
+    if not has_plugin:
+        return Fingerprint(_hash_result(result))
+    if isinstance(result, RunResult):
+        return Fingerprint("", _hash_result(result))
+    tally = replace(result.tally, errors=0, discards=0, observable_errors=[])
+    return Fingerprint(_hash_result(replace(result, tally=tally)), _hash_result(result))
+
+
+def has_portable_model(plan: Plan) -> bool:
+    """Return whether every machine builds the same decoder model for a checked `plan`."""
+    decoder = msgspec.json.decode(plan.summary_json, type=_DecoderSummary).decoder
+    return decoder in DECODER_NAMES and decoder != "chromobius"  # Stim builds the others.
+
+
+def compute_plan_fingerprint(plan: Plan) -> Fingerprint:
+    """Cover everything that an executor states in a checked `plan`. This blocks."""
+    summary = msgspec.json.decode(plan.summary_json, type=dict[str, msgspec.Raw])
+    predictions = msgspec.json.encode([summary.pop(key, None) for key in _PREDICTION_KEYS])
+    rounded = msgspec.json.Decoder(float_hook=lambda text: f"{float(text):.6g}").decode(predictions)
+    exact_digest = _hash_values(
+        plan.serialized_plan[:1],
+        xxhash.xxh3_128_hexdigest(zstandard.decompress(plan.serialized_plan[1:])),
+        summary,
+        plan.program_digest,
+        plan.stream_key,
+        plan.batch_size,
+        plan.timeline_digest,
+        has_portable_model(plan) and plan.decoder_digest,
+    )
+    return Fingerprint(exact_digest, _hash_values(rounded, plan.decoder_digest))

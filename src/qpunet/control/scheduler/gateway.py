@@ -1,0 +1,309 @@
+"""A host's side of scheduling: it serves its sessions and combines their reports for the leader."""
+
+import asyncio
+import contextlib
+import itertools
+import logging
+import secrets
+import time
+from collections import deque
+from dataclasses import dataclass, field
+
+from qpunet.control.ledger.entries import SuspectWorker
+from qpunet.control.ledger.model import Position
+from qpunet.control.ledger.state import LedgerState
+from qpunet.control.ledger.statuses import require_status
+from qpunet.control.replication.host import LedgerHost
+from qpunet.control.scheduler.committer import Committer
+from qpunet.control.scheduler.held_results import HeldResults
+from qpunet.control.scheduler.lease_builder import build_programs
+from qpunet.control.scheduler.protocol import (
+    UPDATE,
+    WAKE,
+    AuditFinished,
+    Empty,
+    Event,
+    Grant,
+    HostUpdate,
+    SessionClosed,
+)
+from qpunet.control.scheduler.result_checks import list_expected_lengths
+from qpunet.control.scheduler.searches import create_search_cache
+from qpunet.control.scheduler.session import Session
+from qpunet.control.scheduler.session_lease import SessionLease
+from qpunet.control.scheduler.time_slices import TimeSlices
+from qpunet.spec.plans import ConfigurationKey, Phase
+from qpunet.support.errors import UnavailableError
+from qpunet.support.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
+from qpunet.support.leases.orders import Programs
+from qpunet.support.leases.reports import ExecutorInfo
+from qpunet.support.network.concurrency import TaskSet
+
+_logger = logging.getLogger(__name__)
+
+_RETRY_DELAY_S = 0.05
+_UPDATE_TIMEOUT_S = 10.0
+_INTERVAL_S_PER_SESSION, _MAX_INTERVAL_S = 0.001, 0.04
+"""The least time between two updates grows with the sessions, whose events then share a call."""
+
+_USAGE_INTERVAL_S_PER_SESSION, _MAX_USAGE_INTERVAL_S = 0.015, 10.0
+_SEARCH_RESULTS_PER_UPDATE = 64
+_STATE_EVENTS_PER_UPDATE = 512
+
+
+@dataclass(slots=True)
+class _TrackedKey:
+    """An unfinished phase of a configuration, and the sessions that must hear of its end."""
+
+    phase: Phase
+    session_ids: set[int] = field(default_factory=set)
+    programs: Programs | None = None
+    list_lengths: tuple[int, ...] = ()
+    discard_count: int = 0
+
+
+def _has_lost_plan(state: LedgerState, key: ConfigurationKey, tracked: _TrackedKey) -> bool:
+    if tracked.programs is None:
+        return False
+    return require_status(state, key).discard_count != tracked.discard_count
+
+
+class Gateway:
+    """Every host has one, whether it computes or not.
+
+    Attributes:
+        tasks, committer: they belong to one replica's history, and are replaced with it.
+        slices: for the work that workers' messages cause.
+        exclusions: by worker ID, why that worker may not compute any more.
+        changed_leases: those whose usage the next update must carry.
+        is_in_service: whether the host is a member and is not draining.
+    """
+
+    def __init__(self, host: LedgerHost) -> None:
+        self.host = host
+        self.tasks, self.committer = TaskSet(), Committer(host)
+        self.held_results = HeldResults(self)
+        self.slices = TimeSlices()
+        self.exclusions: dict[str, str] = {}
+        self.search_results = create_search_cache()
+        self.changed_leases: set[SessionLease] = set()
+        self.is_in_service = False
+        self._sessions: dict[int, Session] = {}
+        self._session_ids = itertools.count(secrets.randbits(24))
+        self._stream_ids = itertools.count(secrets.randbits(62))
+        self._tracked: dict[ConfigurationKey, _TrackedKey] = {}
+        self._state: LedgerState | None = None
+        self._events: list[tuple[int, Event]] = []
+        self._state_parts: deque[list[tuple[int, Event]]] = deque()
+        self._unsent_search_keys: list[str] = []
+        self._update_due = asyncio.Event()
+        host.register(WAKE, self._handle_wake)
+        host.subscribe(self._handle_ledger_change)
+
+    @property
+    def usage_interval_s(self) -> float:
+        """The least time between two events on the progress of one lease."""
+        return min(_USAGE_INTERVAL_S_PER_SESSION * len(self._sessions), _MAX_USAGE_INTERVAL_S)
+
+    def open_session(
+        self, info: ExecutorInfo, *, is_worker: bool, audits_all: bool = False
+    ) -> Session:
+        """Return a new session. The caller has authenticated its executor."""
+        session = Session(self, next(self._session_ids), info, is_worker, audits_all)
+        self._sessions[session.session_id] = session
+        session.queue_opening()
+        return session
+
+    def remove_session(self, session: Session) -> None:
+        """Forget a session that is closing."""
+        del self._sessions[session.session_id]
+        self.queue_event(session.session_id, SessionClosed())
+
+    async def serve(self) -> None:
+        """Exchange updates and grants with the leader, and expire sessions, until cancelled."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._expire_sessions())
+                self._handle_ledger_change(None)
+                while True:
+                    if self.host.leader_name:  # Listing the state would slow down an election.
+                        with contextlib.suppress(UnavailableError):
+                            await self._serve_stream()
+                    self._events.clear()
+                    await asyncio.sleep(_RETRY_DELAY_S)
+        finally:
+            await self.tasks.cancel()
+
+    def queue_event(self, session_id: int, event: Event, is_urgent: bool = True) -> None:
+        """Add `event` to the next update, which is sent soon if `is_urgent`."""
+        self._events.append((session_id, event))
+        if is_urgent:
+            self._update_due.set()
+
+    def report_lease(self, lease: SessionLease) -> None:
+        """Send the usage of `lease` soon, because it has freed cores."""
+        self.changed_leases.add(lease)
+        self._update_due.set()
+
+    def share_search_result(self, search_key: str, content: bytes) -> None:
+        """Keep this host's new search result, and send it to the leader."""
+        self.search_results[search_key] = content
+        self._unsent_search_keys.append(search_key)
+        self._update_due.set()
+
+    def track_key(self, session: Session, key: ConfigurationKey, phase: Phase) -> bool:
+        """Return whether `key` is in `phase`. If so, `session` is told when that ends."""
+        if self.host.state.get_phase(key) != phase:
+            return False
+        if key not in self._tracked:
+            self._tracked[key] = _TrackedKey(phase)
+        self._tracked[key].session_ids.add(session.session_id)
+        return True
+
+    def has_programs(self, key: ConfigurationKey, phase: Phase) -> bool:
+        """Return whether the replica is known to have the plan of `key`, which is in `phase`."""
+        tracked = self._tracked.get(key)
+        return tracked is not None and tracked.phase == phase and tracked.programs is not None
+
+    def get_programs(self, key: ConfigurationKey, is_fresh: bool) -> Programs:
+        """Return `build_programs` for the tracked `key`, from a cache unless `is_fresh`."""
+        tracked = self._tracked[key]
+        if tracked.programs is None or is_fresh:
+            tracked.programs = build_programs(self.host.state, key)
+            plan = self.host.state.get_plan(key)
+            assert plan is not None
+            tracked.list_lengths = list_expected_lengths(plan)
+            tracked.discard_count = require_status(self.host.state, key).discard_count
+        return tracked.programs
+
+    def get_list_lengths(self, key: ConfigurationKey) -> tuple[int, ...]:
+        """Return `list_expected_lengths` of the plan of `key`, after `get_programs`."""
+        return self._tracked[key].list_lengths
+
+    def get_discard_count(self, key: ConfigurationKey) -> int:
+        """Return the `discard_count` that identifies the plan of `key`, after `get_programs`."""
+        return self._tracked[key].discard_count
+
+    async def wait_for_position(self, position: Position) -> None:
+        """Wait until the replica has reached `position`. Concurrent callers share one read."""
+        while self.host.state.position < position:
+            await asyncio.shield(self.tasks.start_once("synchronize", self.host.synchronize))
+
+    def _queue_state(self) -> None:
+        """Held batches come early, so that their audits start before the leader knows the rest."""
+        self._events, self._unsent_search_keys = [], list(self.search_results)
+        for session in self._sessions.values():
+            session.queue_opening()
+        opening_count = len(self._events)
+        self.held_results.queue_state()
+        for session in self._sessions.values():
+            session.queue_state()
+        self.held_results.queue_state(is_plan=True)
+        events, self._events = self._events, []
+        ends = range(
+            opening_count + _STATE_EVENTS_PER_UPDATE, len(events), _STATE_EVENTS_PER_UPDATE
+        )
+        self._state_parts = deque(events[x:y] for x, y in itertools.pairwise([0, *ends, None]))
+
+    async def _serve_stream(self) -> None:
+        self._queue_state()
+        stream_id = next(self._stream_ids)
+        for sequence_number in itertools.count():
+            # Without updates, the leader gives this host's work away.
+            if self.host.is_disk_hung or not (self.host.is_disk_writable or self.host.is_leader):
+                return
+            update, sent_at = self._take_update(stream_id, sequence_number), time.monotonic()
+            self._handle_grant(await self.host.call_leader(UPDATE, update, _UPDATE_TIMEOUT_S))
+            interval_s = min(_INTERVAL_S_PER_SESSION * len(self._sessions), _MAX_INTERVAL_S)
+            await asyncio.sleep(sent_at + interval_s - time.monotonic())
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(REPORT_INTERVAL_S / (2 if self._tracked else 1)):
+                    await self._update_due.wait()
+
+    def _take_update(self, stream_id: int, sequence_number: int) -> HostUpdate:
+        while self.changed_leases:
+            lease = self.changed_leases.pop()
+            lease.session.queue_event(lease.take_usage())
+        keys = self._unsent_search_keys[-_SEARCH_RESULTS_PER_UPDATE:]
+        del self._unsent_search_keys[-_SEARCH_RESULTS_PER_UPDATE:]
+        events = self._state_parts.popleft() if self._state_parts else []
+        if is_partial := bool(self._state_parts):  # Only votes can overtake the rest of the state.
+            events += [x for x in self._events if isinstance(x[1], AuditFinished)]
+            self._events = [x for x in self._events if not isinstance(x[1], AuditFinished)]
+        else:
+            events, self._events = events + self._events, []
+        if not (self._unsent_search_keys or is_partial):
+            self._update_due.clear()
+        results = {key: self.search_results[key] for key in keys if key in self.search_results}
+        return HostUpdate(self.host.name, stream_id, sequence_number, events, results, is_partial)
+
+    def _handle_grant(self, grant: Grant) -> None:
+        self.search_results.update(grant.search_results)
+        for session_id, assignment in grant.assignments:
+            if session := self._sessions.get(session_id):
+                lease = session.leases[assignment.lease_id] = SessionLease(
+                    self, session, assignment
+                )
+                lease.start(grant.position)
+        for session_id, lease_id in grant.revocations:
+            if (session := self._sessions.get(session_id)) and lease_id in session.leases:
+                session.leases.pop(lease_id).abandon()
+        for hold_id in grant.discards:
+            self.held_results.discard_hold(hold_id)
+        for release in grant.releases:
+            self.held_results.release_hold(release)
+        for session in self._sessions.values() if grant.withdraws_trust else ():
+            session.capabilities.clear()
+        for session_id, capability in grant.verifications:
+            if session := self._sessions.get(session_id):
+                session.capabilities.add(capability)
+        for worker_id in grant.suspect_ids:
+            self.tasks.start(self.committer.append_entry(SuspectWorker(worker_id)))
+        for worker_id, reason in grant.exclusions.items():
+            _logger.warning("a worker is excluded", extra={"worker": worker_id, "reason": reason})
+            self.exclusions[worker_id] = reason
+            for session in [x for x in self._sessions.values() if x.worker_id == worker_id]:
+                session.close()
+
+    async def _handle_wake(self, _: Empty) -> Empty:
+        self._update_due.set()
+        return Empty()
+
+    async def _expire_sessions(self) -> None:
+        while True:
+            # Only silence before the sleep counts, so a pause of this host expires no session.
+            deadline = time.monotonic() + REPORT_INTERVAL_S / 2 - SESSION_TIMEOUT_S
+            await asyncio.sleep(REPORT_INTERVAL_S / 2)
+            for session in [x for x in self._sessions.values() if x.reported_at < deadline]:
+                session.close()
+
+    def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
+        state = self.host.state
+        if state is not self._state:
+            self._replace_history()
+            self._state = state
+        if self.is_in_service != state.is_in_service(self.host.name):
+            self.is_in_service = not self.is_in_service
+            for session in self._sessions.values():
+                session.queue_availability()
+        if keys is None:
+            self._update_due.set()
+        for key in list(self._tracked) if keys is None else keys:
+            if (tracked := self._tracked.get(key)) and (
+                state.get_phase(key) != tracked.phase or _has_lost_plan(state, key, tracked)
+            ):
+                del self._tracked[key]
+                for session_id in tracked.session_ids & self._sessions.keys():
+                    self._sessions[session_id].end_phase(key, tracked.phase)
+                self.held_results.discard_configuration(key)
+
+    def _replace_history(self) -> None:
+        """A replaced replica may have had another history, whose results must not be committed."""
+        if self._state is not None:
+            for session in list(self._sessions.values()):
+                session.close()
+        self._tracked.clear()
+        self.held_results.discard_all()
+        previous_tasks, self.tasks, self.committer = self.tasks, TaskSet(), Committer(self.host)
+        self.tasks.start(previous_tasks.cancel())
+        self.tasks.start(self.committer.serve())

@@ -1,0 +1,139 @@
+"""The workers' results that wait on their host, uncommitted, for the leader's decision."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TYPE_CHECKING
+
+from msgspec.structs import replace
+
+from qpunet.control.ledger.entries import CommitEstimateRun, ResultEntry
+from qpunet.control.ledger.model import UnauditedResults
+from qpunet.control.ledger.sampling import list_mismatches
+from qpunet.control.ledger.state import LedgerState
+from qpunet.control.scheduler.protocol import HoldEnded, HoldId, Release, ResultsHeld
+from qpunet.spec.plans import ConfigurationKey
+
+if TYPE_CHECKING:
+    from qpunet.control.scheduler.gateway import Gateway
+
+
+@dataclass(slots=True)
+class _Hold:
+    event: ResultsHeld
+    entries: list[ResultEntry]
+    handle_decision: Callable[[Release | None], None] | None
+    pending_count: int = 0
+
+
+def _list_conflicts(state: LedgerState, entry: ResultEntry) -> list[int]:
+    """Return the indices of the results in `entry` that differ from the ledger's."""
+    if isinstance(entry, CommitEstimateRun):
+        run = state.get_estimate_runs(entry.runs_key).get(entry.run_index)
+        return [] if run in (None, entry.result) else [entry.run_index]
+    return [batch.batch_index for batch in list_mismatches(state, entry)]
+
+
+def mark_entry(entry: ResultEntry, event: ResultsHeld, release: Release) -> ResultEntry:
+    """Return an `entry` of a released hold, with what its audit has left open."""
+    if isinstance(entry, CommitEstimateRun):
+        indices, runs_key = {entry.run_index}, entry.runs_key
+    else:
+        indices, runs_key = set(entry.sums.indices), None
+    indices.difference_update(release.audited_indices)
+    fingerprints = {index: event.fingerprints[index] for index in sorted(indices)}
+    results = UnauditedResults(
+        event.worker_id, event.key, event.discard_count, fingerprints, runs_key
+    )
+    return replace(
+        entry, is_self_audited=release.is_self_audited, unaudited=results if indices else None
+    )
+
+
+class HeldResults:
+    """Each *hold* has the results of one configuration in one lease. It outlives its session."""
+
+    def __init__(self, gateway: Gateway) -> None:
+        self._gateway = gateway
+        self._holds: dict[ConfigurationKey, dict[int, _Hold]] = {}
+
+    def add_hold(
+        self,
+        event: ResultsHeld,
+        entries: list[ResultEntry],
+        handle_decision: Callable[[Release | None], None] | None = None,
+    ) -> None:
+        """Keep `entries`, and tell the leader.
+
+        Args:
+            handle_decision: for a plan, which its lease keeps. It gets None for a discard.
+        """
+        lease_id, key = event.hold_id
+        self._holds.setdefault(key, {})[lease_id] = _Hold(event, entries, handle_decision)
+        self._gateway.queue_event(0, event)
+
+    def queue_state(self, is_plan: bool = False) -> None:
+        """Describe the holds of plans, or the others, to a leader that knows none."""
+        for holds in self._holds.values():
+            for hold in holds.values():
+                if hold.event.is_plan == is_plan:
+                    self._gateway.queue_event(0, hold.event)
+
+    def release_hold(self, release: Release) -> None:
+        """Commit a hold. If it contradicts the ledger, that result is first audited itself."""
+        if (hold := self._get_undecided_hold(release.hold_id)) is None:
+            return
+        if hold.handle_decision:
+            self._remove_hold(hold)
+            hold.handle_decision(release)
+            return
+        state = self._gateway.host.state
+        indices = tuple(index for entry in hold.entries for index in _list_conflicts(state, entry))
+        if not set(indices) <= set(hold.event.conflicting_indices):
+            self._remove_hold(hold)
+            self.add_hold(replace(hold.event, conflicting_indices=indices), hold.entries)
+            return
+
+        def handle_commit(key: ConfigurationKey, rejection: str | None) -> None:
+            hold.pending_count -= 1
+            if not hold.pending_count:
+                self._remove_hold(hold)
+
+        hold.event, hold.pending_count = replace(hold.event, is_released=True), len(hold.entries)
+        for entry in hold.entries:
+            self._gateway.committer.add_result(
+                mark_entry(entry, hold.event, release), handle_commit
+            )
+
+    def discard_hold(self, hold_id: HoldId) -> None:
+        """Forget a hold, unless it is being committed."""
+        if hold := self._get_undecided_hold(hold_id):
+            self._remove_hold(hold)
+            if hold.handle_decision:
+                hold.handle_decision(None)
+
+    def discard_configuration(self, key: ConfigurationKey) -> None:
+        """Discard the holds of `key`, whose phase or plan has ended."""
+        for lease_id in list(self._holds.get(key, ())):
+            self.discard_hold((lease_id, key))
+
+    def discard_all(self) -> None:
+        """Forget every hold, even those whose commits are being cancelled."""
+        for key in list(self._holds):
+            self.discard_configuration(key)
+            for hold in list(self._holds.get(key, {}).values()):
+                self._remove_hold(hold)
+
+    def _get_undecided_hold(self, hold_id: HoldId) -> _Hold | None:
+        lease_id, key = hold_id
+        hold = self._holds.get(key, {}).get(lease_id)
+        return None if hold is None or hold.event.is_released else hold
+
+    def _remove_hold(self, hold: _Hold) -> None:
+        lease_id, key = hold.event.hold_id
+        if self._holds.get(key, {}).pop(lease_id, None) is None:
+            return
+        if not self._holds[key]:
+            del self._holds[key]
+        self._gateway.queue_event(0, HoldEnded(hold.event.hold_id))

@@ -1,0 +1,493 @@
+"""Chooses a machine's next task, and thereby which machines run a configuration.
+
+A machine takes a whole family, compiles it, and then runs its batches together. It prefers lost
+batches, then what it holds, then a family that no machine has, and last a copy of another machine's
+programs. A choice inspects only the machine's own families and each user's foreground, never the
+other machines.
+"""
+
+import math
+import random
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import islice
+from operator import attrgetter
+
+from qpunet.control.scheduler.batch_policy import IsReusable, build_batch_task
+from qpunet.control.scheduler.group_size import LifetimeEstimate, needs_another_member
+from qpunet.control.scheduler.machines import FULL_LOAD, Machine, Task
+from qpunet.control.scheduler.searches import SearchTable
+from qpunet.control.scheduler.user_queue import SweepQueue, UserQueue
+from qpunet.control.scheduler.work import Family, Work
+from qpunet.control.scheduler.work_queue import WorkQueue
+
+MIN_CREDIT_SECONDS = 30.0
+"""The CPU time by which a user may fall behind in any case. It covers the wait for a long batch."""
+
+_MAX_CREDIT_WALL_SECONDS = 10.0
+"""For how long all users who have fallen behind may exclude one who has used idle cores."""
+
+_MIN_SWITCH_LAG_SECONDS, _SWITCH_LAG_WALL_SECONDS = 60.0, 5.0
+"""A machine turns to new programs for a user who lags by this CPU time, and this long a share."""
+
+_SWITCH_COST_FACTOR, _MAX_SWITCH_COST_SECONDS = 5, 100.0
+"""The user must also lag by this many times the CPU time of compiling a family, up to a limit."""
+
+_MAX_PROGRAM_COUNT = 120
+"""For each executor, which keeps 128 open."""
+
+_MAX_SKIPPED_FAMILY_COUNT = 8
+_MIN_COPY_RATIO = 4
+"""A busy machine joins a family if each core has this many times a compilation's work left."""
+
+_CHEAP_COPY_RATIO = 40
+"""From this ratio on, joining a user's older sweep comes before starting the next one."""
+
+_MIN_SHARING_GAIN = 0.5
+"""A machine copies a further member of a timeline if that saves this fraction of its cost.
+
+It is below 1 because the copy also lets the machine take more of a sweep's last batches.
+"""
+
+_SEARCH_PERIOD_S = 15.0
+"""For this long after a sweep begins a search, idle machines are kept for its later families."""
+
+_FILLING_LOAD = 0.4
+"""About the load of batches at which every core has work, without any to spare."""
+
+_SHORT_LIFETIME_S = 300.0
+"""A worker with a shorter lifetime keeps its programs. Its successors serve the users who lag."""
+
+_MIN_RESUME_RATIO = 10
+"""A worker takes a family for its lost batches if it should outlive this many of its builds."""
+
+_RECONNECTION_S = 1.0
+"""For this long, lost batches wait for their worker, which may only have changed hosts."""
+
+_MAX_RESUME_LOAD = 1.7
+"""A full machine starts lost work beside its leases, up to this load."""
+
+_LONG_COMPILE_SECONDS = 5.0
+"""A compilation is long after this CPU time, and its user is ahead after this much more."""
+
+_JOINABLE_AGE_S, _JOINABLE_AGE_S_PER_MACHINE = 0.5, 0.002
+"""Listing a sweep's joinable families visits all its active ones, so the list is kept this long."""
+
+_START_RETRY_S = 0.1
+_OVERLOAD_AGE_S = 1.0
+
+
+def _has_idle_cores(machine: Machine) -> bool:
+    """Return whether its batches are too few for the cores that its compilations leave."""
+    if any(lease.is_cached for lease in machine.compilations):  # That member is about to join.
+        return False
+    batch_load = max(machine.load - sum(lease.load for lease in machine.compilations), 0.0)
+    thread_count = sum(
+        x.running_count * x.slot_fraction * (1 + x.assignment.thread_count) / 2
+        for x in machine.compilations
+    )
+    return batch_load < _FILLING_LOAD * (1 - thread_count / machine.core_count)
+
+
+class Placement:
+    """Proposes tasks for the state at the time `now`.
+
+    Attributes:
+        now, core_count, machine_count, lifetime: the owner keeps them current.
+        refusal_count: the scans of all users that have found no task. The owner resets it.
+    """
+
+    def __init__(self, queue: WorkQueue, searches: SearchTable, is_reusable: IsReusable) -> None:
+        self.now = 0.0
+        self.core_count = self.machine_count = self.refusal_count = 0
+        self.lifetime = LifetimeEstimate()
+        self._queue = queue
+        self._searches = searches
+        self._is_reusable = is_reusable
+        self._random = random.Random(0)
+        self._starters: list[UserQueue] | None = None
+
+    @property
+    def cores_per_user(self) -> float:
+        return self.core_count / max(len(self._queue.users), 1)
+
+    @property
+    def max_credit(self) -> float:
+        """The CPU time by which a user may fall behind."""
+        credit = _MAX_CREDIT_WALL_SECONDS * self.core_count / max(len(self._queue.users) - 1, 1)
+        seconds = max(
+            map(attrgetter("family_compile_seconds"), self._queue.users.values()), default=0
+        )
+        return max(credit, MIN_CREDIT_SECONDS + self._get_switch_lag(seconds))
+
+    def _get_switch_lag(self, compile_seconds: float) -> float:
+        if self.machine_count == 1:
+            return 0.0
+        return max(
+            _MIN_SWITCH_LAG_SECONDS,
+            _SWITCH_LAG_WALL_SECONDS * self.cores_per_user,
+            _SWITCH_COST_FACTOR * min(compile_seconds, _MAX_SWITCH_COST_SECONDS),
+        )
+
+    def invalidate_order(self) -> None:
+        """Sort the users again before the next choice."""
+        self._starters = None
+
+    def _get_start_time(self, user: UserQueue) -> float:
+        """Return the virtual time with which `user` competes for a further machine."""
+        has_share = user.core_count >= self.cores_per_user
+        lag = self._get_switch_lag(user.family_compile_seconds) if has_share else 0.0
+        return self._queue.get_virtual_time(user) + lag
+
+    def choose_task(self, machine: Machine, scans_users: bool = True) -> Task | None:
+        """Return the next task of a machine whose load is below 1.
+
+        Args:
+            scans_users: whether to inspect every user if the machine's own families and the users
+                who are due have no task. Such a scan that fails counts in `refusal_count`.
+        """
+        if task := self._resume_lost_work(machine):
+            return task
+        users = sorted(machine.families, key=self._queue.get_virtual_time)
+        for user in users:
+            task = self._start_due_user(machine, self._queue.get_virtual_time(user))
+            if task := task or self._continue_user(machine, user):
+                return task
+        if scans_users and machine.has_free_slot and not self._awaits_searches(machine):
+            if task := self._scan_users(machine):
+                return task
+            self.refusal_count += 1
+        if users and _has_idle_cores(machine):
+            for user in users:
+                for family in machine.families[user]:
+                    if task := self.choose_batches(machine, family.works):
+                        return task
+        return None
+
+    def _scan_users(self, machine: Machine) -> Task | None:
+        users = sorted(self._queue.users.values(), key=self._get_start_time)
+        for copy_ratio in (_MIN_COPY_RATIO, 1):
+            for user in users:
+                if task := self._start_user(machine, user, copy_ratio):
+                    return task
+        return None
+
+    def _awaits_searches(self, machine: Machine) -> bool:
+        """Whether its searches will soon fill its slots. A further family would then only wait."""
+        return self.machine_count > 1 and machine.slot_count <= sum(
+            len(lease.works[0].family.works) - 1
+            for lease in machine.compilations
+            if lease.has_search and lease.is_claiming and lease.running_count
+            if self.now < lease.started_at + _SEARCH_PERIOD_S
+        )
+
+    def choose_overload_task(self, machine: Machine) -> Task | None:
+        """Return a task for a user whom the old leases of a full machine keep from a share.
+
+        Such a user may fill the machine a second time, since its processes share the cores. That
+        needs no lag beside one other user, or for short tasks beside long ones.
+        """
+        if machine.load < _MAX_RESUME_LOAD and (task := self._resume_lost_work(machine)):
+            return task
+        get_time = self._queue.get_virtual_time
+        loads: dict[UserQueue, float] = {}
+        old_users, short_load, long_time = set(), 0.0, -math.inf
+        for lease in machine.list_leases():
+            if not lease.running_count or not lease.sweep.work_count:
+                continue
+            user = lease.sweep.user
+            loads[user] = min(loads.get(user, 0.0) + lease.load, 1.0)
+            if self.now > lease.started_at + _OVERLOAD_AGE_S:
+                old_users.add(user)
+            if lease.is_long:
+                long_time = max(long_time, get_time(user))
+            else:
+                short_load += lease.load
+        total_load = sum(loads.values())
+        max_time = max(
+            (get_time(u) - MIN_CREDIT_SECONDS * (total_load - loads[u]) for u in old_users),
+            default=-math.inf,
+        )
+        for user in sorted({*machine.families, *self._list_starters()[-1:]}, key=get_time):
+            own_load = loads.get(user, 0.0)
+            any_time = (
+                max_time + MIN_CREDIT_SECONDS * own_load if own_load < FULL_LOAD else -math.inf
+            )
+            short_time = long_time if short_load < FULL_LOAD else -math.inf
+            allows_long = get_time(user) < any_time - 1e-6
+            if not (allows_long or get_time(user) <= short_time):
+                continue
+            task = self._continue_user(machine, user, allows_long)
+            is_due = self._get_start_time(user) <= max(any_time, short_time)
+            is_due = is_due and not self._is_short_lived(machine)
+            if task is None and is_due and self._can_compile(machine, user):
+                task = self._start_user(machine, user, _MIN_COPY_RATIO)
+            if task:
+                return self._resume_lost_work(machine) or task
+        return None
+
+    def choose_batches(
+        self, machine: Machine, works: Iterable[Work], allows_long: bool = True
+    ) -> Task | None:
+        """Return batches of the first of `works` that `machine` can run, short ones if possible."""
+        lead = None
+        for work in works:
+            if machine.can_sample(work) and work.find_pending_batch() is not None:
+                if not work.is_long:
+                    lead = work
+                    break
+                if allows_long:
+                    lead = lead or work
+        if lead is None or not machine.accepts_leases(lead.sweep.user):
+            return None
+        return build_batch_task(machine, lead, self.core_count, self._is_reusable)
+
+    def start_family(self, machine: Machine, sweep: SweepQueue) -> Task | None:
+        """Return the first compilation of the next family of `sweep` that has no machine."""
+        skipped_count = 0
+        while family := next(islice(sweep.waiting, skipped_count, None), None):
+            if task := self.choose_compilation(machine, family):
+                return task
+            if all(not w.batch_size and self._searches.defer_work(w) for w in family.works):
+                del sweep.waiting[family]
+                sweep.user.invalidate_sweep(sweep)
+            elif (skipped_count := skipped_count + 1) == _MAX_SKIPPED_FAMILY_COUNT:
+                # With a fixed step, machines that take turns could each keep seeing the same part.
+                step = self._random.randint(skipped_count - 1, skipped_count)
+                for skipped in list(islice(sweep.waiting, step)):
+                    sweep.waiting.move_to_end(skipped)
+                break
+        return None
+
+    def choose_compilation(self, machine: Machine, family: Family) -> Task | None:
+        """Return the compilation of a work of `family` that has no machine."""
+        for work in family.works:
+            if not work.machines and machine.can_run(work, self.now):
+                if work.batch_size:
+                    return Task("prepare", (work,))
+                if not self._searches.defer_work(work):
+                    return Task("plan", (work,))
+        return None
+
+    def _resume_lost_work(self, machine: Machine) -> Task | None:
+        """Lost batches come before any share, since they have had their turn.
+
+        A machine prefers programs that it has open, and then the members of its own families.
+        """
+        if not (lost_works := self._queue.lost_works):
+            return None
+        for work in [work for work in machine.held if work in lost_works]:
+            if work.has_lost_batch() and (task := self.choose_batches(machine, [work])):
+                return task
+        if not machine.has_free_slot or sum(machine.program_counts.values()) >= _MAX_PROGRAM_COUNT:
+            return None
+        works = [work for executor in machine.executors for work in executor.prepared]
+        works += [w for x in machine.families.values() for family in x for w in family.works]
+        for work in list(islice(lost_works, _MAX_SKIPPED_FAMILY_COUNT)):
+            lost_works.move_to_end(work)
+            works.append(work)
+        lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
+        for work in works:
+            if self.now < lost_works.get(work, math.inf) + _RECONNECTION_S:
+                continue
+            compile_seconds = len(work.family.works) * work.sweep.estimate_compile_seconds()
+            if not work.has_lost_batch():
+                del lost_works[work]
+            elif (
+                not work.machines
+                and lifetime_s * machine.core_count > _MIN_RESUME_RATIO * compile_seconds
+                and machine.can_run(work, self.now)
+            ):
+                return Task("prepare", (work,))
+        return None
+
+    def _can_compile(self, machine: Machine, user: UserQueue) -> bool:
+        """Whether `machine` has a free slot, and `user` holds less than a share of its programs."""
+        count = machine.program_counts.get(user, 0) * len(machine.families)
+        return count < _MAX_PROGRAM_COUNT * len(machine.executors) and self._has_slot(machine, user)
+
+    def _has_slot(self, machine: Machine, user: UserQueue) -> bool:
+        """Long compilations of users who are ahead do not keep `user` from a share of the slots."""
+        if machine.has_free_slot:
+            return True
+        get_time = self._queue.get_virtual_time
+        min_time = get_time(user) + _LONG_COMPILE_SECONDS
+        leading_users, slot_counts = set(), defaultdict[UserQueue, float](float)
+        for lease in machine.compilations:
+            owner = lease.sweep.user
+            is_long = lease.running_count and lease.cpu_seconds > _LONG_COMPILE_SECONDS
+            if is_long and lease.sweep.work_count and get_time(owner) > min_time:
+                leading_users.add(owner)
+            else:
+                slot_counts[owner] += lease.slot_fraction
+        return (
+            bool(leading_users)
+            and sum(slot_counts.values()) < machine.slot_count
+            and slot_counts[user] * len(leading_users) < machine.slot_count
+        )
+
+    def _is_short_lived(self, machine: Machine) -> bool:
+        lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
+        return lifetime_s < _SHORT_LIFETIME_S
+
+    def _list_starters(self) -> list[UserQueue]:
+        """Return the users who may have work for a further machine, the most due last."""
+        if self._starters is None:
+            users = (u for u in self._queue.users.values() if u.next_start_time <= self.now)
+            self._starters = sorted(users, key=self._get_start_time, reverse=True)
+        return self._starters
+
+    def _start_due_user(self, machine: Machine, max_time: float) -> Task | None:
+        if self._is_short_lived(machine) or self._awaits_searches(machine):
+            return None
+        starters = self._list_starters()
+        while starters and self._get_start_time(user := starters[-1]) < max_time:
+            if not self._has_slot(machine, user):
+                break
+            if self._can_compile(machine, user) and (
+                task := self._start_user(machine, user, _MIN_COPY_RATIO)
+            ):
+                return task
+            starters.pop().next_start_time = self.now + _START_RETRY_S
+        return None
+
+    def _start_user(self, machine: Machine, user: UserQueue, copy_ratio: float) -> Task | None:
+        if not machine.accepts_leases(user):
+            return None
+        sweeps = user.list_foreground()
+        for sweep in sweeps:
+            # Until the first plan, nothing says what further compilations will cost.
+            is_speculative = not sweep.has_plan and sweep.lease_count >= self.cores_per_user
+            if is_speculative and copy_ratio == _MIN_COPY_RATIO:
+                continue
+            if task := self.start_family(machine, sweep):
+                return task
+        for sweep in sweeps:
+            if task := self._join_family(machine, sweep, _CHEAP_COPY_RATIO):
+                return task
+        while background := user.find_background_sweep():
+            if task := self.start_family(machine, background):
+                return task
+            if background.waiting:  # This machine cannot run it, which must not block the others.
+                break
+        for sweep in user.sample_waiting_sweeps(machine.name) if background else ():
+            if sweep not in sweeps and (task := self.start_family(machine, sweep)):
+                return task
+        for sweep in (*sweeps, *user.list_oldest()) if copy_ratio < _MIN_COPY_RATIO else sweeps:
+            if task := self._join_family(machine, sweep, copy_ratio):
+                return task
+        return None
+
+    def _continue_user(
+        self, machine: Machine, user: UserQueue, allows_long: bool = True
+    ) -> Task | None:
+        """Return a task of a family that `machine` has, unless another sweep of `user` is due."""
+        if not machine.accepts_leases(user):
+            return None
+        families: Iterable[Family] = machine.families.get(user, ())
+        if user.sweep_count > 1:
+            families = sorted(families, key=lambda family: user.get_rank(family.sweep))
+        can_compile = self._can_compile(machine, user)
+        for family in families:
+            if task := self._continue_family(machine, family, can_compile, allows_long):
+                if can_compile and user.sweep_count > 1 and not self._is_short_lived(machine):
+                    return self._start_due_sweep(machine, family.sweep) or task
+                return task
+        return None
+
+    def _start_due_sweep(self, machine: Machine, held_sweep: SweepQueue) -> Task | None:
+        user = held_sweep.user
+        max_rank = user.get_rank(held_sweep)
+        for sweep in user.list_foreground():
+            lag = self._get_switch_lag(user.family_compile_seconds) if sweep.active else 0.0
+            if (False, user.get_rank(sweep)[1] + lag) < max_rank and (
+                task := self.start_family(machine, sweep)
+                or self._join_family(machine, sweep, _CHEAP_COPY_RATIO)
+            ):
+                return task
+        return None
+
+    def _continue_family(
+        self, machine: Machine, family: Family, can_compile: bool, allows_long: bool
+    ) -> Task | None:
+        """Batches wait for the family's compilations, or their timelines would be run twice.
+
+        Only a worker's first batch does not, so that the worker soon shows a result.
+        """
+        if (
+            machine.is_worker
+            and not machine.has_run
+            and (task := self.choose_batches(machine, family.works, allows_long))
+        ):
+            return task
+        if can_compile and family.machines[machine] < len(family.works):
+            lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
+            task = self.choose_compilation(machine, family) or self._copy_member(machine, family)
+            if task and needs_another_member(machine, family, lifetime_s):
+                return task
+        if any(
+            lease.is_claiming and lease.works[0].family is family and not lease.is_long
+            for lease in machine.compilations
+        ):
+            return None
+        return self.choose_batches(machine, family.works, allows_long)
+
+    def _copy_member(self, machine: Machine, family: Family) -> Task | None:
+        timelines = {work.timeline for work in family.works if machine in work.machines} - {None}
+        min_seconds = _MIN_SHARING_GAIN * family.sweep.estimate_compile_seconds()
+        fraction = machine.core_count / family.core_count
+        for work in family.works:
+            if (
+                work.timeline in timelines
+                and machine not in work.machines
+                and work.count_pending_batches() * work.link_seconds * fraction > min_seconds
+                and machine.can_run(work, self.now)
+            ):
+                return Task("prepare", (work,))
+        return None
+
+    def _join_family(self, machine: Machine, sweep: SweepQueue, copy_ratio: float) -> Task | None:
+        """Return a compilation for the family of `sweep` that would finish last."""
+        if self.machine_count == 1:
+            return None
+        max_age_s = _JOINABLE_AGE_S + _JOINABLE_AGE_S_PER_MACHINE * self.machine_count
+        families = sweep.list_joinable(self.now, max_age_s, self._is_available)
+        if not families or any(lease.sweep is sweep for lease in machine.compilations):
+            return None
+        min_seconds = copy_ratio * sweep.estimate_compile_seconds()
+        cores_per_work = math.inf
+        if sweep.unplanned_count and self.now < sweep.searched_at + _SEARCH_PERIOD_S:
+            cores_per_work = self.core_count / sweep.work_count
+        for family in families[:_MAX_SKIPPED_FAMILY_COUNT]:
+            if not 0 < family.core_count < cores_per_work * len(family.works):
+                continue
+            if family.pending_seconds < min_seconds * (family.core_count + machine.core_count / 2):
+                continue
+            families.remove(family)
+            if task := self.choose_compilation(machine, family) or self._copy_work(machine, family):
+                load = (family.core_count + machine.core_count) / family.pending_seconds
+                index = sum(other.core_count < load * other.pending_seconds for other in families)
+                families.insert(index, family)
+                return task
+            if any(map(self._is_available, family.works)):  # Another machine may be able to run it.
+                families.append(family)
+        return None
+
+    def _is_available(self, work: Work) -> bool:
+        """Return whether a further machine could compile `work` now, and have batches of it."""
+        if work.batch_size:
+            return work.count_pending_batches() > len(work.machines)
+        return not (work.machines or self._searches.defer_work(work))
+
+    def _copy_work(self, machine: Machine, family: Family) -> Task | None:
+        works = [
+            work
+            for work in family.works
+            if machine not in work.machines
+            and work.count_pending_batches() > len(work.machines) > 0
+            and machine.can_run(work, self.now)
+        ]
+        work = max(
+            works, key=lambda w: w.estimate_pending_seconds() / len(w.machines), default=None
+        )
+        return Task("prepare", (work,)) if work else None

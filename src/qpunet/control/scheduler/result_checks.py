@@ -1,0 +1,176 @@
+"""What a host checks before it commits an executor's result. Each raises `RejectionError`."""
+
+import itertools
+import math
+import re
+from typing import Annotated
+
+import msgspec
+import zstandard
+
+from qpunet.control.ledger.errors import RejectionError
+from qpunet.control.scheduler.traits import predict_shot_seconds
+from qpunet.spec.batch_sums import BatchSums
+from qpunet.spec.batches import COST_NAMES, BatchResult
+from qpunet.spec.configuration import MAX_BATCH_SIZE
+from qpunet.spec.counters import list_counters
+from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.spec.estimates import RunResult
+from qpunet.spec.plans import Plan
+from qpunet.support.network.compression import MAX_BLOB_BYTES
+
+_MAX_DIGEST_LENGTH = 64
+_DIGEST_PATTERN = re.compile(rf"\w{{1,{_MAX_DIGEST_LENGTH}}}", re.ASCII)
+_MAX_COST = 1 << 60
+_MAX_RUN_VALUE = 1e30
+"""Far above any rate or variance, and low enough that no sum of squares overflows."""
+
+_MAX_RUN_LIST_LENGTH = 1024
+
+_Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
+_Figure = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
+_Unit = Annotated[float, msgspec.Meta(ge=1e-30, le=1e30)]
+
+
+def _require_range(name: str, value: float, minimum: float, maximum: float) -> None:
+    if not minimum <= value <= maximum:
+        raise RejectionError(f"{name} = {value} is not in [{minimum}, {maximum}]")
+
+
+class _Summary(msgspec.Struct):
+    links: list[msgspec.Raw]
+    observable_count: int
+    measurement_count: int
+
+
+class _QpuSummary(msgspec.Struct):
+    qubit_count: _Count
+    comm_qubits: _Count
+    detector_count: _Count
+
+
+class _LinkSummary(msgspec.Struct):
+    qpus: tuple[_Count, _Count]
+
+
+class _WorkerSummary(msgspec.Struct):
+    """The values of a plan's summary with which hosts and clients compute."""
+
+    tick_s: _Unit
+    sum_unit_s: _Unit
+    qubit_count: _Count
+    detector_count: _Count
+    observable_count: Annotated[int, msgspec.Meta(ge=0, le=1 << 24)]
+    measurement_count: _Count
+    ebits_per_shot: _Figure
+    remote_gate_count: _Count
+    state_teleport_count: _Count
+    correction_bits_per_shot: _Count
+    used_qpu_count: _Count
+    expected_faults: dict[str, _Figure]
+    predicted_error_rate: _Figure | None
+    decoder: str | None
+    qpus: list[_QpuSummary]
+    links: list[_LinkSummary]
+    partition: list[_Count | None] | None
+    used_observable_count: _Count = 0
+    noiseless_digest: str = ""
+
+
+def list_expected_lengths(plan: Plan) -> tuple[int, ...]:
+    """Return the `PackedCounters.lengths` of a batch of `plan`. The last list may also be empty."""
+    summary, qpu_count = msgspec.json.decode(plan.summary_json, type=_Summary), plan.qpu_count
+    tally_lengths = summary.observable_count, qpu_count, summary.measurement_count
+    return qpu_count, qpu_count, *[len(summary.links)] * 3, *tally_lengths
+
+
+def check_plan(plan: Plan, configuration_json: str) -> None:
+    """Check a new plan."""
+    settings = msgspec.json.decode(configuration_json)
+    qpu_count, batch_size = settings["network"]["qpu_count"], settings["batch_size"]
+    _require_range("engine_version", plan.engine_version, ENGINE_VERSION, ENGINE_VERSION)
+    _require_range("qpu_count", plan.qpu_count, qpu_count, qpu_count)
+    _require_range("batch_size", plan.batch_size, batch_size or 1, batch_size or MAX_BATCH_SIZE)
+    _require_range("stream_key", plan.stream_key, 0, (1 << 63) - 1)
+    if plan.decoder_digest is None:
+        raise RejectionError("decoder_digest is missing")
+    for name in ("program_digest", "timeline_digest", "decoder_digest"):
+        if (digest := getattr(plan, name)) is not None and not _DIGEST_PATTERN.fullmatch(digest):
+            raise RejectionError(f"{name} = {digest!r:.80} is not a digest")
+    try:
+        predict_shot_seconds(plan)
+        list_expected_lengths(plan)
+    except msgspec.DecodeError as error:
+        raise RejectionError(f"summary_json is invalid: {error}") from error
+
+
+def check_worker_plan(plan: Plan) -> None:
+    """Check the summary, and the compressed frame after the plan's version byte. This blocks."""
+    try:
+        summary = msgspec.json.decode(plan.summary_json, type=_WorkerSummary)
+        msgspec.json.decode(plan.summary_json)  # A typed decoder skips the other values.
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise RejectionError(f"summary_json is invalid: {error}") from error
+    _require_range("the length of qpus", len(summary.qpus), plan.qpu_count, plan.qpu_count)
+    get_frame_bytes(plan)
+    try:
+        zstandard.decompress(plan.serialized_plan[1:])
+    except zstandard.ZstdError as error:
+        raise RejectionError(f"serialized_plan is invalid: {error}") from error
+
+
+def get_frame_bytes(plan: Plan) -> int:
+    """Return the decompressed size of `plan.serialized_plan`, if that is within the limit."""
+    try:
+        size = zstandard.frame_content_size(plan.serialized_plan[1:])
+    except zstandard.ZstdError as error:
+        raise RejectionError(f"serialized_plan is invalid: {error}") from error
+    _require_range("the size of serialized_plan", size, 1, MAX_BLOB_BYTES)
+    return size
+
+
+def build_checked_sums(
+    plan: Plan, batch_index: int, result: BatchResult, expected_lengths: tuple[int, ...]
+) -> BatchSums:
+    """Return the sums of a batch of `plan`, if it has every QPU's record and plausible counts."""
+    records, tally, shot_count = result.qpu_records, result.tally, result.shot_count
+    _require_range("the QPU record count", len(records), plan.qpu_count, plan.qpu_count)
+    for record in records:
+        if not 0 < len(record.digest) <= _MAX_DIGEST_LENGTH or record.shot_count != shot_count:
+            raise RejectionError(f"{record!r:.200} lacks a digest of {shot_count} shots")
+    _require_range("tally.errors", tally.errors, 0, shot_count - max(tally.discards, 0))
+    _require_range("tally.impossible_shots", tally.impossible_shots, 0, shot_count)
+    _require_range("the outcome count", sum(tally.outcome_counts.values()), 0, shot_count)
+    sums = BatchSums.from_result(batch_index, result)
+    statistics, counters = result.link_statistics, sums.totals.counters
+    values = [tally.discards, *result.costs.values(), *tally.outcome_counts.values()]
+    values += [*tally.outcome_counts, *[record.correction_bit_count for record in records]]
+    _require_range("the highest cost", max(result.costs.values(), default=0), -math.inf, _MAX_COST)
+    outcome_bit_count = max(tally.outcome_counts, default=0).bit_length()
+    lists = [] if counters else list_counters(statistics, tally)
+    values += [value for value in msgspec.structs.astuple(statistics) if isinstance(value, int)]
+    _require_range("the lowest count", min(itertools.chain(values, *lists)), 0, math.inf)
+    lengths = counters.lengths if counters else tuple(map(len, lists))
+    if lengths not in (expected_lengths, (*expected_lengths[:-1], 0)):
+        raise RejectionError(f"the lists have lengths {lengths}, expected {expected_lengths}")
+    _require_range("the length of an outcome", outcome_bit_count, 0, expected_lengths[-1])
+    if result.costs.keys() - COST_NAMES:
+        raise RejectionError("costs has an unknown key")
+    return sums
+
+
+def check_run(result: RunResult) -> None:
+    """Check a run of an estimate."""
+    for name, value in msgspec.structs.asdict(result).items():
+        _check_run_value(name, value)
+    _require_range("rate", result.rate, 0, math.inf)
+    _require_range("decode_count", result.decode_count, 0, math.inf)
+
+
+def _check_run_value(name: str, value: object) -> None:
+    if isinstance(value, int | float):
+        _require_range(name, value, -_MAX_RUN_VALUE, _MAX_RUN_VALUE)
+    elif isinstance(value, tuple | list):
+        _require_range(f"the length of {name}", len(value), 0, _MAX_RUN_LIST_LENGTH)
+        for item in value:
+            _check_run_value(name, item)

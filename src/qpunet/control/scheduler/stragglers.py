@@ -1,0 +1,72 @@
+"""Decides when the work of a running lease is leased a second time. The first result counts."""
+
+from qpunet.control.scheduler.machines import ActiveLease, MachineTable
+
+_STALL_TIMEOUT_S = 30.0
+"""A lease that uses no CPU time for this long is repeated, even if no machine is idle."""
+
+_OVERRUN_FACTOR, _MIN_OVERRUN_SECONDS = 4, 30.0
+"""A lease has overrun after this multiple of its expected CPU time, plus these seconds."""
+
+_MIN_AGE_S = 2.0
+_MIN_SPEEDUP = 1.5
+_MIN_GAIN_S = 1.0
+_BATCH_CORE_COUNT = 2
+"""A cautious count of the cores that one batch uses on an idle machine."""
+
+
+def get_first_index(lease: ActiveLease) -> int:
+    """Return the value that stands for `lease` in `Restriction.repeated_indices`."""
+    return min(lease.assignment.indices, default=-1)
+
+
+def has_stalled(lease: ActiveLease, now: float) -> bool:
+    """Return whether `lease` has used no CPU time for `_STALL_TIMEOUT_S`."""
+    return now > lease.progressed_at + _STALL_TIMEOUT_S
+
+
+def _has_overrun(lease: ActiveLease) -> bool:
+    return lease.cpu_seconds > _OVERRUN_FACTOR * lease.expected_seconds + _MIN_OVERRUN_SECONDS
+
+
+def _is_repeated(lease: ActiveLease) -> bool:
+    restrictions = [work.restriction for work in lease.works if not work.has_ended]
+    return any(x and get_first_index(lease) in x.repeated_indices for x in restrictions)
+
+
+def is_straggler(lease: ActiveLease, machines: MachineTable, now: float) -> bool:
+    """Return whether `lease` has stalled, or an idle machine would finish its work much sooner.
+
+    A slow processor or an endless loop reports CPU time as a long batch does. The former shows in
+    `projected_end`, and an idle machine also repeats a lease that has overrun, once.
+    """
+    age_s = now - lease.started_at
+    if age_s < _MIN_AGE_S or not lease.is_claiming:
+        return False
+    if len(machines.by_name) == 1:
+        return False
+    if has_stalled(lease, now):
+        return lease.assignment.kind != "reuse"
+    works = [work for work in lease.works if not work.has_ended] if machines.idle else []
+    if not works or lease.assignment.kind == "reuse" or _is_repeated(lease):
+        return False
+    has_overrun = _has_overrun(lease)
+    for work in works:
+        if lease.is_compilation and len(work.machines) > 1:
+            return False
+        if not (lease.is_compilation or has_overrun) and work.count_pending_batches():
+            return False
+    holder = next((machine for machine in works[0].machines if machine in machines.idle), None)
+    spare = holder or next(iter(machines.idle))
+    if not spare.can_run(works[0], now):
+        return False
+    seconds = max(lease.expected_seconds, lease.cpu_seconds)
+    remaining_s = max(age_s * (seconds / max(lease.cpu_seconds, 1e-3) - 1), age_s / 2)
+    remaining_s = max(remaining_s, lease.projected_end - now)
+    if not lease.is_compilation:
+        if lease.assignment.phase == "sample":
+            seconds /= min(spare.core_count, _BATCH_CORE_COUNT)
+        if holder is None:
+            seconds += len(works) * lease.sweep.estimate_compile_seconds()
+            seconds /= min(len(works), len(machines.idle))
+    return has_overrun or remaining_s > _MIN_SPEEDUP * seconds + _MIN_GAIN_S

@@ -1,0 +1,194 @@
+"""The leader's view of one unfinished configuration."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from typing import TYPE_CHECKING, NamedTuple, TypeVar
+
+from qpunet.spec.plans import ConfigurationKey, Phase
+
+if TYPE_CHECKING:
+    from qpunet.control.scheduler.failures import Restriction
+    from qpunet.control.scheduler.machines import Machine
+    from qpunet.control.scheduler.user_queue import SweepQueue
+    from qpunet.control.scheduler.windows import Window
+
+_Key = TypeVar("_Key")
+
+LONG_BATCH_SECONDS = 20.0
+"""Batches with more CPU time never make shorter ones wait, on a machine or in a lease."""
+
+
+def add_count(counts: dict[_Key, int], key: _Key, change: int) -> bool:
+    """Add `change` to a count, drop it at 0, and return whether it has appeared or disappeared."""
+    count = counts[key] = counts.get(key, 0) + change
+    if not count:
+        del counts[key]
+    return count in (0, change)
+
+
+class WorkTraits(NamedTuple):
+    """What is known of a configuration before it has a plan. A key of None is shared with none.
+
+    Attributes:
+        family_key: equal for configurations that may have the same timeline.
+        search_key, plan_key: equal for configurations with the same search, or the same plan.
+        decoder: the name of its decoder, if that needs an optional package.
+    """
+
+    family_key: str | None = None
+    search_key: str | None = None
+    plan_key: str | None = None
+    decoder: str | None = None
+
+
+@dataclass(eq=False, slots=True)
+class Family:
+    """Some configurations of a sweep with one `family_key`. A machine compiles them together.
+
+    Attributes:
+        machines: by machine, the number of `works` that it holds or compiles.
+        core_count: the sum over `machines`.
+        pending_seconds: as of the last `SweepQueue.list_joinable`.
+    """
+
+    sweep: SweepQueue
+    works: list[Work] = field(default_factory=list)
+    machines: dict[Machine, int] = field(default_factory=dict)
+    core_count: int = 0
+    pending_seconds: float = 0.0
+
+
+@dataclass(eq=False, slots=True)
+class ReuseGroup:
+    """Configurations whose batches are identical. A batch is leased for only one at a time.
+
+    Attributes:
+        lease_counts: by batch index, the leases of all `works`.
+        committed_count: the most batches that any of `works` has committed.
+    """
+
+    works: list[Work]
+    reuse_key: str | None = None
+    lease_counts: dict[int, int] = field(default_factory=dict)
+    committed_count: int = 0
+
+
+@dataclass(eq=False, slots=True)
+class Work:
+    """The remaining batches of a configuration, or the remaining runs of its estimate.
+
+    A run is scheduled as a batch of `SHOTS_PER_RUN` shots.
+
+    Attributes:
+        request_index: the ledger index at which its phase was requested.
+        batch_size: 0 until the plan is committed.
+        batch_limit: batches from this index on are not leased.
+        lost_limit: pending batches below this index were lost with a machine or a window.
+        batch_seconds: the estimated CPU time of a batch that runs alone.
+        link_seconds: the part of `batch_seconds` that a shared timeline saves.
+        result_bytes: about the size of a batch's result; 0 before the first.
+        discard_count: that of its status, which identifies its plan.
+        timeline: equal for works whose batches can run together.
+        machines: those that hold or compile its programs, with the number of reasons.
+        restriction: the machines that cannot run it, or None if all can.
+        audit_restriction: the same for its audits.
+        windows: those of its held results.
+        held_counts: by worker ID, the held batches.
+    """
+
+    key: ConfigurationKey
+    sweep: SweepQueue
+    family: Family
+    shot_count: int
+    phase: Phase
+    traits: WorkTraits
+    request_index: int = 0
+    has_ended: bool = False
+    batch_size: int = 0
+    batch_limit: int = 0
+    lost_limit: int = 0
+    batch_seconds: float = 0.0
+    link_seconds: float = 0.0
+    result_bytes: int = 0
+    discard_count: int = 0
+    is_measured: bool = False
+    timeline: str | None = None
+    machines: dict[Machine, int] = field(default_factory=dict)
+    restriction: Restriction | None = None
+    audit_restriction: Restriction | None = None
+    windows: dict[Window, None] = field(default_factory=dict)
+    held_counts: dict[str, int] = field(default_factory=dict)
+    group: ReuseGroup = field(init=False)
+    _prefix_length: int = 0
+    _later_batches: frozenset[int] = frozenset()
+    _cursor: int = 0
+    """Every lower batch index is committed or leased."""
+
+    def __post_init__(self) -> None:
+        self.group = ReuseGroup([self])
+
+    @property
+    def is_long(self) -> bool:
+        return self.batch_seconds > LONG_BATCH_SECONDS
+
+    def find_pending_batch(self) -> int | None:
+        """Return the lowest batch index that is neither committed nor leased, or None."""
+        index = max(self._cursor, self._prefix_length)
+        while index in self._later_batches or index in self.group.lease_counts:
+            index += 1
+        self._cursor = index
+        return index if index < self.batch_limit else None
+
+    def has_lost_batch(self) -> bool:
+        """Return whether the lowest pending batch was lost."""
+        return (index := self.find_pending_batch()) is not None and index < self.lost_limit
+
+    def is_pending(self, index: int) -> bool:
+        """Return whether the batch `index` can be leased."""
+        return (
+            self._prefix_length <= index < self.batch_limit
+            and index not in self._later_batches
+            and index not in self.group.lease_counts
+        )
+
+    def count_pending_batches(self) -> int:
+        """Return about how many batches still have to run. Whether it is 0 is exact."""
+        if self.find_pending_batch() is None:
+            return 0
+        return max(1, self.batch_limit - self.group.committed_count - len(self.group.lease_counts))
+
+    def get_shot_count(self, index: int) -> int:
+        """Return the number of shots in the batch `index`."""
+        if self.phase == "estimate":
+            return self.batch_size
+        return min(self.batch_size, self.shot_count - index * self.batch_size)
+
+    def estimate_pending_seconds(self) -> float:
+        """Return the CPU time of what can be leased, now or once there is a plan."""
+        if not self.batch_size:
+            plan_seconds = 0.0 if self.machines else self.sweep.estimate_compile_seconds()
+            return plan_seconds + self.shot_count * self.sweep.estimate_shot_seconds()
+        return self.count_pending_batches() * self.batch_seconds / max(len(self.group.works), 1)
+
+    def set_committed(self, prefix_length: int, later_batches: Iterable[int]) -> None:
+        """Record that the batches below `prefix_length`, and `later_batches`, are in the ledger."""
+        self._prefix_length, self._later_batches = prefix_length, frozenset(later_batches)
+        committed_count = prefix_length + len(self._later_batches)
+        self.group.committed_count = max(self.group.committed_count, committed_count)
+
+    def claim_batches(self, indices: tuple[int, ...]) -> None:
+        """Record a lease of the batches `indices`."""
+        counts = self.group.lease_counts
+        for index in indices:
+            counts[index] = counts.get(index, 0) + 1
+
+    def release_batches(self, indices: tuple[int, ...]) -> list[Work]:
+        """Undo `claim_batches`, and return the works for which a batch is pending again."""
+        for index in indices:
+            add_count(self.group.lease_counts, index, -1)
+        for work in self.group.works:  # Also beyond its `batch_limit`, which may still rise.
+            if any(i >= work._prefix_length and i not in work._later_batches for i in indices):
+                work._cursor = min(work._cursor, indices[0])
+        return [work for work in self.group.works if any(map(work.is_pending, indices))]

@@ -1,1 +1,0 @@
-"""The agent, and what starts, provisions, administers and backs up hosts."""

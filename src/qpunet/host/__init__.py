@@ -1,0 +1,1 @@
+"""The agent, which joins compute and control on a host, and its HTTP server."""

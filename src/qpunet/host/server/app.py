@@ -1,0 +1,109 @@
+"""Assembles the HTTP API of one agent."""
+
+import json
+from importlib.metadata import version
+from typing import Any
+
+from fastapi import FastAPI, Request, Response, status
+from fastapi.exceptions import RequestValidationError
+from pydantic.json_schema import models_json_schema
+from starlette.requests import ClientDisconnect
+
+from qpunet.host.agent import Agent
+from qpunet.host.server import (
+    analysis_routes,
+    cluster_routes,
+    dashboard,
+    host_routes,
+    models,
+    sweep_routes,
+    user_routes,
+    worker_routes,
+)
+from qpunet.host.server.bodies import SCHEMA_REFERENCE, JsonResponse
+from qpunet.host.server.metrics import Metrics
+from qpunet.host.server.replay_slots import ReplaySlots
+from qpunet.host.server.views import SweepViews
+from qpunet.spec.submission import Submission
+from qpunet.spec.validation import format_value
+from qpunet.support.errors import InvalidInputError, QpunetError, StorageFullError, UnavailableError
+
+_STATUS_CODES: dict[type[Exception], int] = {
+    StorageFullError: status.HTTP_507_INSUFFICIENT_STORAGE,
+    UnavailableError: status.HTTP_503_SERVICE_UNAVAILABLE,
+    InvalidInputError: status.HTTP_422_UNPROCESSABLE_CONTENT,
+    ClientDisconnect: status.HTTP_400_BAD_REQUEST,
+    QpunetError: status.HTTP_409_CONFLICT,
+}
+"""By exception type, subclasses first."""
+
+_ERROR_RESPONSES: dict[int | str, dict[str, Any]] = {
+    "4XX": {"model": models.ErrorReply, "description": "Do not retry, except after 429."},
+    "5XX": {"model": models.ErrorReply, "description": "After 500 or 503, retry on another host."},
+}
+
+
+async def _reply_with_error(_: Request, error: Exception) -> Response:
+    code = next(code for kind, code in _STATUS_CODES.items() if isinstance(error, kind))
+    return JsonResponse({"detail": str(error)}, code)
+
+
+async def _reply_with_invalid_parameter(_: Request, error: Exception) -> Response:
+    assert isinstance(error, RequestValidationError)
+    first = error.errors()[0]
+    detail = f"{first['loc'][-1]} = {format_value(first.get('input'))}: {first['msg']}"
+    return JsonResponse({"detail": detail}, status.HTTP_422_UNPROCESSABLE_CONTENT)
+
+
+class _Application(FastAPI):
+    def openapi(self) -> dict[str, Any]:
+        """Add the schemas of the bodies that routes read themselves."""
+        document = super().openapi()
+        _, schemas = models_json_schema(
+            [
+                (model, "validation")
+                for model in (
+                    Submission,
+                    sweep_routes.EstimateRequest,
+                    models.RerunOptions,
+                    models.NewAccount,
+                    worker_routes.WorkerFileRequest,
+                    host_routes.NewHost,
+                )
+            ],
+            ref_template=SCHEMA_REFERENCE,
+        )
+        # JSON has no infinity. Submissions spell such a default "inf".
+        text = json.dumps(schemas["$defs"])
+        document["components"]["schemas"].update(json.loads(text, parse_constant=lambda _: "inf"))
+        return document
+
+
+def create_app(agent: Agent) -> FastAPI:
+    """Return the HTTP API of `agent`. It runs on the agent's event loop."""
+    app = _Application(
+        title="qpunet",
+        version=version("qpunet"),
+        docs_url=None,
+        redoc_url=None,
+        responses=_ERROR_RESPONSES,
+    )
+    app.state.agent = agent
+    app.state.views = SweepViews(agent.host)
+    app.state.metrics = Metrics(agent)
+    app.state.submission_locks = {}
+    app.state.replay_slots = ReplaySlots()
+    app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)
+    for error_type in _STATUS_CODES:
+        app.add_exception_handler(error_type, _reply_with_error)
+    for module in (
+        sweep_routes,
+        analysis_routes,
+        user_routes,
+        worker_routes,
+        host_routes,
+        cluster_routes,
+        dashboard,
+    ):
+        app.include_router(module.router)
+    return app

@@ -1,0 +1,1 @@
+"""What starts, provisions, administers, monitors and backs up hosts."""

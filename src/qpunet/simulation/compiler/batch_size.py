@@ -1,0 +1,51 @@
+"""The default batch size, from a model of a shot's CPU time. Nothing here reads a clock."""
+
+from qpunet.simulation.circuit.model import Circuit
+from qpunet.simulation.decoding.cost import DecoderCost
+from qpunet.simulation.engine.streams import TILE_SHOTS
+
+_MAX_DEFAULT_BATCH_SIZE = 1 << 20
+_BATCH_WORK = 1 << 48
+
+_MAX_DECODING_S = 16.0
+_MAX_HYPERGRAPH_DECODING_S = 2.0
+"""Decoders that take less for the circuit's own batch size keep it, and so see the same shots."""
+
+_SLOW_DECODING_S = 0.25
+_SLOW_DECODING_S_PER_OPERATION = 5e-6
+"""A slower decoder gets this much work a batch, which outweighs a batch's fixed costs."""
+
+_SAMPLING_S_PER_OPERATION = 1e-10
+
+
+def choose_batch_size(circuit: Circuit, decoder_cost: DecoderCost | None = None) -> int:
+    """Return the largest power of two whose square times the operation count is within a limit.
+
+    Small circuits thus commit few, large batches, and large ones stay within memory. A slow decoder
+    lowers the result, so that rates appear early and `max_errors` takes effect.
+    """
+    operation_count, batch_size = len(circuit.operations), _MAX_DEFAULT_BATCH_SIZE
+    while batch_size > TILE_SHOTS and batch_size**2 * operation_count > _BATCH_WORK:
+        batch_size //= 2
+    if decoder_cost is None or batch_size * decoder_cost.shot_s <= (
+        _MAX_DECODING_S if decoder_cost.is_matcher else _MAX_HYPERGRAPH_DECODING_S
+    ):
+        return batch_size
+    limit_s = max(_SLOW_DECODING_S, _SLOW_DECODING_S_PER_OPERATION * operation_count)
+    if decoder_cost.is_upper_bound:
+        limit_s = _MAX_DECODING_S
+    while batch_size > 1 and batch_size * decoder_cost.shot_s > limit_s:
+        batch_size //= 2
+    return batch_size
+
+
+def estimate_cpu_seconds(
+    distributed: Circuit, decoder_cost: DecoderCost | None
+) -> dict[str, float | None]:
+    """Return a shot's expected CPU time for `sampling` and `decoding`. None means unknown."""
+    return {
+        "sampling": float(f"{_SAMPLING_S_PER_OPERATION * len(distributed.operations):.2g}"),
+        "decoding": None
+        if decoder_cost is None or decoder_cost.is_upper_bound
+        else decoder_cost.shot_s,
+    }

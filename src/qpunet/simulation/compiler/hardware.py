@@ -1,0 +1,363 @@
+"""A configuration's QPUs and links as arrays, and route search over them."""
+
+import math
+from dataclasses import dataclass, replace
+from functools import cached_property
+from typing import NamedTuple, Self
+
+import numpy as np
+
+from qpunet.simulation.kernels.jit import int64_kernel, kernel
+from qpunet.spec.configuration import Configuration, Link, Network, Qpu
+from qpunet.support.arrays import Array
+from qpunet.support.errors import InvalidInputError
+
+LINK_CLASS = np.dtype(
+    [
+        ("success_probability", "f8"),
+        ("attempt_time", "f8"),
+        ("fidelity", "f8"),
+        ("pair_errors", "f8", 3),
+    ]
+)
+"""`pair_errors` is a fresh pair's probabilities of X, Z and Y."""
+QPU_VALUES = np.dtype([("t1", "f8"), ("t2", "f8"), ("protocol_error", "f8")])
+_QPU_ERROR_KEYS = ("t1", "t2", "protocol_error", "override")
+
+
+class LinkGraph(NamedTuple):
+    """Links in compressed rows: QPU q has the entries `offsets[q]:offsets[q + 1]`.
+
+    `costs` (float64) is the fault probability that a hop adds, which ranks routes of equal length.
+    `rounds` are its purification rounds, and it needs `rounds + 1` slots at each end.
+    """
+
+    offsets: Array
+    neighbours: Array
+    costs: Array
+    rounds: Array
+
+
+class RouteSearch(NamedTuple):
+    """The result of `search_routes`.
+
+    What a repeater needs depends on both of its hops. The search therefore runs over states: QPU q
+    after a hop of r purification rounds is state `r * qpu_count + q`.
+
+    Attributes:
+        best_states: by QPU, the state at the end of its route, or -1.
+        depths, parents, costs: by state. `depths` is -1 where the search did not arrive.
+        queue: the states that it reached, by depth.
+    """
+
+    best_states: Array
+    depths: Array
+    parents: Array
+    costs: Array
+    queue: Array
+
+
+@kernel
+def create_route_search(graph: LinkGraph) -> RouteSearch:
+    """Allocate the arrays of a search."""
+    qpu_count = len(graph.offsets) - 1
+    state_count = qpu_count * (graph.rounds.max() + 1 if len(graph.rounds) else 1)
+    return RouteSearch(
+        np.empty(qpu_count, np.int32),
+        np.empty(state_count, np.int32),
+        np.empty(state_count, np.int32),
+        np.empty(state_count, np.float64),
+        np.empty(state_count, np.int32),
+    )
+
+
+@int64_kernel
+def _round_cost(cost: float) -> float:
+    """Make sums exact. Otherwise the fidelity breaks ties between routes, and splits timelines."""
+    return float(np.rint(cost * 2.0**40) * 2.0**-40)
+
+
+@int64_kernel
+def _is_detour(search: RouteSearch, state: int, next_state: int) -> bool:
+    """Return whether the hop from `state` reaches a QPU again in a loop, or with no gain."""
+    qpu_count = len(search.best_states)
+    qpu = next_state % qpu_count
+    for other in range(qpu, next_state + 1, qpu_count):
+        if 0 <= search.depths[other] <= search.depths[state]:
+            return True
+    while state >= 0 and state % qpu_count != qpu:
+        state = search.parents[state]
+    return state >= 0
+
+
+@int64_kernel
+def search_routes(
+    graph: LinkGraph,
+    source: int,
+    target: int,
+    free_slots: Array,
+    repeater_costs: Array,
+    search: RouteSearch,
+) -> int:
+    """Find the cheapest of the shortest routes from `source`, to `target` or, for -1, to every QPU.
+
+    QPU q has `free_slots[q]` communication qubits for its hops, and a route pays
+    `repeater_costs[q]` to swap there. Returns the number of states reached.
+    """
+    best_states, depths, parents, costs, queue = search
+    qpu_count = len(best_states)
+    best_states[:], depths[:] = -1, -1
+    depths[source], parents[source], costs[source], queue[0] = 0, -1, 0.0, source
+    best_states[source], missing_count, last_depth = source, qpu_count - 1 if target < 0 else 1, 0
+    reached_count = 1
+    for position in range(len(queue)):
+        if position == reached_count:
+            break
+        state = queue[position]
+        if missing_count == 0 and depths[state] >= last_depth:
+            break
+        qpu, depth = state % qpu_count, depths[state] + 1
+        spare_count = free_slots[qpu] - (state // qpu_count + 1 if position else 0)
+        base_cost = costs[state] + (_round_cost(repeater_costs[qpu]) if position else 0.0)
+        for entry in range(graph.offsets[qpu], graph.offsets[qpu + 1]):
+            neighbour, rounds = graph.neighbours[entry], graph.rounds[entry]
+            next_state, best = rounds * qpu_count + neighbour, best_states[neighbour]
+            if rounds >= min(spare_count, free_slots[neighbour]):
+                continue
+            if best >= 0 and depths[best] < depth and _is_detour(search, state, next_state):
+                continue
+            if depths[next_state] < 0:
+                depths[next_state], costs[next_state] = depth, np.inf
+                queue[reached_count] = next_state
+                reached_count += 1
+            cost = base_cost + _round_cost(graph.costs[entry])
+            if cost < costs[next_state] or costs[next_state] == np.inf:
+                parents[next_state], costs[next_state] = state, cost
+            if best < 0 and (target < 0 or neighbour == target):
+                missing_count, last_depth = missing_count - 1, depth
+            if best < 0 or (depths[best] == depth and cost < costs[best]):
+                best_states[neighbour] = next_state
+    return reached_count
+
+
+@kernel
+def _tabulate_routes(
+    graph: LinkGraph, comm_qubits: Array, link_classes: Array, times: Array, infidelities: Array
+) -> tuple[Array, Array, Array]:
+    """Return hop counts, pair times and pair infidelities, each indexed [to, from]."""
+    count = len(comm_qubits)
+    hop_count = np.full((count, count), -1, np.int32)
+    pair_time = np.full((count, count), np.inf)
+    infidelity = np.full((count, count), 0.75)
+    search, repeater_costs = create_route_search(graph), np.zeros(count)
+    state_times, state_infidelities = np.empty(len(search.queue)), np.empty(len(search.queue))
+    for end in range(count):
+        hop_count[end, end], pair_time[end, end], infidelity[end, end] = 0, 0.0, 0.0
+        state_times[end] = state_infidelities[end] = 0.0
+        reached_count = search_routes(graph, end, -1, comm_qubits, repeater_costs, search)
+        for state in search.queue[1:reached_count]:
+            qpu, parent, depth = state % count, search.parents[state], search.depths[state]
+            link_class = link_classes[parent % count, qpu]
+            # The mean of the slowest of n equal hops grows like the harmonic series.
+            time = times[link_class]
+            state_times[state] = max(time, state_times[parent] + time / depth)
+            previous, added = state_infidelities[parent], infidelities[link_class]
+            state_infidelities[state] = previous + added - previous * added * 4 / 3
+            if state == search.best_states[qpu]:
+                hop_count[end, qpu], pair_time[end, qpu] = depth, state_times[state]
+                infidelity[end, qpu] = state_infidelities[state]
+    return hop_count, pair_time, infidelity
+
+
+def _list_links(network: Network) -> Array:
+    """Return the linked QPU pairs of a topology other than all_to_all, with shape (n, 2)."""
+    count = network.qpu_count
+    if isinstance(network.topology, tuple):
+        links = list(network.topology)
+    elif network.topology == "grid":
+        width = -(-count // math.isqrt(count))
+        links = [(qpu - 1, qpu) for qpu in range(count) if qpu % width]
+        links += [(qpu - width, qpu) for qpu in range(width, count)]
+    else:
+        links = [(qpu - 1, qpu) for qpu in range(1, count)]
+        if network.topology == "ring" and count > 2:
+            links.append((count - 1, 0))
+    return np.array(links, np.int32).reshape(-1, 2)
+
+
+def _classify_links(network: Network, link: Link) -> tuple[Array, Array]:
+    """Return each QPU pair's row in the table of link values (-1: no link), and the table."""
+    classes = np.full((network.qpu_count,) * 2, -1, np.int32)
+    if network.topology == "all_to_all":
+        classes[~np.eye(network.qpu_count, dtype=bool)] = 0
+    else:
+        first, second = _list_links(network).T
+        classes[first, second] = classes[second, first] = 0
+    defaults = link.model_dump(exclude={"override"})
+    rows = [defaults]
+    for override in link.override:
+        if classes[override.qpus] < 0:
+            raise InvalidInputError(
+                f"link.override has qpus = {list(override.qpus)}, which network.topology "
+                "does not link"
+            )
+        classes[override.qpus] = classes[override.qpus[::-1]] = len(rows)
+        rows.append(defaults | override.model_dump(exclude_none=True))
+    table = np.zeros(len(rows), LINK_CLASS)
+    for name in ("success_probability", "attempt_time", "fidelity"):
+        table[name] = [row[name] for row in rows]
+    x, y, z = np.array([row["pair_bias"] for row in rows]).T
+    table["pair_errors"] = (np.stack([x, z, y]) / (x + y + z) * (1 - table["fidelity"])).T
+    return classes, table
+
+
+def _tabulate_qpus(qpu: Qpu, qpu_count: int) -> Array:
+    table = np.zeros(qpu_count, QPU_VALUES)
+    table[:] = (qpu.t1, qpu.t2, qpu.protocol_error)
+    for override in qpu.override:
+        for name, value in override.model_dump(exclude_none=True, exclude={"qpus"}).items():
+            table[name][list(override.qpus)] = value
+    return table
+
+
+def _estimate_hops(table: Array, max_rounds: int) -> tuple[Array, Array]:
+    """Return the rough time and the X, Z and Y errors of one hop's pair.
+
+    Row `rounds * len(table) + i` is for row i of `table` after that many purification rounds.
+    """
+    times, errors = [table["attempt_time"] / table["success_probability"]], [table["pair_errors"]]
+    for _ in range(max_rounds):
+        x, z, y = errors[-1].T
+        i = 1 - x - y - z
+        success = (i + y) * (i + y) + (x + z) * (x + z)
+        errors.append((np.stack([x * x + z * z, 2 * i * y, 2 * x * z]) / success).T)
+        times.append(2 * times[-1] / success)
+    return np.concatenate(times), np.concatenate(errors)
+
+
+@dataclass(frozen=True)
+class Hardware:
+    """What a plan runs on. Matrices are indexed by two QPUs.
+
+    Attributes:
+        data_qubits: int32, by QPU.
+        comm_qubits: int32, by QPU.
+        qpu_table: `QPU_VALUES`, by QPU.
+        link_classes: int32 matrix: the link's row in `link_table`, or -1.
+        link_table: `LINK_CLASS` rows.
+        purification_rounds: int8 matrix, 0 without a link.
+    """
+
+    link: Link
+    qpu: Qpu
+    min_pair_fidelity: float
+    data_qubits: Array
+    comm_qubits: Array
+    qpu_table: Array
+    link_classes: Array
+    link_table: Array
+    purification_rounds: Array
+
+    @classmethod
+    def from_configuration(cls, configuration: Configuration) -> Self:
+        """Build the arrays. With `purification_rounds = "auto"`, no link purifies yet."""
+        network, link = configuration.network, configuration.link
+        classes, table = _classify_links(network, link)
+        rounds = 0 if link.purification_rounds == "auto" else link.purification_rounds
+        return cls(
+            link,
+            configuration.qpu,
+            configuration.budget.min_pair_fidelity or 0.0,
+            np.full(network.qpu_count, network.data_qubits, np.int32),
+            np.full(network.qpu_count, network.comm_qubits, np.int32),
+            _tabulate_qpus(configuration.qpu, network.qpu_count),
+            classes,
+            table,
+            (classes >= 0) * np.int8(rounds),
+        )
+
+    def with_purification(self, rows: Array) -> Self:
+        """Return this hardware with other rounds on some links. A row is (QPU, QPU, rounds)."""
+        first, second, rounds = np.asarray(rows, np.int32).reshape(-1, 3).T
+        if (self.purification_rounds[first, second] == rounds).all():
+            return self
+        matrix = self.purification_rounds.copy()
+        matrix[first, second] = matrix[second, first] = rounds
+        return replace(self, purification_rounds=matrix)
+
+    def without_errors(self) -> Self:
+        """Return hardware that gives the same times, and has no errors unless they affect those."""
+        if self.min_pair_fidelity or self.purification_rounds.any():
+            return self
+        link_table, qpu_table = self.link_table.copy(), np.zeros_like(self.qpu_table)
+        link_table["fidelity"], link_table["pair_errors"] = 1, 0
+        qpu_table["t1"] = qpu_table["t2"] = np.inf
+        link = Link(cutoff=self.link.cutoff, max_parallel_attempts=self.link.max_parallel_attempts)
+        qpu = Qpu.model_validate({x: y for x, y in self.qpu if x not in _QPU_ERROR_KEYS})
+        return replace(self, link=link, qpu=qpu, qpu_table=qpu_table, link_table=link_table)
+
+    @property
+    def qpu_count(self) -> int:
+        return len(self.data_qubits)
+
+    @cached_property
+    def hop_end_slots(self) -> Array:
+        """int64, by QPU: the most communication qubits that one hop needs there."""
+        return np.asarray(self.purification_rounds.max(axis=1).astype(np.int64) + 1)
+
+    @cached_property
+    def graph(self) -> LinkGraph:
+        """The links whose ends have enough communication qubits."""
+        times, errors = self._hop_estimates
+        has_slots = self.comm_qubits > self.purification_rounds
+        first, second = np.nonzero((self.link_classes >= 0) & has_slots & has_slots.T)
+        costs = errors.sum(axis=1) + times / self.link.memory_t2
+        return LinkGraph(
+            np.searchsorted(first, np.arange(self.qpu_count + 1)),
+            second.astype(np.int32),
+            costs[self._hop_classes[first, second]],
+            self.purification_rounds[first, second].astype(np.int32),
+        )
+
+    @property
+    def hop_count(self) -> Array:
+        """int32 matrix, -1 without a route."""
+        return self._route_tables[0]
+
+    @property
+    def pair_time(self) -> Array:
+        """float64 matrix: rough seconds per delivered pair, inf without a route."""
+        return self._route_tables[1]
+
+    @property
+    def pair_infidelity(self) -> Array:
+        """float64 matrix: rough infidelity of a delivered pair before ageing."""
+        return self._route_tables[2]
+
+    @cached_property
+    def pair_errors(self) -> Array:
+        """float64, shape (QPUs, QPUs, 3): a delivered pair's rough X, Z and Y before ageing."""
+        errors = self._hop_estimates[1]
+        # Along a route, 1.5 times the probability of a parity flip composes like an infidelity.
+        flips = 1.5 * (errors.sum(axis=1) - errors.T)
+        composed = np.stack([self._compose_routes(row.copy())[2] for row in flips], axis=2) / 1.5
+        return np.asarray(np.maximum(composed.sum(axis=2, keepdims=True) / 2 - composed, 0))
+
+    @cached_property
+    def _hop_estimates(self) -> tuple[Array, Array]:
+        return _estimate_hops(self.link_table, int(self.purification_rounds.max()))
+
+    @property
+    def _hop_classes(self) -> Array:
+        """int32 matrix: the link's row in `_hop_estimates`."""
+        return self.link_classes + self.purification_rounds * np.int32(len(self.link_table))
+
+    @cached_property
+    def _route_tables(self) -> tuple[Array, Array, Array]:
+        return self._compose_routes(self._hop_estimates[1].sum(axis=1))
+
+    def _compose_routes(self, infidelities: Array) -> tuple[Array, Array, Array]:
+        times = self._hop_estimates[0]
+        return _tabulate_routes(
+            self.graph, self.comm_qubits, self._hop_classes, times, infidelities
+        )

@@ -1,0 +1,85 @@
+"""The pools of a link program, and the slots that each request claims from them."""
+
+import numpy as np
+
+from qpunet.simulation.circuit.products import enumerate_members
+from qpunet.simulation.compiler.routes import Routes
+from qpunet.simulation.compiler.schedule.policy import Policy
+from qpunet.simulation.engine.timeline_format import (
+    ATTEMPT_POOL,
+    CLAIM,
+    COMM_POOL,
+    FIRST_POOL_ADDRESS,
+    LANE_COUNT,
+    POOL_KIND_COUNT,
+    PREFETCH_POOL,
+    ROUTE_POOL,
+)
+from qpunet.support.arrays import Array
+
+
+def allocate_pools(policy: Policy, routes: Routes) -> tuple[Array, int]:
+    """Return a `CLAIM` row by kind and QPU, and the address that follows the pools.
+
+    A pool that no request can exhaust has size 0.
+    """
+    comm_counts, attempt_counts = policy.slot_counts
+    pools = np.zeros((POOL_KIND_COUNT, len(comm_counts)), CLAIM)
+    sizes, depths = pools["size"], pools["depth"]
+    sizes[COMM_POOL], depths[COMM_POOL] = comm_counts, policy.borrow_depth
+    # Each unfinished request has at most two intervals in an attempt pool: see `serve_request`.
+    interval_counts = (comm_counts + policy.borrow_depth) * (2 if policy.prefetch_depth else 1)
+    sizes[ATTEMPT_POOL], depths[ATTEMPT_POOL] = attempt_counts, interval_counts - attempt_counts
+    sizes[ROUTE_POOL, routes.qpus[~routes.is_direct[routes.requests]]] = 1
+    sizes[ROUTE_POOL] *= attempt_counts
+    # A request prefetches only on its own qubits, so their number limits the depth too.
+    request_counts = np.bincount(routes.qpus, minlength=len(comm_counts))
+    is_limited = policy.prefetch_depth < np.where(comm_counts, comm_counts, request_counts)
+    sizes[PREFETCH_POOL] = policy.prefetch_depth * is_limited
+    depths *= sizes > 0
+    lengths = (sizes + 2 * depths).astype(np.int64) * LANE_COUNT
+    pools["address"] = FIRST_POOL_ADDRESS + np.cumsum(lengths).reshape(lengths.shape) - lengths
+    return pools, FIRST_POOL_ADDRESS + int(lengths.sum())
+
+
+def _count_kept_slots(routes: Routes, is_kept: Array, steps: tuple[Array, Array]) -> Array:
+    """Return by entry of `routes` the qubits that earlier steps keep on its QPU."""
+    request_steps, release_steps = steps
+    bases = routes.qpus.astype(np.int64) << 32  # The keys of lower QPUs cancel.
+    keys = bases + request_steps[routes.requests]
+    release_keys = (bases + release_steps[routes.requests])[is_kept]
+    counts = np.searchsorted(np.sort(keys[is_kept]), keys)
+    return np.asarray(counts - np.searchsorted(np.sort(release_keys), keys))
+
+
+def build_claims(
+    routes: Routes, pools: Array, hold_times: Array, notice: int, steps: tuple[Array, Array]
+) -> tuple[Array, Array, Array]:
+    """Claim every slot that a request can need, all at once.
+
+    Args:
+        pools: from `allocate_pools`.
+        hold_times: by entry of `routes`, the ticks from consumption until its first communication
+            qubit is free, or -1 if it is kept.
+        steps: by request, its step and that of its release, if it has one.
+
+    Returns:
+        The `CLAIM` rows in order, the request of each, and the requests' `claim_stops`.
+    """
+    counts = np.ones((POOL_KIND_COUNT, len(routes.qpus)), np.int64)
+    counts[COMM_POOL], counts[[ATTEMPT_POOL, ROUTE_POOL]] = (
+        routes.slot_counts,
+        routes.attempt_counts,
+    )
+    runs, ranks = enumerate_members((counts * (pools["size"][:, routes.qpus] > 0)).ravel())
+    kinds, entries = np.divmod(runs, len(routes.qpus) or 1)
+    claims, is_comm = pools[kinds, routes.qpus[entries]], kinds == COMM_POOL
+    holds = np.where(ranks == 0, hold_times[entries], 0)
+    claims["hold_time"] = np.where(holds < 0, -1, np.maximum(holds, notice)) * is_comm
+    claims["rank"] = ranks + _count_kept_slots(routes, hold_times < 0, steps)[entries] * is_comm
+    is_held_long = is_comm & (claims["hold_time"] != notice)
+    claims["borrow_rank"] = claims["rank"] + claims["depth"] * is_held_long
+    keys = routes.requests[entries] * POOL_KIND_COUNT + kinds
+    order, shape = np.argsort(keys, kind="stable"), (len(routes.is_direct), POOL_KIND_COUNT)
+    stops = np.bincount(keys, minlength=np.prod(shape)).reshape(shape).cumsum(axis=1)
+    return claims[order], routes.requests[entries[order]], stops

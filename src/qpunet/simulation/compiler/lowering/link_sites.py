@@ -1,0 +1,168 @@
+"""Completes the pilot's link program: adds the noise sites, and reuses registers."""
+
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+
+from qpunet.simulation.compiler.evaluation import Evaluation
+from qpunet.simulation.compiler.lowering.link_registers import reuse_registers
+from qpunet.simulation.compiler.pilot import Pilot
+from qpunet.simulation.engine.fault_format import (
+    IDLE_SITE,
+    PACKED_SITE,
+    PAIR_CLASS,
+    SPARSE_SITE,
+    LinkFaults,
+)
+from qpunet.simulation.engine.timeline_format import (
+    LANE_COUNT,
+    SEGMENT_STEPS,
+    TRACE_CONSUME,
+    TRACE_HERALD,
+    Timeline,
+)
+from qpunet.simulation.kernels.jit import kernel
+from qpunet.simulation.kernels.sorting import sort_by_key
+from qpunet.support.arrays import Array
+
+_MIN_PACKED_CANDIDATES = 0.25
+"""From this many candidates per site and shot on, a draw for each site and shot costs less."""
+_MAX_REPEAT_COUNT = 32
+"""The most rows for one site. A slower site of the segment then gets surplus candidates."""
+
+
+class LinkSites(NamedTuple):
+    """Where link-sampled noise goes.
+
+    Attributes:
+        operation_sites: int32, by operation: its packed site on its QPU, -2 minus its sparse site,
+            or -1.
+        packed_offsets: QPU q has the packed sites `packed_offsets[q]:packed_offsets[q + 1]`.
+        sparse_offsets: the same for sparse sites.
+    """
+
+    operation_sites: Array
+    packed_offsets: Array
+    sparse_offsets: Array
+
+
+@kernel
+def _find_input_offsets(timeline: Timeline, sites: Array, site_offsets: Array) -> Array:
+    """Return the offset with which each site's step reads the site's start."""
+    register_offsets = np.zeros(timeline.parameters[0].register_file_size // LANE_COUNT, np.int64)
+    offsets, input_start = np.empty(len(sites), np.int64), 0
+    for index, step in enumerate(timeline.steps):
+        for source in timeline.inputs[input_start : step.input_stop]:
+            register_offsets[source.address // LANE_COUNT] = source.offset
+        for site in range(site_offsets[index], site_offsets[index + 1]):
+            offsets[site] = register_offsets[sites[site].start_address // LANE_COUNT]
+        input_start = step.input_stop
+    return offsets
+
+
+def _build_segments(pilot: Pilot, sites: Array, site_steps: Array) -> Array:
+    """Return the `SEGMENT` rows for `sites`, which ascend by step, and fill in `repeat_count`."""
+    timeline, indices = pilot.timeline, site_steps // SEGMENT_STEPS
+    segments, count = pilot.faults.segments.copy(), len(pilot.faults.segments)
+    site_offsets = np.searchsorted(site_steps, np.arange(len(timeline.steps) + 1))
+    rates = pilot.faults.decay_classes["error_rate"].astype(float)[sites["decay_class"]]
+    margins, highest, lowest = (
+        np.zeros(count),
+        np.zeros(count),
+        np.full(count, rates.max(initial=0)),
+    )
+    np.maximum.at(
+        margins, indices, sites["offset"] + _find_input_offsets(timeline, sites, site_offsets)
+    )
+    np.maximum.at(highest, indices, rates)
+    np.minimum.at(lowest, indices, rates)
+    row_rates = np.maximum(lowest, highest / _MAX_REPEAT_COUNT).clip(1e-30)
+    # The pilot may have seen no wait where one more attempt is possible.
+    lengths = pilot.envelopes + margins + timeline.hops["attempt_ticks"].max(initial=0)
+    is_packed = row_rates * lengths >= _MIN_PACKED_CANDIDATES
+    sites["repeat_count"] = np.where(is_packed[indices], 1, np.ceil(rates / row_rates[indices]))
+    row_counts = np.bincount(indices, sites["repeat_count"], count)
+    segments["site_stop"], segments["is_packed"] = np.cumsum(row_counts), is_packed
+    segments["site_start"] = segments["site_stop"] - row_counts
+    segments["margin"], segments["error_rate"] = margins, row_rates * row_counts
+    return segments
+
+
+def _number_sites(
+    evaluation: Evaluation, positions: Array, is_packed: Array
+) -> tuple[Array, LinkSites]:
+    """Return the link program's packed or sparse site of the operations at `positions`."""
+    distributed, qpu_count = evaluation.distributed, evaluation.hardware.qpu_count
+    operations = distributed.circuit.operations
+    global_sites, operation_sites = np.full((2, len(operations)), -1, np.int32)
+    site_offsets: list[Array] = []
+    for selected in (np.sort(positions[is_packed]), np.sort(positions[~is_packed])):
+        qpus = distributed.qubit_qpus[operations["a"][selected]]
+        order, offsets = sort_by_key(qpus, qpu_count)
+        global_sites[selected[order]] = np.arange(len(order))
+        local_sites = global_sites[selected] - offsets[qpus]
+        operation_sites[selected] = -2 - local_sites if site_offsets else local_sites
+        site_offsets.append(offsets)
+    return global_sites[positions], LinkSites(operation_sites, *site_offsets)
+
+
+def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSites]:
+    """Return the arrays of `link.bin`, and the sites for the QPU programs.
+
+    `timeline_key_mask` is 0, because its value depends on the QPU programs.
+    """
+    pilot, waiting, noisy = evaluation.pilot, evaluation.waiting, evaluation.noisy
+    timeline, pairs = pilot.timeline, pilot.faults.pairs.copy()
+    stops = waiting.groups["stop"][waiting.sites["group"]]
+    order, offsets = sort_by_key(stops, len(timeline.steps) + 1)
+    rows = order[offsets[1] :]
+    groups = waiting.groups.take(waiting.sites["group"][rows])
+    is_ageing = groups["decay_class"] == PAIR_CLASS
+    aged_requests = np.searchsorted(evaluation.schedule.request_clocks, groups["stop"][is_ageing])
+    rows, groups = np.append(rows[~is_ageing], rows[is_ageing]), groups.compress(~is_ageing)
+
+    sites, zero_address = np.zeros(len(groups), IDLE_SITE), timeline.parameters[0]["zero_address"]
+    for end in ("start", "stop"):
+        sites[f"{end}_address"] = zero_address + groups[end] * LANE_COUNT
+    sites["offset"], sites["decay_class"] = groups["offset"] / pilot.tick, groups["decay_class"]
+    segments = _build_segments(pilot, sites, groups["stop"] - 1)
+    # A pair's age is about its own time, unless its gate waits for a slower link.
+    trace = pilot.trace[aged_requests]
+    age_ticks = np.maximum(
+        (trace[:, TRACE_CONSUME] - trace[:, TRACE_HERALD]).mean(axis=1),
+        evaluation.routes.pair_times[aged_requests] / pilot.tick_s,
+    )
+    has_packed_age = (
+        age_ticks * pilot.faults.decay_classes[PAIR_CLASS]["error_rate"] >= _MIN_PACKED_CANDIDATES
+    )
+    is_packed = np.append(
+        segments["is_packed"][(groups["stop"] - 1) // SEGMENT_STEPS] > 0, has_packed_age
+    )
+
+    is_repeated = ~evaluation.routes.is_direct
+    pair_positions = noisy.pair_positions[evaluation.request_pairs[is_repeated]]
+    numbers, link_sites = _number_sites(
+        evaluation,
+        np.append(noisy.site_positions[rows], pair_positions),
+        np.append(is_packed, np.ones(len(pair_positions), bool)),
+    )
+    sites["site"], aged, pairs["site"][is_repeated] = np.split(numbers, [len(sites), len(rows)])
+    pairs["site"][aged_requests] = aged
+    pairs["site_kind"][aged_requests] = np.where(has_packed_age, PACKED_SITE, SPARSE_SITE)
+    sites = sites.repeat(sites["repeat_count"])
+    timeline = reuse_registers(timeline, sites)
+    faults = LinkFaults(segments, sites, pilot.faults.decay_classes, pairs)
+
+    # Integers keep the program's digest independent of the order of summation.
+    event_count = (
+        np.rint(pilot.idle_means[waiting.sites["group"][rows[~is_packed]]] * [2e9, 1e9])
+        .astype(np.int64)
+        .sum()
+        / 1e9
+    )
+    arrays = timeline._asdict() | faults._asdict() | pilot.constants._asdict()
+    arrays["packed_offsets"], arrays["sparse_offsets"] = link_sites[1:]
+    arrays["site_digest"] = np.frombuffer(xxhash.xxh3_128_digest(sites.tobytes()), np.uint8)
+    arrays["timeline_key_mask"] = np.zeros((), np.int64)
+    return arrays | {"expected_event_count": np.array(event_count)}, link_sites

@@ -1,0 +1,237 @@
+"""The fixed-seed run of a plan's timeline, which supplies every predicted or mean value."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import TypeVar
+
+import numpy as np
+
+from qpunet.simulation.compiler.lowering.link_resources import compute_fresh_infidelity
+from qpunet.simulation.compiler.lowering.link_timeline import (
+    TimingProblem,
+    choose_sum_unit,
+    choose_tick,
+    lower_timeline,
+)
+from qpunet.simulation.compiler.schedule.durations import PICOSECONDS
+from qpunet.simulation.engine import timeline_format as columns
+from qpunet.simulation.engine.clock_sampler import ClockSampler
+from qpunet.simulation.engine.decoherence import compute_error_probabilities, measure_wait
+from qpunet.simulation.engine.fault_format import LinkFaults
+from qpunet.simulation.engine.link_statistics import Constants, summarize_totals
+from qpunet.simulation.engine.streams import draw_words, to_coarse_exponential
+from qpunet.simulation.engine.timeline_format import LANE_COUNT, Timeline
+from qpunet.simulation.kernels.jit import leaf_kernel
+from qpunet.simulation.kernels.simd import load, prefetch, store, sum_lanes
+from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics
+from qpunet.support.arrays import Array
+from qpunet.support.errors import RefusalError
+
+_MIN_SHOT_COUNT, _MAX_SHOT_COUNT = 256, 4096
+_TARGET_STEP_COUNT = 1 << 19
+"""A circuit with few steps runs more shots, because they cost little."""
+_MAX_RETRY_FACTOR = 400
+"""A request that needs this many times its minimum of random draws makes no practical progress."""
+_CLOCK_HEADROOM = 8
+_PREFETCH_DISTANCE = 8
+_Result = TypeVar("_Result")
+
+
+@dataclass(frozen=True)
+class Pilot:
+    """Means over the pilot's shots.
+
+    Attributes:
+        timeline, faults: the program that ran; see `lower_timeline`.
+        tick: picoseconds.
+        sum_unit: the picoseconds in which `statistics` adds up times.
+        idle_means: shape (group_count, 2): the probabilities of X (equal to Y) and of Z of each
+            group of waiting sites.
+        pair_errors: shape (repeated requests, 3): the probabilities of X, Z and Y at consumption.
+        envelopes: the mean envelope of each segment, in ticks.
+        trace: the times of some shots; see `Totals`.
+        traced_clocks: shape (clock_count, traced lanes): the clocks of the same shots.
+    """
+
+    problem: TimingProblem
+    timeline: Timeline
+    faults: LinkFaults
+    constants: Constants
+    tick: int
+    sum_unit: int
+    shot_count: int
+    statistics: LinkStatistics
+    idle_means: Array
+    pair_errors: Array
+    envelopes: Array
+    trace: Array
+    traced_clocks: Array
+
+    @property
+    def busy_times(self) -> Array:
+        """int64 ticks, by QPU: when it would finish without timers if pairs took no time."""
+        return self.constants.busy_times
+
+    @property
+    def tick_s(self) -> float:
+        return self.tick / PICOSECONDS
+
+    @property
+    def sum_unit_s(self) -> float:
+        return self.sum_unit / PICOSECONDS
+
+    @property
+    def mean_duration_s(self) -> float:
+        return self.statistics.duration * self.sum_unit_s / self.shot_count
+
+    @property
+    def ebits_per_shot(self) -> float:
+        return sum(self.statistics.link_ebit_count) / self.shot_count
+
+    @property
+    def mean_pair_fidelity(self) -> float:
+        pair_count = max(self.statistics.delivered_pair_count, 1)
+        return 1 - self.statistics.infidelity / INFIDELITY_SCALE / pair_count
+
+
+def _describe_stalled_request(
+    problem: TimingProblem, timeline: Timeline, faults: LinkFaults, request: int
+) -> str:
+    hardware, routes = problem.hardware, problem.routes
+    route = routes.qpus[routes.offsets[request] : routes.offsets[request + 1]].tolist()
+    hops = timeline.hops[slice(*timeline.requests[["hop_start", "hop_stop"]][request].item())]
+    best_fidelity = 1 - compute_fresh_infidelity(hops, faults.pairs["errors"][request])
+    rounds = routes.hop_rounds[routes.hop_requests == request].max()
+    limits = f"link.cutoff = {hardware.link.cutoff:g} s"
+    if hardware.min_pair_fidelity:
+        limits += f" and budget.min_pair_fidelity = {hardware.min_pair_fidelity:g}"
+    return (
+        f"pairs over the route {route} with link.purification_rounds = "
+        f"{rounds} are practically never delivered within {limits}: "
+        f"one takes about {routes.pair_times[request]:.3g} s and has fidelity at most "
+        f"{math.floor(best_fidelity * 1e5) / 1e5:g}; relax the limit, improve the links or "
+        "lower qpu.protocol_error"
+    )
+
+
+@leaf_kernel
+def _add_idle_probabilities(
+    groups: Array, offsets: Array, decay_classes: Array, clocks: Array, sums: Array
+) -> None:
+    for index, group in enumerate(groups):
+        upcoming = groups[min(index + _PREFETCH_DISTANCE, len(groups) - 1)]
+        for lane in range(0, LANE_COUNT, 16):
+            prefetch(clocks, upcoming.stop * LANE_COUNT + lane)
+        start, stop = load(clocks, group.start * LANE_COUNT), load(clocks, group.stop * LANE_COUNT)
+        elapsed = measure_wait(stop - start, offsets[index])
+        decay = decay_classes[group.decay_class]
+        x, z = compute_error_probabilities(elapsed, decay.relaxation, decay.dephasing)
+        sums[index, 0] += sum_lanes(x) if decay.relaxation > 0 else 0
+        sums[index, 1] += sum_lanes(z)
+
+
+@leaf_kernel
+def _add_lanes(rows: Array, sums: Array) -> None:
+    for index in range(len(sums)):
+        sums[index] += sum_lanes(load(rows, index * LANE_COUNT))
+
+
+class _ClockRangeError(Exception):
+    """A swapped or purified pair came near the end of the clock's range."""
+
+
+class _Program:
+    """The link program of `problem` with one `sum_unit`, and its sampler."""
+
+    def __init__(self, problem: TimingProblem, sum_unit: int) -> None:
+        self.problem, self.sum_unit, routes = problem, sum_unit, problem.routes
+        self.tick = choose_tick(problem, sum_unit)
+        self.timeline, self.faults, self.constants = lower_timeline(problem, self.tick, sum_unit)
+        round_count = int(routes.hop_rounds.max(initial=0))
+        self._min_draw_count = int(routes.hop_counts.max(initial=1)) << round_count
+        max_draw_count = _MAX_RETRY_FACTOR * self._min_draw_count
+        self.sampler = ClockSampler(self.timeline, self.faults, max_draw_count)
+
+    def run(self, key: int, first_draws: Array | None = None) -> None:
+        self.sampler.run(key, first_draws)
+        scalars, max_ticks = self.sampler.totals.scalars, self.timeline.parameters[0]["max_ticks"]
+        if self._min_draw_count > 1 and scalars[columns.MAX_DURATION] * _CLOCK_HEADROOM > max_ticks:
+            raise _ClockRangeError
+        if abandoned := int(scalars[columns.ABANDONED]):
+            raise RefusalError(
+                _describe_stalled_request(self.problem, self.timeline, self.faults, abandoned - 1)
+            )
+
+
+def _call_within_clock_range(
+    problem: TimingProblem, function: Callable[[_Program], _Result]
+) -> _Result:
+    sum_unit = choose_sum_unit(problem)
+    while True:
+        try:
+            return function(_Program(problem, sum_unit))
+        except _ClockRangeError:
+            sum_unit *= 10
+
+
+@leaf_kernel
+def _fill_pair_draws(draws: Array, pairs: Array) -> None:
+    for request, pair in enumerate(pairs):
+        values = to_coarse_exponential(draw_words(np.uint64(1), pair))
+        store(draws, request * LANE_COUNT, values * (LANE_COUNT / sum_lanes(values)))
+
+
+def sample_clocks(problem: TimingProblem) -> tuple[Array, int]:
+    """Return the clocks of `LANE_COUNT` shots in ticks, and the picoseconds of a tick.
+
+    A pair's first draw has a mean of exactly 1 and does not depend on the policy, so that these few
+    shots can compare policies. It raises as `run_pilot` does.
+    """
+    draws = np.empty((len(problem.request_pairs), 1, LANE_COUNT), np.float32)
+    _fill_pair_draws(draws, problem.request_pairs)
+
+    def sample(program: _Program) -> tuple[Array, int]:
+        program.run(0, draws)
+        return program.sampler.clocks, program.tick
+
+    return _call_within_clock_range(problem, sample)
+
+
+def _average_shots(program: _Program, groups: Array) -> Pilot:
+    timeline, faults, sampler = program.timeline, program.faults, program.sampler
+    shot_count = min(
+        max(_TARGET_STEP_COUNT // (len(timeline.steps) + 1), _MIN_SHOT_COUNT), _MAX_SHOT_COUNT
+    )
+    shot_count -= shot_count % LANE_COUNT
+    idle_sums, pair_sums = np.zeros((len(groups), 2)), np.zeros(sampler.pair_errors.shape[:2])
+    offsets, totals = groups["offset"] / program.tick, sampler.totals
+    for key in range(shot_count // LANE_COUNT):
+        program.run(key)
+        _add_idle_probabilities(groups, offsets, faults.decay_classes, sampler.clocks, idle_sums)
+        _add_lanes(sampler.pair_errors, pair_sums.reshape(-1))
+    return Pilot(
+        program.problem,
+        timeline,
+        faults,
+        program.constants,
+        program.tick,
+        program.sum_unit,
+        shot_count,
+        summarize_totals(timeline, totals, program.constants, sampler.sampler_row, shot_count),
+        idle_sums / shot_count,
+        pair_sums / shot_count,
+        totals.envelopes / shot_count,
+        totals.trace,
+        sampler.clocks[:, : totals.trace.shape[2]].copy(),
+    )
+
+
+def run_pilot(problem: TimingProblem, groups: Array) -> Pilot:
+    """Run the timeline with a fixed seed, and average the waiting sites' `GROUP` rows.
+
+    Raises:
+        RefusalError: a swapped or purified pair is practically never delivered, or the clock
+            cannot span the shortest and the longest times.
+    """
+    return _call_within_clock_range(problem, lambda program: _average_shots(program, groups))

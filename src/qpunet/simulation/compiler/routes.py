@@ -1,0 +1,115 @@
+"""The routes of a plan's pairs as arrays, with what each needs at every QPU on it."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.simulation.circuit.products import enumerate_members
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.support.arrays import Array
+from qpunet.support.errors import RefusalError
+
+MIN_SUCCESS_PROBABILITY = 2e-8
+"""Below this, an attempt count can exceed 31 bits."""
+
+
+class Routes(NamedTuple):
+    """Routes in reservation order, with one entry for each QPU on each route.
+
+    Attributes:
+        offsets: request r has the entries `offsets[r]:offsets[r + 1]`, from source to destination.
+        qpus: by entry.
+        requests: by entry.
+        slot_counts: by entry, the communication qubits that the request needs there.
+        attempt_counts: by entry, the pairs that it attempts there at once.
+        links: shape (link_count, 2): the links in use, ascending, with the lower QPU first.
+        hop_links: each hop's row in `links`.
+        hop_requests: each hop's request.
+        hop_classes: each hop's row in the hardware's `link_table`.
+        hop_entries: the entry at which each hop starts.
+        hop_rounds: each hop's purification rounds.
+        hop_attempt_counts: the pairs that each hop attempts at once.
+        is_direct: by request, whether it has one hop and no purification.
+        pair_times: the mean seconds that each request takes to deliver its pair. Unless it is
+            direct, `order_routes` only guesses this, and `measure_routes` samples it.
+        pair_deviations: the standard deviation of that time.
+    """
+
+    offsets: Array
+    qpus: Array
+    requests: Array
+    slot_counts: Array
+    attempt_counts: Array
+    links: Array
+    hop_links: Array
+    hop_requests: Array
+    hop_classes: Array
+    hop_entries: Array
+    hop_rounds: Array
+    hop_attempt_counts: Array
+    is_direct: Array
+    pair_times: Array
+    pair_deviations: Array
+
+    @property
+    def hop_counts(self) -> Array:
+        return np.diff(self.offsets) - 1
+
+
+def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) -> Routes:
+    """Return the routes of `pairs`, where pair p passes `qpus[offsets[p]:offsets[p + 1]]`."""
+    lengths = np.diff(offsets)[pairs]
+    requests, positions = enumerate_members(lengths)
+    qpus = qpus[offsets[pairs][requests] + positions]
+    hop_entries = np.flatnonzero(positions) - 1
+    first, second = np.sort([qpus[hop_entries], qpus[hop_entries + 1]], axis=0)
+    codes, hop_links = np.unique(first * hardware.qpu_count + second, return_inverse=True)
+    hop_requests, classes = requests[hop_entries], hardware.link_classes[first, second]
+    rounds = hardware.purification_rounds[first, second].astype(np.int64)
+    limit = hardware.link.max_parallel_attempts or 4
+    has_capacity = limit >= np.where(lengths[hop_requests] > 2, 4, 2)
+    hop_attempt_counts = np.where(has_capacity & (rounds > 0), 2, 1)
+    entry_counts = np.zeros((2, len(qpus)), np.int64)
+    for entries in (hop_entries, hop_entries + 1):
+        entry_counts[:, entries] += [rounds + 1, hop_attempt_counts]
+    offsets, table = np.append(0, np.cumsum(lengths)), hardware.link_table
+    pair_times, pair_deviations = np.zeros(len(lengths)), np.zeros(len(lengths))
+    hop_times = (table["attempt_time"] / table["success_probability"])[classes] * (1 << rounds)
+    np.maximum.at(pair_times, hop_requests, hop_times)
+    hop_deviations = hop_times * np.sqrt(1 - table["success_probability"])[classes]
+    np.maximum.at(pair_deviations, hop_requests, hop_deviations)
+    return Routes(
+        offsets,
+        qpus,
+        requests,
+        entry_counts[0],
+        np.minimum(entry_counts[1], limit),
+        np.stack(np.divmod(codes, hardware.qpu_count), axis=1),
+        hop_links,
+        hop_requests,
+        classes,
+        hop_entries,
+        rounds,
+        hop_attempt_counts,
+        (lengths == 2) & (entry_counts[0, offsets[:-1]] == 1),
+        pair_times,
+        pair_deviations,
+    )
+
+
+def check_links(routes: Routes, hardware: Hardware) -> None:
+    """Raise RefusalError if a link in use can never deliver an acceptable pair."""
+    for qpus in routes.links.tolist():
+        link = hardware.link_table[hardware.link_classes[qpus[0], qpus[1]]]
+        if link["success_probability"] < MIN_SUCCESS_PROBABILITY:
+            raise RefusalError(
+                f"link {qpus} has success_probability = {link['success_probability']:g}, below the "
+                f"limit of {MIN_SUCCESS_PROBABILITY:g}"
+            )
+        is_purified = hardware.purification_rounds[qpus[0], qpus[1]] > 0
+        if not is_purified and link["fidelity"] < hardware.min_pair_fidelity:
+            raise RefusalError(
+                f"budget.min_pair_fidelity = {hardware.min_pair_fidelity:g}, but a fresh pair on "
+                f"link {qpus} has fidelity {link['fidelity']:g}; lower the budget to that "
+                "(further if pairs are swapped), or raise link.fidelity or link.purification_rounds"
+            )

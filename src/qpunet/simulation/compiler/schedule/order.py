@@ -1,0 +1,393 @@
+"""Chooses the order in which requests reserve their slots, by an event simulation.
+
+The simulation keeps `LANE_COUNT` fixed samples of every time, and its events happen at their means.
+A ready request starts as soon as all QPUs on its route have a free slot. Priorities only choose
+among the requests that can start.
+
+Where requests queue, one that runs ahead first waits for those of a higher priority; see
+`_announce_request`. In a shot it can still borrow their idle qubits.
+
+A request that keeps a communication qubit overtakes earlier ones of the circuit only if each of
+those still has enough qubits. The first request of the circuit that is left can therefore always
+start, and every order is free of deadlock.
+"""
+
+import heapq
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from qpunet.simulation.compiler.routes import Routes
+from qpunet.simulation.compiler.schedule.durations import PICOSECONDS
+from qpunet.simulation.compiler.schedule.slots import list_hold_times
+from qpunet.simulation.compiler.schedule.tasks import TaskGraph
+from qpunet.simulation.engine.pools import replace_earliest
+from qpunet.simulation.engine.streams import draw_words, to_coarse_exponential
+from qpunet.simulation.engine.timeline_format import LANE_COUNT
+from qpunet.simulation.kernels.jit import inline_int64_kernel, int64_kernel, kernel
+from qpunet.simulation.kernels.simd import Vector, convert, load, store, sum_lanes
+from qpunet.simulation.kernels.sorting import sort_by_key
+from qpunet.support.arrays import Array
+from qpunet.support.threads import ThreadPool
+
+_CLAIM = np.dtype(
+    [("hold_time", "f4"), *((name, "i4") for name in ("pair", "pool", "count", "row"))]
+)
+"""The slots that a request takes from a pool, and its row of `ranked_pairs`. A negative `hold_time`
+keeps one of them."""
+_FREE_TIME_TYPE = np.float32
+_DEFERRAL_SHARE, _MAX_DEFERRAL_FACTOR = 0.75, 4
+"""A deferral is this share of a request's lag, and at most this many times the time of the queue.
+A QPU without a queue thus defers nothing. See journal/request-order.md."""
+
+
+class _Pools(NamedTuple):
+    """Pool p has the slots `offsets[p]:offsets[p + 1]`, by which three of the arrays are indexed.
+
+    Attributes:
+        free_times: for each slot, `LANE_COUNT` seconds. They ascend in each lane of a pool.
+        kept_pairs: the first `kept_counts[p]` are the pairs that keep a slot, in descending order.
+        cursors: at slot k, the first of the pool's `demands` whose request has not started and
+            leaves no room for k + 1 qubits that later requests keep.
+        claims: `_CLAIM` rows. Those of pair r are `claim_offsets[r]:claim_offsets[r + 1]`.
+        demands: shape (claim_count, 2), by pool and in circuit order: each claim's pair, and the
+            slots that are in use with it in that order.
+        ranked_pairs: each claim's pair, by pool and by priority.
+        loads: by row of `ranked_pairs`, the sum of earlier rows' seconds per slot of their pool.
+        first_rows: by pool, its first row of `ranked_pairs` whose request may not have started.
+        queue_lengths: by pool, the slots for the announced requests that have not started.
+    """
+
+    offsets: Array
+    free_times: Array
+    kept_counts: Array
+    kept_pairs: Array
+    cursors: Array
+    claims: Array
+    claim_offsets: Array
+    demands: Array
+    demand_offsets: Array
+    ranked_pairs: Array
+    loads: Array
+    first_rows: Array
+    queue_lengths: Array
+    is_started: Array
+
+
+@inline_int64_kernel
+def _get_claim_rows(pools: _Pools, pair: int) -> slice:
+    return slice(pools.claim_offsets[pair], pools.claim_offsets[pair + 1])
+
+
+@int64_kernel
+def _can_keep_slot(pools: _Pools, pool: int, pair: int) -> bool:
+    """Return whether every earlier request of the circuit could still start if `pair` kept one."""
+    first, size = pools.offsets[pool], pools.offsets[pool + 1] - pools.offsets[pool]
+    count, stop = pools.kept_counts[pool], pools.demand_offsets[pool + 1]
+    for level in range(count + 1):
+        # This is the pair at `level` after inserting `pair` into the descending list.
+        keeper = max(pair, pools.kept_pairs[first + level]) if level < count else pair
+        keeper = min(keeper, pools.kept_pairs[first + level - 1]) if level else keeper
+        cursor = pools.cursors[first + level]
+        while cursor < stop and (
+            pools.is_started[pools.demands[cursor, 0]] or pools.demands[cursor, 1] < size - level
+        ):
+            cursor += 1
+        pools.cursors[first + level] = cursor
+        if cursor < stop and pools.demands[cursor, 0] < keeper:
+            return False
+    return True
+
+
+@int64_kernel
+def _find_blocking_pool(pools: _Pools, pair: int) -> int:
+    """Return a pool whose kept slots keep the request from starting, or -1."""
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        size = pools.offsets[claim.pool + 1] - pools.offsets[claim.pool]
+        if pools.kept_counts[claim.pool] + claim.count > size or (
+            claim.hold_time < 0 and not _can_keep_slot(pools, claim.pool, pair)
+        ):
+            return int(claim.pool)
+    return -1
+
+
+@inline_int64_kernel
+def _load_free_time(pools: _Pools, pool: int, count: int) -> Vector:
+    slot = pools.offsets[pool] + pools.kept_counts[pool] + count - 1
+    return load(pools.free_times, slot * LANE_COUNT)
+
+
+@inline_int64_kernel
+def _return_slot(pools: _Pools, pool: int, time: Vector) -> None:
+    first = pools.offsets[pool]
+    replace_earliest(pools.free_times, first * LANE_COUNT, pools.offsets[pool + 1] - first, time)
+
+
+@int64_kernel
+def _announce_request(pools: _Pools, pair: int) -> float:
+    """Queue a request whose ready time is known, and return the seconds by which it is deferred.
+
+    Its lag is the time that its busiest pool needs for the requests of a higher priority.
+    """
+    lag = queue_time = 0.0
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        pool, load_time = claim.pool, pools.loads[claim.row + 1] - pools.loads[claim.row]
+        while pools.is_started[pools.ranked_pairs[pools.first_rows[pool]]]:
+            pools.first_rows[pool] += 1
+        lag = max(lag, pools.loads[claim.row] - pools.loads[pools.first_rows[pool]])
+        pools.queue_lengths[pool] += claim.count
+        excess = pools.queue_lengths[pool] - (pools.offsets[pool + 1] - pools.offsets[pool])
+        queue_time = max(queue_time, excess * load_time / claim.count)
+    return min(_DEFERRAL_SHARE * lag, _MAX_DEFERRAL_FACTOR * queue_time)
+
+
+@int64_kernel
+def _find_start_time(pools: _Pools, pair: int) -> float:
+    time = 0.0
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        time = max(time, sum_lanes(_load_free_time(pools, claim.pool, claim.count)) / LANE_COUNT)
+    return time
+
+
+@int64_kernel
+def _start_request(pools: _Pools, pair: int, times: Array, mean: float, deviation: float) -> None:
+    """Replace the samples `times` of when the request is ready by those of its consumption."""
+    start, draws = load(times, 0), to_coarse_exponential(draw_words(np.uint64(0), pair))
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        start = max(start, _load_free_time(pools, claim.pool, claim.count))
+    end = start + (draws * (LANE_COUNT / sum_lanes(draws)) - 1) * deviation + mean
+    store(times, 0, convert(end, _FREE_TIME_TYPE))
+    pools.is_started[pair] = True
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        pools.queue_lengths[claim.pool] -= claim.count
+        for index in range(claim.hold_time < 0, claim.count):
+            _return_slot(pools, claim.pool, end + claim.hold_time * (index == 0))
+        if claim.hold_time < 0:
+            first = pools.offsets[claim.pool]
+            slot = first + pools.kept_counts[claim.pool]
+            while slot > first and pools.kept_pairs[slot - 1] < pair:
+                pools.kept_pairs[slot], slot = pools.kept_pairs[slot - 1], slot - 1
+            pools.kept_pairs[slot] = pair
+            pools.kept_counts[claim.pool] += 1
+
+
+@int64_kernel
+def _release_slot(pools: _Pools, pair: int, times: Array, duration: float) -> int:
+    """Free the qubit that `pair` keeps, `duration` after `times`. Returns its pool, or -1."""
+    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+        if claim.hold_time < 0:
+            _return_slot(pools, claim.pool, load(times, 0) + duration)
+            pools.kept_counts[claim.pool] -= 1
+            first = pools.offsets[claim.pool]
+            for slot in range(first, first + pools.kept_counts[claim.pool]):
+                if pools.kept_pairs[slot] <= pair:
+                    pools.kept_pairs[slot] = pools.kept_pairs[slot + 1]
+            return int(claim.pool)
+    return -1
+
+
+@kernel
+def _simulate_requests(
+    graph: TaskGraph,
+    successors: tuple[Array, Array, Array, Array],
+    pools: _Pools,
+    requests: tuple[Array, Array, Array, Array],
+    seconds_per_picosecond: float,
+) -> Array:
+    """Return the pairs in the order in which their requests start.
+
+    Args:
+        successors: from `sort_by_key`: the dependencies by `before`, and the pairs by
+            `release_task` plus 1.
+        requests: by pair, its priority (the lowest first), an index that is equal only for equal
+            routes, and the mean and standard deviation of its time in picoseconds.
+    """
+    successor_rows, successor_offsets, released_pairs, release_offsets = successors
+    (priorities, route_indices, means, deviations), scale = requests, seconds_per_picosecond
+    missing_counts = graph.dependency_offsets[1:] - graph.dependency_offsets[:-1]
+    finished: list[Any] = [np.int64(task) for task in np.flatnonzero(missing_counts == 0)]
+    # A task has a row of `times` from the end of its first predecessor until it has run.
+    rows, times = np.full(len(graph.tasks), -1), np.zeros((0, LANE_COUNT), _FREE_TIME_TYPE)
+    free_rows, order, count = finished[:0], np.empty(len(priorities), np.int64), 0
+    # Heaps. An event is (time, whether the request is queued, priority, pair). A route's queue has
+    # (priority, pair), and a pool's `blocked` heap has pairs.
+    events = [(0.0, False, 0, 0)][:0]
+    queues = [[(0, 0)][:0] for _ in range(route_indices.max() + 1)]
+    blocked = [finished[:0] for _ in pools.kept_counts]
+    now, changed_pools = 0.0, finished[:0]
+    started_task: Any = -1
+    pair: Any
+    while finished or events or changed_pools:
+        if finished:
+            task = finished.pop()
+            first, stop = successor_offsets[task], successor_offsets[task + 1]
+            if len(free_rows) <= stop - first:
+                added = np.zeros((len(times) + stop - first + 1, LANE_COUNT), _FREE_TIME_TYPE)
+                free_rows.extend(range(len(times), len(times) + len(added)))
+                times = np.concatenate((times, added))
+            if rows[task] < 0:
+                rows[task] = free_rows.pop()
+            own, pair = times[rows[task]], np.int64(graph.tasks[task].pair)
+            if pair >= 0 and task != started_task:
+                time = sum_lanes(load(own, 0)) / LANE_COUNT + _announce_request(pools, pair)
+                heapq.heappush(events, (time, False, priorities[pair], pair))
+                continue
+            for index in successor_rows[first:stop]:
+                row = graph.dependencies[index]
+                if rows[row.after] < 0:
+                    rows[row.after] = free_rows.pop()
+                address, end = rows[row.after] * LANE_COUNT, load(own, 0) + row.offset * scale
+                store(times, address, max(load(times, address), end))
+                missing_counts[row.after] -= 1
+                if missing_counts[row.after] == 0:
+                    finished.append(np.int64(row.after))
+            for keeper in released_pairs[release_offsets[task + 1] : release_offsets[task + 2]]:
+                duration = graph.tasks[task].duration * scale
+                changed_pools.append(_release_slot(pools, keeper, own, duration))
+            store(own, 0, 0.0)
+            free_rows.append(rows[task])
+        elif changed_pools:
+            pool = changed_pools.pop()
+            if pool >= 0 and blocked[pool]:
+                pair = heapq.heappop(blocked[pool])
+                heapq.heappush(events, (now, False, priorities[pair], pair))
+        else:
+            now, is_queued, priority, pair = heapq.heappop(events)
+            queue = queues[route_indices[pair]]
+            if not is_queued:
+                heapq.heappush(queue, (priority, pair))
+            if not queue or queue[0][1] != pair:
+                continue
+            pool = _find_blocking_pool(pools, pair)
+            start = max(_find_start_time(pools, pair), now) if pool < 0 else now
+            if pool >= 0:
+                heapq.heappush(blocked[pool], pair)
+            elif start > now or not is_queued:
+                heapq.heappush(events, (start, True, priority, pair))
+                continue
+            else:
+                started_task = np.int64(graph.requests[pair].task)
+                own = times[rows[started_task]]
+                _start_request(pools, pair, own, means[pair] * scale, deviations[pair] * scale)
+                order[count], count = pair, count + 1
+                finished.append(started_task)
+                for claim in pools.claims[_get_claim_rows(pools, pair)]:
+                    changed_pools.append(np.int64(claim.pool))
+            heapq.heappop(queue)
+            if queue:
+                heapq.heappush(events, (now, True, queue[0][0], queue[0][1]))
+    return order[:count]
+
+
+def _create_pools(
+    graph: TaskGraph, routes: Routes, slot_counts: Array, ranks: Array, scale: float
+) -> _Pools:
+    """Return free slots. The attempt slots of QPU q are pool `qpu_count + q`."""
+    counts = np.stack([routes.slot_counts, routes.attempt_counts]) * (
+        slot_counts[:, routes.qpus] > 0
+    )
+    entries, is_attempt = np.nonzero(counts.T)
+    hold_times = list_hold_times(graph.requests, routes)[entries] * (1 - is_attempt)
+    claims = np.zeros(len(entries), _CLAIM)
+    claims["hold_time"] = np.where(hold_times < 0, -1, hold_times * scale)
+    claims["pair"], claims["count"] = routes.requests[entries], counts[is_attempt, entries]
+    claims["pool"] = routes.qpus[entries] + is_attempt * slot_counts.shape[1]
+
+    rows, demand_offsets = sort_by_key(claims["pool"].copy(), slot_counts.size)
+    # Keys sort by pool and then by task, so the claims and releases of earlier pools cancel.
+    pairs, bases = claims["pair"][rows], claims["pool"][rows].astype(np.int64) * len(graph.tasks)
+    keys, is_kept = bases + graph.requests["task"][pairs], hold_times[rows] < 0
+    release_keys = np.sort((bases + graph.requests["release_task"][pairs])[is_kept])
+    kept_counts = np.cumsum(is_kept) - is_kept - np.searchsorted(release_keys, keys)
+    ranked_rows = np.lexsort((ranks[claims["pair"]], claims["pool"]))
+    sizes, claims["row"][ranked_rows] = slot_counts.ravel(), np.arange(len(rows))
+    loads = routes.pair_times[claims["pair"]] * claims["count"] / sizes[claims["pool"]]
+    return _Pools(
+        np.append(0, np.cumsum(sizes)),
+        np.zeros(sizes.sum() * LANE_COUNT, _FREE_TIME_TYPE),
+        np.zeros(len(sizes), np.int64),
+        np.zeros(sizes.sum(), np.int64),
+        demand_offsets[:-1].repeat(sizes),
+        claims,
+        np.searchsorted(claims["pair"], np.arange(len(graph.requests) + 1)),
+        np.column_stack([pairs, kept_counts + claims["count"][rows]]),
+        demand_offsets,
+        claims["pair"][ranked_rows],
+        np.append(0, np.cumsum(loads[ranked_rows])) * (scale * PICOSECONDS),
+        demand_offsets[:-1].copy(),
+        np.zeros(len(sizes), np.int64),
+        np.zeros(len(graph.requests), np.bool_),
+    )
+
+
+def _index_routes(routes: Routes) -> Array:
+    """Return by request an index that is equal only for routes with the same links."""
+    links = np.full((len(routes.is_direct), routes.hop_counts.max()), -1)
+    links[routes.hop_requests, routes.hop_entries - routes.offsets[routes.hop_requests]] = (
+        routes.hop_links
+    )
+    if links.shape[1] == 1:
+        return links[:, 0]
+    return np.unique(links, axis=0, return_inverse=True)[1].ravel()
+
+
+def _order_requests(
+    graph: TaskGraph, routes: Routes, pools: _Pools, ranks: Array, scale: float
+) -> Array:
+    successors = (
+        *sort_by_key(graph.dependencies["before"].copy(), len(graph.tasks)),
+        *sort_by_key(graph.requests["release_task"] + 1, len(graph.tasks) + 1),
+    )
+    times = (routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS)
+    requests = (ranks, _index_routes(routes), *times)
+    return _simulate_requests(graph, successors, pools, requests, scale)
+
+
+def _rank_values(values: Array) -> Array:
+    return np.argsort(np.argsort(values, kind="stable"))
+
+
+def sort_requests(graph: TaskGraph, routes: Routes, slot_counts: Array, keys: Array) -> Array:
+    """Return the pairs by ascending `keys`, as far as dependencies and kept qubits allow.
+
+    Args:
+        routes: in the order of pairs.
+        slot_counts: as in `Policy`.
+    """
+    if len(keys) == 0:
+        return np.zeros(0, np.int64)
+    ranks = _rank_values(keys)
+    return _order_requests(
+        graph, routes, _create_pools(graph, routes, slot_counts, ranks, 0), ranks, 0.0
+    )
+
+
+@kernel
+def _rank_by_chains(graph: TaskGraph, weights: Array) -> Array:
+    """Return by pair the negative of the highest total of `weights` on a chain after it."""
+    totals = np.zeros(len(graph.tasks))
+    for row in graph.dependencies[::-1]:
+        totals[row.before] = min(totals[row.before], totals[row.after] - weights[row.after])
+    pair_totals: Array = totals[graph.requests["task"]]
+    return pair_totals
+
+
+def simulate_orders(
+    graph: TaskGraph, routes: Routes, slot_counts: Array, pool: ThreadPool
+) -> dict[str, Array]:
+    """Return two orders. The arguments are as for `sort_requests`, with at least one pair.
+
+    One keeps the layers of the circuit together, which suits codes. The other defers nothing, and
+    prefers the longest remaining time.
+    """
+    times, scale = graph.tasks["duration"].astype(float), 1 / PICOSECONDS
+    times[graph.requests["task"]] = routes.pair_times * PICOSECONDS
+    weights = {"layers": graph.tasks["is_two_qubit"].astype(float), "time": times}
+
+    def simulate_order(name: str) -> Array:
+        ranks = _rank_values(_rank_by_chains(graph, weights[name]))
+        pools = _create_pools(graph, routes, slot_counts, ranks, scale)
+        pools.loads[:] *= name == "layers"
+        return _order_requests(graph, routes, pools, ranks, scale)
+
+    return dict(zip(weights, pool.map_items(simulate_order, weights), strict=True))

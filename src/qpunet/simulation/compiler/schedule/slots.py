@@ -1,0 +1,96 @@
+"""Which QPUs can run short of communication qubits or attempt slots, and so need an order."""
+
+import numpy as np
+
+from qpunet.simulation.circuit import model
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.protocols import DistributedCircuit
+from qpunet.simulation.compiler.routes import Routes
+from qpunet.simulation.compiler.schedule.durations import (
+    PICOSECONDS,
+    get_operation_times,
+    get_protocol_time,
+)
+from qpunet.simulation.compiler.schedule.tasks import TaskGraph
+from qpunet.support.arrays import Array
+
+_SPARE_SLOT_FACTOR = 4
+"""A pool's cost grows with its size, so it has at most this many times the slots that its QPU's
+qubits can use at once. The others would stay idle."""
+
+
+def list_hold_times(requests: Array, routes: Routes) -> Array:
+    """Return by entry of `routes` the picoseconds from consumption until its qubit is free, or -1.
+
+    `requests` has the `REQUEST` row of each route. A kept qubit has -1.
+    """
+    times = np.zeros(len(routes.qpus), np.int64)
+    times[routes.offsets[:-1]], times[routes.offsets[1:] - 1] = requests["hold_times"].T
+    times[routes.offsets[1:][requests["release_task"] >= 0] - 1] = -1
+    return times
+
+
+def choose_notice(graph: TaskGraph, hardware: Hardware) -> int:
+    """Return the picoseconds in which a borrower runs a remote gate and a short preparation."""
+    protocol_time, hold_times = get_protocol_time(hardware), graph.requests["hold_times"]
+    return int(hold_times[hold_times <= 2 * protocol_time].max(initial=0))
+
+
+def _bound_demands(
+    distributed: DistributedCircuit,
+    graph: TaskGraph,
+    routes: Routes,
+    hardware: Hardware,
+    notice: int,
+) -> Array:
+    """Return the most slots that ready requests can need at once, in the shape of `slot_counts`.
+
+    A data qubit is the source of one unconsumed request at a time, and the next one is ready a gate
+    or `notice` after that consumption. A longer hold overlaps several of them.
+    """
+    operations, qpu_count = distributed.circuit.operations, hardware.qpu_count
+    sources = operations["a"][np.flatnonzero(operations["kind"] == model.PAIR) + 1].astype(np.int64)
+    # A communication qubit's index stands for any of them.
+    unique_sources = distributed.circuit.qubit_count + np.arange(len(sources))
+    sources = np.where(distributed.is_comm_qubit[sources], unique_sources, sources)
+    keys = sources[routes.requests] * qpu_count + routes.qpus
+    keys, key_indices = np.unique(keys, return_inverse=True)
+    gap = max(get_operation_times(hardware)[model.TWO_QUBIT_GATE_TIME], notice)
+    period = gap + int(hardware.link_table["attempt_time"].min() * PICOSECONDS)
+    overlaps = -((gap - list_hold_times(graph.requests, routes)) // max(period, 1))
+    overlaps = 1 + overlaps.clip(0, len(routes.qpus))
+    demands = np.zeros((2, qpu_count), np.int64)
+    for row, counts in enumerate((routes.slot_counts, routes.attempt_counts)):
+        peaks, peak_overlaps = np.zeros((2, len(keys)), np.int64)
+        np.maximum.at(peaks, key_indices, counts)
+        np.maximum.at(peak_overlaps, key_indices, 1 if row else overlaps)
+        demands[row] = np.bincount(keys % qpu_count, peaks * peak_overlaps, qpu_count)
+    return demands
+
+
+def size_pools(
+    distributed: DistributedCircuit,
+    graph: TaskGraph,
+    routes: Routes,
+    hardware: Hardware,
+    notice: int,
+    *,
+    prefetch: bool,
+) -> Array:
+    """Return the `slot_counts` of a `Policy`, for `routes` in the order of pairs."""
+    qpu_count, requests = hardware.qpu_count, graph.requests
+    demands = _bound_demands(distributed, graph, routes, hardware, notice)
+    used_counts = np.bincount(distributed.qubit_qpus[distributed.is_comm_qubit], None, qpu_count)
+    comm_counts = np.minimum(hardware.comm_qubits, _SPARE_SLOT_FACTOR * (demands[0] + used_counts))
+    demands[0] += np.bincount(requests["qpus"][requests["release_task"] >= 0, 1], None, qpu_count)
+    totals = [
+        np.bincount(routes.qpus, counts, qpu_count)
+        for counts in (routes.slot_counts, routes.attempt_counts)
+    ]
+    demands = np.array(totals) if prefetch else np.minimum(demands, totals)
+    attempt_limit = hardware.link.max_parallel_attempts or np.inf
+    lacks_attempts = (demands[1] > attempt_limit) & (attempt_limit < comm_counts)
+    # The engine bounds the history of an attempt pool by the communication qubits.
+    lacks_qubits = (demands[0] > hardware.comm_qubits) | (demands[1] > attempt_limit)
+    sizes = [comm_counts * lacks_qubits, np.where(lacks_attempts, attempt_limit, 0)]
+    return np.array(sizes).astype(np.int64)

@@ -1,0 +1,1 @@
+"""Detector assembly and decoders. No I/O."""

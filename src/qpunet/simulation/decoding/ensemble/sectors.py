@@ -1,0 +1,157 @@
+"""Splits a hypergraph model into sectors of detectors that can be decoded one after another.
+
+In a CSS code only Y errors join the detectors of the two bases. Those errors multiply the size of
+the check matrix and fill it with short cycles. A sector has neither, and what one sector's solution
+implies for the next keeps most of their information.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.simulation.decoding.ensemble.state import MIN_WEIGHT
+from qpunet.simulation.decoding.graph import MAX_WEIGHT, WEIGHT_SCALE
+from qpunet.simulation.error_model.detector_model import ErrorModel
+from qpunet.simulation.kernels.set_table import SetTable
+from qpunet.support.arrays import Array
+
+_MAX_SEARCH_ENTRY_COUNT = 1 << 22
+
+
+class _Projection(NamedTuple):
+    """The distinct restrictions of a model's faults to a sector.
+
+    Attributes:
+        is_kept: by target, whether it is in the sector.
+        fault_columns: each fault's index in `model`, or -1.
+        is_implied: by fault, whether its column here makes its columns in later sectors likelier.
+    """
+
+    is_kept: Array
+    model: ErrorModel
+    fault_columns: Array
+    is_implied: Array
+
+
+def project_faults(
+    model: ErrorModel, is_kept: Array, probabilities: Array
+) -> tuple[ErrorModel, Array]:
+    """Restrict `model` to the targets of `is_kept`. A column sums its faults' `probabilities`."""
+    model = model._replace(faults=model.faults.keep_elements(is_kept[model.faults.elements]))
+    faults = np.flatnonzero(model.list_detectors().sizes)
+    hashes = np.zeros(model.faults.set_count, np.uint64)
+    target_hashes = np.random.PCG64(0).random_raw(len(is_kept))
+    np.bitwise_xor.at(hashes, model.faults.list_rows(), target_hashes[model.faults.elements])
+    _, firsts, groups = np.unique(hashes[faults], return_index=True, return_inverse=True)
+    firsts, columns = np.unique(firsts[groups], return_inverse=True)  # Keep the circuit's order.
+    fault_columns = np.full(len(hashes), -1)
+    fault_columns[faults] = columns
+    sums = np.bincount(columns, probabilities[faults])
+    return model.select(faults[firsts])._replace(probabilities=sums), fault_columns
+
+
+def _compute_weights(probabilities: Array) -> Array:
+    with np.errstate(divide="ignore"):
+        weights = WEIGHT_SCALE * np.log(1 / np.minimum(probabilities, 0.5) - 1)
+    rounded: Array = np.rint(np.clip(weights, MIN_WEIGHT, MAX_WEIGHT)).astype(np.int16)
+    return rounded
+
+
+def _build_sector(
+    projections: list[_Projection], index: int, probabilities: Array
+) -> dict[str, Array]:
+    """Return one sector's arrays. A source column implies those that share a fault with it."""
+    target = projections[index]
+    columns = target.model.list_detectors()
+    row_detectors, rows = np.unique(columns.elements, return_inverse=True)
+    tables = []
+    for source_index, source in enumerate(projections):
+        is_shared = (source.fault_columns >= 0) & (target.fault_columns >= 0) & source.is_implied
+        # A first pass over the same detectors would only confirm itself.
+        is_first_pass = source.is_kept[row_detectors].all()
+        faults = np.flatnonzero(is_shared & (source_index < index and not is_first_pass))
+        keys = source.fault_columns[faults] * columns.set_count + target.fault_columns[faults]
+        keys, groups = np.unique(keys, return_inverse=True)
+        sources, targets = np.divmod(keys, columns.set_count)
+        totals = np.bincount(source.fault_columns + 1, probabilities)[1:]
+        conditionals = np.bincount(groups, probabilities[faults]) / totals[sources]
+        tables.append((np.bincount(sources, minlength=len(totals)), targets, conditionals))
+    sizes, targets, conditionals = map(np.concatenate, zip(*tables, strict=True))
+    implications = SetTable.from_sizes(sizes, targets)
+    return {
+        "detectors": row_detectors,
+        "observables": target.model.pack_observables(),
+        "column_offsets": columns.offsets,
+        "column_rows": rows.astype(np.int32),
+        "weights": _compute_weights(target.model.probabilities),
+        "implication_offsets": implications.offsets,
+        "implied_columns": implications.elements,
+        "implied_weights": _compute_weights(conditionals),
+    }
+
+
+def _add_unseen_detectors(model: ErrorModel, group: Array) -> Array:
+    """Add the detectors of each fault that flips observables of `group` but no detector of it."""
+    detectors = model.list_detectors()
+    is_unseen = detectors.count_marked(group[detectors.elements]) == 0
+    is_unseen &= model.faults.count_marked(group[model.faults.elements]) > 0
+    extended = group.copy()
+    extended[detectors.select(np.flatnonzero(is_unseen)).elements] = True
+    return extended
+
+
+def build_sectors(model: ErrorModel, groups: list[Array], is_herald: Array) -> dict[str, Array]:
+    """Return the arrays of decoder `bp-ensemble`, for a model after `remove_likely_faults`.
+
+    The sectors are the heralds, the other detectors outside the first group, and then each group.
+
+    Args:
+        groups: masks of targets: some observables, and the detectors that predict them.
+
+    Returns:
+        sector_count: shape (1,): the number of nonempty sectors.
+        sector<i>_observables: as `column_observables` of `graph.build_check_matrix`.
+        sector<i>_detectors: int32: the detector of each row.
+        sector<i>_column_offsets, sector<i>_column_rows: a `SetTable` of each column's rows.
+        sector<i>_weights: int16, by column: its weight while no herald announces it.
+        sector<i>_implication_offsets, sector<i>_implied_columns: a `SetTable` with a set for each
+            column of each sector: the columns of this sector that it makes likelier.
+        sector<i>_implied_weights: int16: their weights in that case.
+        fault_offsets, fault_nodes, fault_weights, fault_observables, max_fault_count: the whole
+            model for `search.SearchModel`, unless it is too large.
+    """
+    groups = [_add_unseen_detectors(model, group) for group in groups]
+    is_detector = np.arange(len(groups[0])) < model.detector_count
+    is_herald = np.pad(is_herald, (0, model.observable_count)) & ~np.any(groups, axis=0)
+    is_unheralded = model.faults.count_marked(is_herald[model.faults.elements]) == 0
+    projections = []
+    for is_kept in (is_herald, is_detector & ~is_herald & ~groups[0], *groups):
+        columns, indices = project_faults(model, is_kept, model.probabilities * is_unheralded)
+        if columns.faults.set_count:
+            is_implied = ~is_unheralded if is_kept is is_herald else is_unheralded
+            projections.append(_Projection(is_kept, columns, indices, is_implied))
+    arrays = {
+        "node_detectors": np.unique(model.list_detectors().elements),
+        "sector_count": np.array([len(projections)]),
+    }
+    for index in range(len(projections)):
+        sector = _build_sector(projections, index, model.probabilities)
+        arrays |= {f"sector{index}_{key}": array for key, array in sector.items()}
+    if 0 < len(model.faults.elements) <= _MAX_SEARCH_ENTRY_COUNT:
+        arrays |= build_search_arrays(model, arrays["node_detectors"])
+    return arrays
+
+
+def build_search_arrays(model: ErrorModel, node_detectors: Array) -> dict[str, Array]:
+    """Return the arrays of `search.load_search_model`. Faults flip only `node_detectors`."""
+    model = model.select(np.argsort(-model.probabilities, stable=True))
+    detectors, nodes = model.list_detectors(), np.zeros(model.detector_count, np.int32)
+    nodes[node_detectors] = np.arange(len(node_detectors))
+    return {
+        "fault_offsets": detectors.offsets,
+        "fault_nodes": nodes[detectors.elements],
+        "fault_weights": _compute_weights(model.probabilities),
+        "fault_observables": model.pack_observables(),
+        # A failed search for three faults costs as much as decoding, so it must be rare.
+        "max_fault_count": np.array([3 if model.probabilities.sum() < 1 else 2]),
+    }

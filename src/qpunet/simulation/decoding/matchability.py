@@ -1,0 +1,183 @@
+"""Judges whether matching suits a circuit whose hyperedges all split into edges.
+
+The hyperedges of a small color code or product code split by coincidence, and the matcher then
+mispredicts single faults. So do the Y errors of a small non-CSS code, whose X and Z parts are edges
+of one graph. Only the input circuit is judged, so that the cuts of one circuit are compared under
+one decoder, whichever hyperedges their shared pairs add.
+"""
+
+import dataclasses
+import itertools
+
+import numpy as np
+
+from qpunet.simulation.circuit import model
+from qpunet.simulation.circuit.model import Circuit
+from qpunet.simulation.decoding.detector_selection import (
+    clear_detectors,
+    find_heralds,
+    remove_redundant_detectors,
+)
+from qpunet.simulation.decoding.graph import (
+    build_check_matrix,
+    build_matching_graph,
+    remove_likely_faults,
+)
+from qpunet.simulation.decoding.matching import Matcher, build_matching_tables
+from qpunet.simulation.error_model.decomposition import HyperedgeError, split_hyperedges
+from qpunet.simulation.error_model.detector_model import ErrorModel, build_error_model
+from qpunet.simulation.error_model.graphs import find_logical_graphs, list_edge_ends
+from qpunet.simulation.kernels.set_table import SetTable
+from qpunet.support.arrays import Array
+
+MAX_FAILURE_RATIO = 1.25
+"""How much more often than the best decoder the matcher may fail on a single fault."""
+
+_SPLIT_FAILURE_TOLERANCE = 0.01
+"""The share of all faults that the matcher may mispredict although it corrects their parts."""
+
+_MAX_AMBIGUITY_RATIO = 2
+"""How much more often than whole faults their parts may be ambiguous, as under pure Y noise."""
+
+_MAX_Y_SHARE = 0.4
+"""Of a circuit's one-qubit Pauli errors. Depolarizing noise has 1/3."""
+
+_MAX_PAIRED_HYPEREDGE_COUNT = 128
+_MAX_PART_COUNT = 4
+"""A two-qubit Pauli error has an X and a Z part on each qubit."""
+_TRIAL_CHANNEL = (0, 1e-3, 1e-3, 1e-3)
+
+
+def is_y_biased(circuit: Circuit) -> bool:
+    """Return whether the noise is biased to Y errors, and they flip detectors of both bases.
+
+    A matcher then ignores half of each fault's syndrome, which lowers the distance.
+    """
+    operations = circuit.operations
+    kinds, arguments = (np.ascontiguousarray(operations[key]) for key in ("kind", "argument"))
+    rates, pair_rates = (
+        np.bincount(arguments[kinds == kind], minlength=len(channels)) @ channels
+        for kind, channels in ((model.NOISE1, circuit.channels1), (model.NOISE2, circuit.channels2))
+    )
+    rates += pair_rates.reshape(4, 4).sum(axis=0) + pair_rates.reshape(4, 4).sum(axis=1)
+    targets = operations[kinds == model.CORRELATED_TARGET]
+    rates += np.bincount(targets["code"], circuit.correlated_probabilities[targets["argument"]], 4)
+    # The tolerance keeps a share of exactly the limit from depending on rounding.
+    if rates[model.PAULI_Y] <= (_MAX_Y_SHARE + 1e-9) * rates[1:].sum():
+        return False
+    circuit, _ = remove_redundant_detectors(clear_detectors(circuit, find_heralds(circuit)))
+    return build_error_model(circuit, should_decompose=False).has_hyperedges()
+
+
+def is_matchable(circuit: Circuit) -> bool:
+    """Return whether matching corrects single faults about as well as any decoder.
+
+    A circuit without Pauli channels gets its errors from the network, and is judged with trial
+    noise instead.
+    """
+    if not _has_pauli_noise(circuit):
+        circuit = _add_trial_noise(circuit)
+    circuit, parts = remove_redundant_detectors(circuit)
+    if (is_herald := find_heralds(circuit)).any():
+        circuit, parts = remove_redundant_detectors(clear_detectors(circuit, is_herald))
+    parts, _ = remove_likely_faults(parts)
+    try:
+        graph = build_matching_graph(split_hyperedges(parts))
+    except HyperedgeError:
+        return False
+    if not len(graph["node_detectors"]) or _corrects_every_fault(parts, graph["edge_weights"]):
+        return True
+    edges = graph["edge_nodes"], graph["edge_weights"], graph["edge_observables"]
+    matcher = Matcher(build_matching_tables(len(graph["node_detectors"]), *edges))
+    part_failures = _sum_mispredicted_faults(parts, matcher, graph["node_detectors"])
+    if parts.has_hyperedges() and part_failures > MAX_FAILURE_RATIO * _sum_ambiguous_faults(parts):
+        return False
+    pairs = _pair_hyperedges(parts)
+    if pairs.probabilities.any() and _sum_mispredicted_faults(
+        pairs, matcher, graph["node_detectors"]
+    ):
+        return False
+    faults, _ = remove_likely_faults(build_error_model(circuit, should_decompose=False))
+    failures = _sum_mispredicted_faults(faults, matcher, graph["node_detectors"])
+    tolerance = _SPLIT_FAILURE_TOLERANCE * float(faults.probabilities.sum())
+    if failures <= tolerance:
+        return True
+    unresolved = _MAX_AMBIGUITY_RATIO * _sum_ambiguous_faults(faults)
+    resolved = max(_sum_ambiguous_faults(parts) - unresolved, 0)
+    return failures <= MAX_FAILURE_RATIO * (part_failures - resolved) + tolerance
+
+
+def _corrects_every_fault(parts: ErrorModel, edge_weights: Array) -> bool:
+    """Return True only if each logical error weighs over twice the parts of any whole fault."""
+    if parts.has_hyperedges():
+        return False
+    graphs = find_logical_graphs(list_edge_ends(parts.list_detectors()), parts.pack_observables())
+    distances = (graph.measure_distance(graph.cut_nodes) for graph in graphs.values())
+    distance = min(filter(None, distances), default=0)
+    return distance * int(edge_weights.min()) > 2 * _MAX_PART_COUNT * int(edge_weights.max())
+
+
+def _pair_hyperedges(parts: ErrorModel) -> ErrorModel:
+    """Return `parts` with probability 0, and the sums of two large hyperedges with 1.
+
+    A matcher counts each as three or more edges, so two of them can outweigh half of the distance.
+    """
+    sizes = parts.list_detectors().sizes
+    largest = np.argsort(-sizes, stable=True)[:_MAX_PAIRED_HYPEREDGE_COUNT]
+    hyperedges = [set(parts.faults.get_set(fault)) for fault in largest[sizes[largest] > 4]]
+    sums = [sorted(left ^ right) for left, right in itertools.combinations(hyperedges, 2)]
+    sums = [targets for targets in sums if targets and targets[0] < parts.detector_count]
+    probabilities = np.append(np.zeros(len(sizes)), np.ones(len(sums)))
+    return parts._replace(faults=parts.faults.append(sums), probabilities=probabilities)
+
+
+def _sum_mispredicted_faults(faults: ErrorModel, matcher: Matcher, node_detectors: Array) -> float:
+    """Return the probability of the faults that `matcher` mispredicts when they occur alone."""
+    matrix = build_check_matrix(faults)
+    detectors = matrix["node_detectors"][matrix["column_nodes"]]
+    syndromes = SetTable(matrix["column_offsets"], np.searchsorted(node_detectors, detectors))
+    predictions, _ = matcher.decode(*syndromes.keep_elements(np.isin(detectors, node_detectors)))
+    is_mispredicted = (predictions != matrix["column_observables"]).any(axis=1)
+    return float(matrix["column_probabilities"][is_mispredicted].sum())
+
+
+def _sum_ambiguous_faults(faults: ErrorModel) -> float:
+    """Return the probability of the faults that have the detectors of a likelier one."""
+    detectors = faults.list_detectors()
+    likeliest: dict[tuple[int, ...], int] = {}
+    order = np.argsort(-faults.probabilities, kind="stable").tolist()
+    return float(
+        sum(
+            faults.probabilities[fault]
+            for fault in order
+            if likeliest.setdefault(tuple(detectors.get_set(fault)), fault) != fault
+        )
+    )
+
+
+def _has_pauli_noise(circuit: Circuit) -> bool:
+    kinds, arguments = circuit.operations["kind"], circuit.operations["argument"]
+    return bool(
+        circuit.channels1[arguments[kinds == model.NOISE1]].any()
+        or circuit.channels2[arguments[kinds == model.NOISE2]].any()
+    )
+
+
+def _add_trial_noise(circuit: Circuit) -> Circuit:
+    """Depolarize each qubit after its resets, and before each measurement or product on it."""
+    operations = circuit.operations
+    is_group_start = operations["flags"] & model.CONTINUES == 0
+    starts = np.flatnonzero(is_group_start)[np.cumsum(is_group_start) - 1]
+    is_reset = operations["kind"] == model.RESET
+    indices = np.flatnonzero(
+        is_reset | np.isin(starts, starts[operations["kind"] == model.MEASURE])
+    )
+    noise = np.zeros(len(indices), model.OPERATION)
+    noise["kind"], noise["argument"] = model.NOISE1, len(circuit.channels1)
+    noise["a"], noise["b"] = operations["a"][indices], -1
+    positions = starts[indices] + is_reset[indices]
+    return dataclasses.replace(
+        circuit,
+        operations=np.insert(operations, positions, noise),
+        channels1=np.vstack((circuit.channels1, _TRIAL_CHANNEL)),
+    )

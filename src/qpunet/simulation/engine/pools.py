@@ -1,0 +1,101 @@
+"""When the slots of a pool are free, in every lane.
+
+Requests take slots in program order, and a slot is idle while the request that reserves it has not
+started. A later request may use it until then. No request waits for a later one, so each depends
+only on earlier steps.
+
+A pool is the `size + depth` latest times at which earlier requests end, followed by the `depth`
+latest times at which they start. Both lists ascend in each lane. A kept slot has no end before its
+release, and instead shifts the indices below by a claim's `rank`. From `ends[depth]` on, a slot is
+unreserved. From `ends[0]` on, one is idle except during the intervals [starts[i], ends[i + 1]).
+
+Each function works on as many lanes as its times have, from the first element of `registers`.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from qpunet.simulation.engine.timeline_format import LANE_COUNT
+from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel
+from qpunet.simulation.kernels.simd import Vector, load_like, select, store
+from qpunet.support.arrays import Array, Row
+
+Claims = Any
+"""An array or a tuple of rows with the fields of `CLAIM`."""
+
+
+@inline_kernel
+def get_max_time(registers: Array, time: Vector) -> Vector:
+    """Return a time after every clock, in the lanes of `time`."""
+    return max(time, np.iinfo(registers.dtype).max)
+
+
+@inline_int64_kernel
+def _load_end(registers: Array, pool: Row, index: int, time: Vector) -> Vector:
+    return load_like(time, registers, pool.address + index * LANE_COUNT)
+
+
+@inline_int64_kernel
+def _load_start(registers: Array, pool: Row, index: int, time: Vector) -> Vector:
+    return _load_end(registers, pool, pool.size + pool.depth + index, time)
+
+
+@inline_kernel
+def wait_for_own_slots(registers: Array, claims: Claims, time: Vector) -> Vector:
+    """Return the first time from `time` on at which every claim has an unreserved slot."""
+    for claim in claims:
+        time = max(time, _load_end(registers, claim, claim.rank + claim.depth, time))
+    return time
+
+
+@inline_kernel
+def wait_for_idle_slots(registers: Array, claims: Claims, time: Vector) -> Vector:
+    """Wait from `time` until the request may overtake, and then for each claim's slot in turn."""
+    for claim in claims:
+        time = max(time, _load_end(registers, claim, claim.borrow_rank, time))
+    for claim in claims:
+        for index in range(claim.depth):
+            end = max(time, _load_end(registers, claim, claim.rank + index + 1, time))
+            time = select(_load_start(registers, claim, index, time) <= time, end, time)
+    return time
+
+
+@inline_kernel
+def find_interruption(registers: Array, claims: Claims, time: Vector) -> Vector:
+    """Return the start of the first interval without an idle slot that ends after `time`."""
+    interruption = get_max_time(registers, time)
+    for claim in claims:
+        for index in range(claim.depth):
+            start = _load_start(registers, claim, index, time)
+            is_ahead = _load_end(registers, claim, claim.rank + index + 1, time) > max(start, time)
+            interruption = select(is_ahead, min(interruption, start), interruption)
+    return interruption
+
+
+@inline_int64_kernel
+def replace_earliest(registers: Array, address: int, count: int, time: Vector) -> None:
+    """Insert `time` into `count` ascending registers, and drop the earliest of all."""
+    entry = load_like(time, registers, address)
+    for _ in range(count - 1):
+        following = load_like(time, registers, address + LANE_COUNT)
+        store(registers, address, max(entry, min(time, following)))
+        address, entry = address + LANE_COUNT, following
+    store(registers, address, max(entry, time))
+
+
+@inline_kernel
+def record_end(registers: Array, pool: Row, time: Vector) -> None:
+    """Add the end of a use of one slot."""
+    replace_earliest(registers, pool.address, pool.size + pool.depth, time)
+
+
+@inline_kernel
+def record_claims(registers: Array, claims: Claims, start: Vector, end: Vector) -> None:
+    """Add a use of each claim's slot, from `start` until its `hold_time` after `end`."""
+    for claim in claims:
+        if claim.hold_time >= 0:
+            record_end(registers, claim, end + claim.hold_time)
+        if claim.depth:
+            address = claim.address + (claim.size + claim.depth) * LANE_COUNT
+            replace_earliest(registers, address, claim.depth, start)

@@ -1,0 +1,306 @@
+"""Serves one request of a link program in every lane."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from qpunet.simulation.engine import stored_pairs
+from qpunet.simulation.engine import timeline_format as columns
+from qpunet.simulation.engine.heralding import (
+    count_attempts,
+    reserve_slots,
+    run_attempts,
+    subtract_attempts,
+    to_ticks,
+)
+from qpunet.simulation.engine.link_totals import ATTEMPT_SUM, add_to_row, get_link_row
+from qpunet.simulation.engine.pools import (
+    Claims,
+    get_max_time,
+    record_claims,
+    record_end,
+    wait_for_own_slots,
+)
+from qpunet.simulation.engine.repeaters import Route, create_route
+from qpunet.simulation.engine.stored_pairs import START, PairScratch
+from qpunet.simulation.engine.streams import derive_key, fill_exponentials
+from qpunet.simulation.engine.timeline_format import (
+    HERALD,
+    LANE_COUNT,
+    READY,
+    Timeline,
+    TimelineTotals,
+)
+from qpunet.simulation.kernels.hints import keep_code_compact
+from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, leaf_kernel
+from qpunet.simulation.kernels.simd import (
+    SHORT_LANES,
+    Vector,
+    allocate_aligned,
+    get_rows,
+    load,
+    load_short,
+    pack_mask,
+    select,
+    store,
+)
+from qpunet.support.arrays import Array, Row
+
+DRAW_BLOCK = 16
+"""The requests whose first draws are made together."""
+
+
+class _Claim(NamedTuple):
+    hold_time: int
+    address: int
+    size: int
+    depth: int
+    rank: int
+    borrow_rank: int
+
+
+class Workspace(NamedTuple):
+    """Scratch space.
+
+    Attributes:
+        draws: float32, the first exponential samples of `DRAW_BLOCK` requests.
+        first_draws: float32, empty or the same number of rows for each request, which replace the
+            stream's exponential samples for its first elementary pairs.
+        samplers: a `SAMPLER` row for each configuration.
+        route: a `Route` without hops.
+    """
+
+    registers: Array
+    draws: Array
+    first_draws: Array
+    samplers: Array
+    pairs: PairScratch
+    route: Route
+
+
+def create_workspace(timeline: Timeline, samplers: Array, max_draw_count: int) -> Workspace:
+    """Allocate scratch space.
+
+    A swapped or purified request stops after `max_draw_count` draws.
+    """
+    size = timeline.parameters[0]["register_file_size"]
+    return Workspace(
+        allocate_aligned(size, columns.get_time_type(timeline)),
+        allocate_aligned(DRAW_BLOCK * LANE_COUNT, np.float32),
+        np.empty(0, np.float32),
+        samplers,
+        stored_pairs.create_pair_scratch(timeline),
+        create_route(timeline, max_draw_count),
+    )
+
+
+@inline_kernel
+def prepare_draws(timeline: Timeline, workspace: Workspace, stream: tuple[Any, int]) -> None:
+    """Draw for the block of requests that starts with `stream` = (key, request)."""
+    (key, index), first_draws, request_count = stream, workspace.first_draws, len(timeline.requests)
+    count = min(request_count - index, DRAW_BLOCK)
+    if len(first_draws) == 0:
+        fill_exponentials(workspace.draws[: count * LANE_COUNT], key, index)
+    else:
+        stride = len(first_draws) // request_count
+        for row in range(count):
+            store(workspace.draws, row * LANE_COUNT, load(first_draws, (index + row) * stride))
+
+
+@inline_kernel
+def _draw_attempts(workspace: Workspace, hop: Row, index: int) -> Vector:
+    """Return the attempts for the first pair of direct request `index`, and count them."""
+    attempts = count_attempts(hop, load(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT))
+    add_to_row(workspace.pairs.sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
+    return attempts
+
+
+@inline_kernel
+def _is_usual(claim: Row) -> bool:
+    return bool(claim.size == columns.USUAL_SIZE and claim.depth == columns.USUAL_DEPTH)
+
+
+@inline_kernel
+def _unroll_claim(claim: Row) -> _Claim:
+    sizes = columns.USUAL_SIZE, columns.USUAL_DEPTH
+    return _Claim(claim.hold_time, claim.address, *sizes, claim.rank, claim.borrow_rank)
+
+
+@inline_kernel
+def _store_direct_pair(
+    workspace: Workspace, claims: Array, hop: Row, stream: tuple[Any, int], times: tuple[Any, Any]
+) -> Vector:
+    """Return the herald of the pair that is consumed, given `times` = (ready, first herald)."""
+    (ready, herald), scratch = times, workspace.pairs
+    if not pack_mask(herald < ready):
+        return herald
+    store(scratch.times, READY, ready)
+    store(scratch.times, HERALD, herald)
+    pools = (workspace.registers, claims)
+    stored_pairs.store_direct_pair(scratch, workspace.samplers, pools, hop, stream)
+    return load(scratch.times, HERALD)
+
+
+@inline_kernel
+def _herald_plain_pair(
+    timeline: Timeline, workspace: Workspace, claims: Claims, index: int
+) -> None:
+    """Work on `SHORT_LANES` at a time, whose values fit the processor's registers.
+
+    A request that prefetches leaves its start in the register `HERALD`, and records no claims.
+    """
+    registers = workspace.registers
+    request, times = timeline.requests[np.uint64(index)], workspace.pairs.times
+    hop, notice = timeline.hops[np.uint64(request.hop_start)], timeline.parameters[0].notice
+    is_early = request.trigger_address != READY
+    draws = get_rows(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
+    store(draws, 0, _draw_attempts(workspace, hop, index))
+    for lane in range(0, LANE_COUNT, SHORT_LANES):
+        lanes = get_rows(registers, lane, 0)
+        attempts, ready = load_short(draws, lane), load_short(lanes, READY)
+        trigger = ready
+        if is_early:
+            trigger = min(
+                load_short(lanes, request.trigger_address) + request.trigger_offset, ready
+            )
+        start, stop, own_time = reserve_slots(lanes, claims, trigger, ready, notice)
+        duration = to_ticks(hop, attempts, lanes.dtype)
+        remainder = to_ticks(hop, subtract_attempts(hop, attempts, stop - start), lanes.dtype)
+        herald = select(start + duration > stop, own_time + remainder, start + duration)
+        store(times, START + lane, herald - duration)
+        store(times, HERALD + lane, herald)
+        if is_early:
+            store(lanes, HERALD, start)
+        else:
+            record_claims(lanes, claims, start, herald)
+
+
+@inline_kernel
+def serve_plain_request(
+    timeline: Timeline, workspace: Workspace, claims: Array, stream: tuple[Any, int]
+) -> None:
+    """Like `serve_request`, for a direct request that claims only communication qubits."""
+    registers, request = workspace.registers, timeline.requests[np.uint64(stream[1])]
+    if len(claims) == 2 and _is_usual(claims[0]) and _is_usual(claims[1]):
+        unrolled = (_unroll_claim(claims[0]), _unroll_claim(claims[1]))
+        _herald_plain_pair(timeline, workspace, unrolled, stream[1])
+    else:
+        _herald_plain_pair(timeline, workspace, claims, stream[1])
+    if request.trigger_address != READY:
+        start, ready = load(registers, HERALD), load(registers, READY)
+        hop, times = timeline.hops[np.uint64(request.hop_start)], workspace.pairs.times
+        times_now = (ready, load(times, HERALD))
+        herald = _store_direct_pair(workspace, get_rows(claims, 0, 0), hop, stream, times_now)
+        store(registers, request.herald_address, herald)
+        record_claims(registers, claims, start, max(herald, ready))
+
+
+@inline_int64_kernel
+def _get_claim_rows(request: Row, kind: int) -> slice:
+    return slice(request.claim_stops[kind - 1] if kind else 0, request.claim_stops[kind])
+
+
+@inline_kernel
+def _herald_direct_pair(
+    timeline: Timeline,
+    workspace: Workspace,
+    claims: Array,
+    stream: tuple[Any, int],
+    trigger: Vector,
+) -> tuple[Vector, Vector, Vector]:
+    """Return when the request takes its qubits, its traced start, and its heralding time."""
+    registers, request = workspace.registers, timeline.requests[np.uint64(stream[1])]
+    hop, ready = timeline.hops[np.uint64(request.hop_start)], load(registers, READY)
+    comm_claims, notice = (
+        claims[_get_claim_rows(request, columns.COMM_POOL)],
+        timeline.parameters[0].notice,
+    )
+    start, stop, own_time = reserve_slots(registers, comm_claims, trigger, ready, notice)
+    claims = claims[_get_claim_rows(request, columns.ATTEMPT_POOL)]
+    attempts = remainder = _draw_attempts(workspace, hop, stream[1])
+    interval, first_herald = (start, stop), start
+    while pack_mask(remainder > 0):
+        is_active = remainder > 0
+        time, remainder = run_attempts(registers, claims, hop, interval, remainder)
+        interval = (own_time, get_max_time(registers, start))
+        first_herald = select(is_active, time, first_herald)
+    herald = _store_direct_pair(workspace, claims, hop, stream, (ready, first_herald))
+    record_claims(registers, claims, start, first_herald)
+    # An age that exceeds the cutoff only by rounding moves the herald without an expiry.
+    is_expired = herald - first_herald > hop.purification_time
+    if pack_mask(is_expired):
+        expiry, end = select(is_expired, first_herald + hop.cutoff, 0), max(herald, ready)
+        record_claims(registers, claims, expiry, select(is_expired, end, 0))
+    return start, first_herald - to_ticks(hop, attempts, registers.dtype), herald
+
+
+@inline_kernel
+def _herald_repeated_pair(
+    timeline: Timeline,
+    workspace: Workspace,
+    stream: tuple[Any, int],
+    start: Vector,
+    totals: TimelineTotals,
+    shot_count: int,
+) -> Vector:
+    """Return the heralding time, unless `totals` says that the request was abandoned."""
+    (key, index), registers, times = stream, workspace.registers, workspace.pairs.times
+    request = timeline.requests[np.uint64(index)]
+    store(times, START, start)
+    store(times, READY, load(registers, READY))
+    draws = get_rows(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
+    if len(workspace.first_draws):
+        stride = len(workspace.first_draws) // len(timeline.requests)
+        draws = get_rows(workspace.first_draws, index * stride, stride)
+    state, slots, integers, _, pair_counts, _ = workspace.route
+    hops = timeline.hops[request.hop_start : request.hop_stop]
+    route = Route(state, slots, integers, draws, pair_counts, hops)
+    state[0].key, state[0].draw_count = derive_key(key, -1 - index), 0
+    if not stored_pairs.deliver_repeated_pair(
+        route, times, index, workspace.samplers, totals, shot_count
+    ):
+        totals.scalars[columns.ABANDONED] = index + 1
+    return load(times, HERALD)
+
+
+@leaf_kernel
+def serve_request(
+    timeline: Timeline,
+    workspace: Workspace,
+    step: tuple[bool, Array],
+    stream: tuple[Any, int],
+    totals: TimelineTotals,
+    shot_count: int,
+) -> None:
+    """Serve the request of `step` = (whether it is direct, claims) and `stream` = (key, request).
+
+    It reads the register `READY`, and writes `START` and `HERALD` of `workspace.pairs.times`.
+    """
+    keep_code_compact()
+    (is_direct, claims), registers = step, workspace.registers
+    request, ready = timeline.requests[np.uint64(stream[1])], load(registers, READY)
+    comm_claims = claims[_get_claim_rows(request, columns.COMM_POOL)]
+    route_claims = claims[_get_claim_rows(request, columns.ROUTE_POOL)]
+    permits = claims[_get_claim_rows(request, columns.PREFETCH_POOL)]
+    trigger = load(registers, request.trigger_address) + request.trigger_offset
+    trigger = min(wait_for_own_slots(registers, permits, trigger), ready)
+    if is_direct:
+        start, attempt_start, herald = _herald_direct_pair(
+            timeline, workspace, claims, stream, trigger
+        )
+    else:
+        start = wait_for_own_slots(registers, comm_claims, trigger)
+        attempt_start = wait_for_own_slots(registers, route_claims, start)
+        herald = _herald_repeated_pair(
+            timeline, workspace, stream, attempt_start, totals, shot_count
+        )
+        attempt_claims = claims[_get_claim_rows(request, columns.ATTEMPT_POOL)]
+        record_claims(registers, attempt_claims, attempt_start, max(herald, ready))
+    record_claims(registers, comm_claims, start, max(herald, ready))
+    for claim in route_claims:
+        record_end(registers, claim, max(herald, ready))
+    for claim in permits:
+        record_end(registers, claim, ready)
+    store(registers, request.herald_address, herald)
+    store(workspace.pairs.times, START, attempt_start)
+    store(workspace.pairs.times, HERALD, herald)

@@ -1,0 +1,192 @@
+"""The timeline part of a link program: everything that determines the times of a shot.
+
+It holds nothing else, because its digest keys the random streams of those times and decides which
+configurations share them. The errors are in `engine.fault_format`.
+
+Times are ticks. A register holds one time for each of `LANE_COUNT` shots, and its address is the
+offset of that row in the register file. The file holds two scratch registers, the pools, the start
+of the shot, and the other clocks. It has the program's time type, which is int32 or int64.
+
+The program is a list of steps. A step takes the latest of its inputs, may serve a request or
+release a slot, and writes one clock. After each segment of `SEGMENT_STEPS` steps, the errors of the
+waits that ended in it are drawn.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.simulation.kernels.simd import VECTOR_LANES
+from qpunet.support.arrays import Array
+
+LANE_COUNT = VECTOR_LANES
+"""Shots simulated together. Draws are numbered within a lane group, so this affects the bits."""
+
+SEGMENT_STEPS = 64
+MAX_INT32_TICKS = 1 << 30
+
+READY, HERALD, FIRST_POOL_ADDRESS = range(0, 3 * LANE_COUNT, LANE_COUNT)
+"""Scratch registers: when the current request's qubits are ready, and its pair is heralded."""
+
+BINARY_JOIN, JOIN, RELEASE, PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = range(6)
+"""Kinds of steps. A binary join has two inputs, and measures both. A repeated request swaps
+or purifies. A release's first input is the start of a cat copy's or temporarily moved qubit's stay,
+and it takes the next `CLAIM` row as its pool. A plain request is a direct one that claims
+only communication qubits."""
+USUAL_SIZE, USUAL_DEPTH = 4, 2
+"""The default `comm_qubits` and `borrow_depth`, for which the kernel is specialized."""
+
+STEP = np.dtype([("kind", "i4"), ("address", "i4"), ("input_stop", "i4")])
+"""Each `*_stop` ends a range that starts at the previous row's stop."""
+
+INPUT = np.dtype([("address", "i4"), ("offset", "i4")])
+"""A time: a register plus a constant. A step first lists its measured inputs, from which waits
+start. The low bits of `address` are flags, so the loop over inputs has no trip count to unroll."""
+WIDE_INPUT = np.dtype([("address", "i4"), ("offset", "i8")])
+"""Replaces `INPUT` in a program whose time type is int64."""
+ENDS_MEASURED, ENDS_STEP, IS_UNMEASURED = 1, 2, 4
+
+REQUEST = np.dtype(
+    [("trigger_offset", "i8")]
+    + [(name, "i4") for name in ("herald_address", "trigger_address", "hop_start", "hop_stop")]
+    + [("claim_stops", "i4", 4)]
+)
+"""One end-to-end pair, which is consumed at its step's clock. It may start on its own slots from
+the trigger on, which is `READY` unless it prefetches. Its claims follow those of the previous step,
+and are grouped by the kind of their pool. `claim_stops` ends each group, from its first claim."""
+
+COMM_POOL, ATTEMPT_POOL, ROUTE_POOL, PREFETCH_POOL, POOL_KIND_COUNT = range(5)
+"""A request takes a slot of each kind of pool for a different interval:
+
+- a communication qubit, from its start until `hold_time` after its consumption;
+- an attempt slot, for as long as it needs one; later requests yield it and take it in between;
+- an attempt slot as seen by repeated requests, which cannot yield one, until its consumption;
+- one of the `prefetch_depth` permits to start early, until it is ready."""
+
+CLAIM = np.dtype(
+    [("hold_time", "i8")]
+    + [(name, "i4") for name in ("address", "size", "depth", "rank", "borrow_rank", "padding")]
+)
+"""One of the `size` slots of the pool at `address`; see `engine.pools`. `rank` counts the slots
+that are kept for now, and the request's earlier claims of this pool. `borrow_rank` is `rank` if it
+may borrow, and otherwise `rank + depth`. A `hold_time` of -1 keeps the slot until a release."""
+
+HOP = np.dtype(
+    [
+        ("cutoff", "i8"),
+        ("attempt_time", "i8"),
+        ("purification_time", "i8"),
+        ("link", "i4"),
+        ("attempt_scale", "f4"),
+        ("attempt_ticks", "f4"),
+        ("purification_rounds", "i2"),
+        ("parallel_attempts", "i2"),
+        ("errors", "f4", 3),
+        ("protocol_errors", "f4", 2),
+        ("route_errors", "f4", 3),
+    ]
+)
+"""One link of a route. Row i serves the direct requests on link i, and the routes of repeated
+requests follow those rows. `attempt_time` is `attempt_ticks` rounded to an integer, and is what
+a repeated request uses.
+`purification_time` is the protocol time of a purified hop, rounded as its attempts are. In a row
+for direct requests it is instead the ticks by which rounding can overstate a stored pair's age.
+
+The last three fields are 0 unless they affect times. A purified hop has a fresh pair's
+`PairErrors` and the `protocol_error` at each end. With a `min_pair_fidelity`, the first hop of a
+route has the `errors` of the request's `PAIR` as `route_errors`."""
+
+DECAY_CLASS = np.dtype([("relaxation", "f4"), ("dephasing", "f4"), ("error_rate", "f4")])
+"""1 / T1, 1 / T2 and the rate of all Pauli flips, per tick."""
+
+PARAMETERS = np.dtype(
+    [(name, "i8") for name in ("protocol_time", "notice", "zero_address", "register_file_size")]
+    + [(name, "i8") for name in ("link_count", "max_ticks")]
+    + [("has_serial_hops", "i4")]
+    + [(name, "f4") for name in ("max_infidelity", "relaxation", "dephasing")]
+)
+"""`protocol_time` is a two-qubit gate and a measurement: a swap or a purification round. `notice`
+is the policy's. No clock exceeds `max_ticks`. With `has_serial_hops`, a repeater attempts on one
+hop at a time. The last three fields describe repeated pairs, and are 1, 0 and 0 unless they affect
+times."""
+
+
+class Timeline(NamedTuple):
+    """The arrays of a timeline.
+
+    Attributes:
+        parameters: one `PARAMETERS` row.
+        release_qpus: int32, the QPU of each release.
+        finish_times: `INPUT` rows: the end of each QPU's last operation.
+    """
+
+    parameters: Array
+    steps: Array
+    inputs: Array
+    requests: Array
+    claims: Array
+    hops: Array
+    release_qpus: Array
+    finish_times: Array
+
+
+def get_time_type(timeline: Timeline) -> type:
+    """Return the NumPy type that holds every time of `timeline`."""
+    return np.int64 if timeline.inputs.dtype == WIDE_INPUT else np.int32
+
+
+def count_segments(timeline: Timeline) -> int:
+    return -(-len(timeline.steps) // SEGMENT_STEPS)
+
+
+# Columns of `TimelineTotals.links`. `SLOT_TIME` runs from the first attempt to consumption.
+EBITS, ATTEMPTS, EXPIRED, SLOT_TIME, LINK_COLUMN_COUNT = range(5)
+# Entries of `TimelineTotals.scalars`. A request is abandoned when it exceeds the pilot's limit on
+# draws.
+DURATION, AGE, MAX_DURATION, MAX_AGE, MAX_HOLD, ABANDONED, SCALAR_COUNT = range(7)
+# Columns of `TimelineTotals.trace`.
+TRACE_START, TRACE_HERALD, TRACE_CONSUME, TRACE_COLUMN_COUNT = range(4)
+
+
+class TimelineTotals(NamedTuple):
+    """Sums over shots, without the ebits of direct pairs.
+
+    They are int64, or float64 if the times are int64, whose sums could overflow.
+
+    Attributes:
+        hold_times: by QPU, the time from consumption to release of kept communication qubits.
+        finish_times: by QPU.
+        envelopes: by segment, only with traced lanes.
+        trace: shape (request_count, TRACE_COLUMN_COUNT, traced lanes): the times in the last
+            lane group's first lanes. The start omits the time that an interruption lost.
+        pair_errors: float32, shape (packed sites or 0, 3, LANE_COUNT): the probabilities of X, Z
+            and Y of the last lane group's repeated pairs.
+    """
+
+    scalars: Array
+    links: Array
+    hold_times: Array
+    finish_times: Array
+    envelopes: Array
+    trace: Array
+    pair_errors: Array
+
+
+def create_totals(timeline: Timeline, traced_lane_count: int = 0) -> TimelineTotals:
+    """Return zeroed totals for `timeline`. Without traced lanes, they keep no pair errors."""
+    is_repeated = timeline.steps["kind"] == REPEATED_REQUEST if traced_lane_count else False
+    # Whole vectors are stored in the trace, so it has spare rows.
+    time_type = get_time_type(timeline)
+    trace: Array = np.zeros(
+        (len(timeline.requests) + LANE_COUNT, TRACE_COLUMN_COUNT, traced_lane_count), time_type
+    )
+    sum_type = np.int64 if time_type is np.int32 else np.float64
+    return TimelineTotals(
+        np.zeros(SCALAR_COUNT, sum_type),
+        np.zeros((timeline.parameters[0]["link_count"], LINK_COLUMN_COUNT), sum_type),
+        np.zeros(len(timeline.finish_times), sum_type),
+        np.zeros(len(timeline.finish_times), sum_type),
+        np.zeros(count_segments(timeline), sum_type),
+        trace[: len(timeline.requests)],
+        np.zeros((np.count_nonzero(is_repeated), 3, LANE_COUNT), np.float32),
+    )

@@ -1,0 +1,253 @@
+"""Predicts a circuit's logical error rate from its error model, without sampling."""
+
+import math
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.simulation.circuit.model import HERALD, NOISE1, NOISE2, Circuit
+from qpunet.simulation.error_model.decomposition import split_hyperedges
+from qpunet.simulation.error_model.detector_model import (
+    ErrorModel,
+    merge_fault_sites,
+    propagate_deterministic,
+)
+from qpunet.simulation.error_model.fault_sites import list_fault_sites
+from qpunet.simulation.error_model.graphs import BOUNDARY, find_logical_graphs, list_edge_ends
+from qpunet.simulation.error_model.sensitivities import Sensitivities, propagate_sensitivities
+from qpunet.simulation.estimation.prediction_walks import (
+    EXPONENT,
+    LogicalClass,
+    build_logical_class,
+    compute_linear_weight,
+    compute_weight,
+    raise_to_exponent,
+)
+from qpunet.simulation.estimation.rate_bounds import compute_cut_bound, compute_union_bound
+from qpunet.support.arrays import Array
+from qpunet.support.errors import RefusalError
+
+MAX_HYPEREDGE_SHARE = 0.1
+"""With a larger share of faults that flip over two detectors, walks miss the likely errors."""
+_RATE_FACTOR, _DISTANCE_FACTOR = 0.028, 1.36
+"""They convert a walk sum to a rate, and were fitted to samples: see journal/prediction.md."""
+_LOW_RATE_FACTOR, _LOW_DISTANCE_FACTOR = 0.034, 1.74
+"""The same for the walk sum's power 7/8, fitted to estimates down to 1e-40."""
+_LINEAR_RATE_FACTOR, _LINEAR_DISTANCE_FACTOR = 0.06, 1.2
+"""The same for linear weights and the power 3/8, fitted to rates above 1e-4."""
+_MAX_SOURCE_WORK = 2_000_000
+
+
+def is_graphlike(detector_counts: Array, max_share: float = MAX_HYPEREDGE_SHARE) -> bool:
+    """Return whether walks describe the logical errors of faults with these `detector_counts`."""
+    return bool(np.count_nonzero(detector_counts > 2) <= max_share * detector_counts.size)
+
+
+def convert_walk_sum(walk_sum: float, distance: int) -> float:
+    """Return the mean number of errors in a shot for one class of a code with `distance`."""
+    return (
+        _RATE_FACTOR * math.prod([_DISTANCE_FACTOR] * distance) * float(raise_to_exponent(walk_sum))
+    )
+
+
+def _convert_walk_sum_at_any_rate(walk_sum: float, distance: int) -> float:
+    """Like `convert_walk_sum`, which holds only near threshold, where many walks share an error."""
+    power = math.sqrt(walk_sum) * math.sqrt(math.sqrt(walk_sum) * math.sqrt(math.sqrt(walk_sum)))
+    low_count = math.prod([_LOW_DISTANCE_FACTOR] * distance, start=_LOW_RATE_FACTOR * power)
+    return min(low_count, convert_walk_sum(walk_sum, distance))
+
+
+def _convert_linear_walk_sum(walk_sum: float, distance: int) -> float:
+    power = math.sqrt(math.sqrt(walk_sum)) * math.sqrt(math.sqrt(math.sqrt(walk_sum)))
+    return math.prod([_LINEAR_DISTANCE_FACTOR] * distance, start=_LINEAR_RATE_FACTOR * power)
+
+
+class WalkModel(NamedTuple):
+    """How walks stand for logical errors.
+
+    Attributes:
+        length_factor: as in `LogicalClass`.
+        exponent: the power of the walk sum in `convert_sum`.
+    """
+
+    compute_weight: Callable[[Array], Array]
+    length_factor: int
+    convert_sum: Callable[[float, int], float]
+    exponent: float
+
+    def count_class_errors(self, item: LogicalClass, probabilities: Array) -> float:
+        """Return the mean number of errors in a shot, for one probability per edge."""
+        item = item._replace(length_factor=self.length_factor)
+        walk_sum = item.sum_walks(self.compute_weight(probabilities))
+        return walk_sum and self.convert_sum(walk_sum, item.distance)
+
+
+DEFAULT_WALKS = WalkModel(compute_weight, 2, convert_walk_sum, EXPONENT)
+NOISY_WALKS = WalkModel(compute_linear_weight, 3, _convert_linear_walk_sum, 3 / 8)
+"""For very noisy pairs. A chain of their edges is nearly free at any length, but `DEFAULT_WALKS`
+charges for each edge and omits long chains: see journal/planner-noisy-links.md."""
+
+
+def _predict_class_errors(item: LogicalClass, probabilities: Array) -> float:
+    """The fitted conversion exceeds the bounds on long codes and with uneven noise."""
+    walk_sum = item.sum_walks(compute_weight(probabilities))
+    fitted_count = walk_sum and _convert_walk_sum_at_any_rate(walk_sum, item.distance)
+    bounds = compute_union_bound(item, probabilities), compute_cut_bound(item, probabilities)
+    return min(fitted_count, *bounds)
+
+
+class DetectorGraph:
+    """The edges of an error model, with the logical class of each observable that has one.
+
+    Args:
+        ends: shape (2, edge_count): the nodes of each edge.
+        observables: uint64, shape (edge_count, word_count): the observables that each edge flips.
+        distances: by observable, from `measure_distances` on the uncut circuit. With equal
+            distances, all cuts of a circuit are ranked by their walk sums alone.
+        max_source_work: as in `build_logical_class`, for all observables together.
+
+    Attributes:
+        distances: by observable, in this graph itself.
+    """
+
+    def __init__(
+        self,
+        ends: Array,
+        observables: Array,
+        distances: Mapping[int, int],
+        max_source_work: int = _MAX_SOURCE_WORK,
+    ) -> None:
+        graphs = find_logical_graphs(ends, observables)
+        self.classes: dict[int, LogicalClass] = {}
+        self.distances: dict[int, int] = {}
+        for index, graph in graphs.items():
+            if item := build_logical_class(graph, 1 + max_source_work // len(graphs)):
+                self.distances[index] = item.distance
+                self.classes[index] = item._replace(distance=distances.get(index, item.distance))
+        self.is_undetectable = (ends == BOUNDARY).all(axis=0) & observables.any(axis=1)
+
+    def count_errors(
+        self, weights: Array, gradient: Array | None = None, walks: WalkModel = DEFAULT_WALKS
+    ) -> float:
+        """Return the predicted mean number of mispredicted observables in a shot.
+
+        Edges without a detector do not count.
+
+        Args:
+            weights: from `walks.compute_weight`, one per edge.
+            gradient: if given, the derivative of the result by each weight is added to it.
+        """
+        error_count = 0.0
+        for item in self.classes.values():
+            derivatives = None if gradient is None else np.zeros(len(weights))
+            limited = item._replace(length_factor=walks.length_factor)
+            if walk_sum := limited.sum_walks(weights, derivatives):
+                class_count = walks.convert_sum(walk_sum, item.distance)
+                error_count += class_count
+                if gradient is not None and derivatives is not None:
+                    gradient += derivatives / walk_sum * (walks.exponent * class_count)
+        return error_count
+
+
+def measure_distances(circuit: Circuit) -> dict[int, int]:
+    """Return the fewest graphlike faults that flip each observable and no detector.
+
+    The faults are record flips, and X and Z errors at each channel, or anywhere without channels.
+    """
+    sensitivities = propagate_sensitivities(circuit)
+    is_channel = np.isin(circuit.operations["kind"], (NOISE1, NOISE2))
+    sets = sensitivities.sets
+    model = ErrorModel(
+        len(circuit.detectors), len(circuit.observables), sets, np.zeros(sets.set_count)
+    )
+    model.probabilities[sensitivities.operation_sets[is_channel | ~is_channel.any()]] = 1
+    model.probabilities[sensitivities.record_sets] = 1
+    model = model.select(np.flatnonzero(model.probabilities * (model.count_detectors() <= 2)))
+    ends = list_edge_ends(model.list_detectors())
+    return DetectorGraph(ends, model.pack_observables(), {}).distances
+
+
+def build_prediction_model(circuit: Circuit, sensitivities: Sensitivities) -> ErrorModel:
+    """Return the decomposed error model, computed alike on every processor."""
+    sites = list_fault_sites(circuit, sensitivities, should_factor=False)
+    return merge_fault_sites(circuit, *sites, should_decompose=True)
+
+
+def _sum_class_errors(
+    model: ErrorModel,
+    distances: Mapping[int, int],
+    max_source_work: int,
+    count_class_errors: Callable[[LogicalClass, Array], float],
+) -> tuple[float, DetectorGraph]:
+    model = split_hyperedges(model)
+    ends = list_edge_ends(model.list_detectors())
+    graph = DetectorGraph(ends, model.pack_observables(), distances, max_source_work)
+    # A decoder corrects a fault with p > 1/2 by default, unless it flips no detector.
+    probabilities = np.minimum(model.probabilities, 1 - model.probabilities)
+    error_count = 0.0
+    for item in graph.classes.values():
+        renumbered = item._replace(edges=np.arange(len(item.edges)))
+        error_count += count_class_errors(renumbered, probabilities[item.edges])
+    return error_count + math.fsum(model.probabilities[graph.is_undetectable]), graph
+
+
+def count_logical_errors(
+    model: ErrorModel, distances: Mapping[int, int], max_source_work: int, walks: WalkModel
+) -> float:
+    """Return the planner's objective: `DetectorGraph.count_errors` and the undetectable faults.
+
+    Raises:
+        HyperedgeError: a fault of `model` does not split into edges.
+    """
+    return _sum_class_errors(model, distances, max_source_work, walks.count_class_errors)[0]
+
+
+class Prediction(NamedTuple):
+    """What the error model of a cut predicts.
+
+    Attributes:
+        error_rate: the probability that matching mispredicts an observable. None without a reliable
+            prediction: the circuit has no observable or no error model, has erasure heralds, or is
+            far from a graph.
+        lowered_distance: `before` and `after` the cut, of the observable that ends lowest among
+            those that lose distance. None if none does, or if `error_rate` is None.
+    """
+
+    error_rate: float | None = None
+    lowered_distance: dict[str, int] | None = None
+
+
+def predict_errors(
+    distributed: Circuit,
+    uncut: Circuit,
+    get_distances: Callable[[Circuit], Mapping[int, int]] = measure_distances,
+) -> Prediction:
+    """Return the prediction for a cut of `uncut`."""
+    if not len(uncut.observables) or (uncut.operations["kind"] == HERALD).any():
+        return Prediction()
+    try:
+        model = build_prediction_model(distributed, propagate_deterministic(distributed))
+        if not is_graphlike(model.count_detectors()):
+            return Prediction()
+        distances = get_distances(uncut)
+        error_count, graph = _sum_class_errors(
+            model, distances, _MAX_SOURCE_WORK, _predict_class_errors
+        )
+    except RefusalError:
+        return Prediction()
+    max_rate = 1 - 0.5**model.observable_count
+    losses = sorted(
+        (distance, distances[index])
+        for index, distance in graph.distances.items()
+        if distance < distances.get(index, 0)
+    )
+    return Prediction(
+        error_count / (1 + error_count / max_rate),
+        next(({"before": before, "after": after} for after, before in losses), None),
+    )
+
+
+def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
+    """Return `Prediction.error_rate` for a cut of `uncut`."""
+    return predict_errors(distributed, uncut).error_rate

@@ -1,0 +1,68 @@
+"""Upper bounds on a decoder's failure rate, which unlike the prediction have no fitted constant.
+
+The union bound adds the failure rates of all walks that are logical errors.
+A walk's faults x and their complement have one syndrome, and the probabilities a and b. The matcher
+fails on the less likely of the two, so the sum of `a b / (a + b)` over all x is 1 to 2 times the
+walk's failure rate. By the Fourier transform of `1 / cosh`, that sum is the integral over t > 0 of
+
+    product(2 sqrt(p (1 - p)) cos(t ln((1 - p) / p)) for p in walk) / cosh(pi t).
+
+The integrand is a product over edges, so one walk sum gives it for all walks together.
+"""
+
+import math
+
+import numpy as np
+from scipy.sparse import csgraph, csr_array
+
+from qpunet.simulation.error_model.graphs import label_nodes
+from qpunet.simulation.estimation.prediction_walks import LogicalClass
+from qpunet.support.arrays import Array
+
+_MAX_WORK = 1_000_000
+"""The most edges times distance times sources. A larger class gets the integrand's own bound."""
+_MAX_WALK_SUM = 1e10
+_MAX_FREQUENCY = 10.0
+"""Beyond this t, the integrand is below the rounding error of the sum."""
+_TAIL_SHARE = 0.02
+_SIGNIFICANT_DIGITS = 3
+"""Rounding hides the last bits of `log` and `cos`, which differ between processors."""
+
+
+def compute_union_bound(item: LogicalClass, probabilities: Array) -> float:
+    """Return the bound for independent edges with `probabilities` of at most 1/2."""
+    weights = 2 * np.sqrt(probabilities * (1 - probabilities))
+    is_small = len(item.edges) * item.distance * len(item.sources) <= _MAX_WORK
+    gradient = np.zeros(len(weights))
+    walk_sum = item.sum_walks(weights, gradient if is_small else None)
+    if not is_small or not 0 < walk_sum < _MAX_WALK_SUM:
+        return walk_sum / 2
+    log_odds = np.log1p(-probabilities) - np.log(np.where(probabilities > 0, probabilities, 1))
+    # The trapezoid rule adds positive aliases at multiples of 2 pi / step in ln(a / b).
+    deviation = math.sqrt(math.fsum(gradient * weights * log_odds**2) / walk_sum)
+    step = 2 * math.pi / (4 * deviation + 10)
+    integral, tail = step / 2, 1.0
+    for frequency in np.arange(step, _MAX_FREQUENCY, step).tolist():
+        signed_sum = item.sum_walks(weights * np.cos(frequency * log_odds))
+        integral += step * (signed_sum / walk_sum) / math.cosh(math.pi * frequency)
+        tail = 2 / math.pi * math.exp(-math.pi * frequency)
+        if tail < _TAIL_SHARE * integral:
+            break
+    return walk_sum * float(f"{integral + tail:.{_SIGNIFICANT_DIGITS}g}")
+
+
+def compute_cut_bound(item: LogicalClass, probabilities: Array) -> float:
+    """Return a bound for the decoder that corrects along a spanning forest of the likeliest edges.
+
+    It fails only if an edge has a fault and closes an odd cycle in that forest.
+    """
+    probabilities = probabilities[item.edges]
+    order = np.argsort(-probabilities, stable=True)
+    states, node_count = item.states[order].T.astype(np.int64), item.state_count // 2
+    nodes = np.sort(states >> 1, axis=0)
+    ranks = np.unique(nodes[0] * node_count + nodes[1], return_index=True)[1]
+    graph = csr_array((ranks + 1.0, tuple(nodes[:, ranks].astype(np.int32))), (node_count,) * 2)
+    forest = states[:, csgraph.minimum_spanning_tree(graph).data.astype(np.int64) - 1]
+    labels = label_nodes(np.hstack((forest, forest ^ 1)), item.state_count)
+    parities = labels[states] > labels[states ^ 1]
+    return math.fsum(probabilities[order][parities[0] != parities[1]])

@@ -1,0 +1,51 @@
+"""The one number by which the search compares piloted plans. Lower is better."""
+
+import math
+
+import numpy as np
+
+from qpunet.simulation.compiler.evaluation import Evaluation
+from qpunet.simulation.error_model.sensitivities import propagate_sensitivities
+from qpunet.simulation.estimation.prediction import build_prediction_model, count_logical_errors
+from qpunet.simulation.estimation.prediction_walks import compute_weight
+from qpunet.simulation.planner.faults import PairFaultModel, describe_faults, find_rows
+from qpunet.simulation.planner.logical_errors import LogicalErrors
+from qpunet.support.errors import RefusalError
+
+COMPOUND_FAULT_WEIGHT = 4
+"""How many faults a compound one counts as without a prediction, for the distance it costs."""
+_MAX_SOURCE_WORK = 200_000
+
+
+def compute_objective(objective: str, evaluation: Evaluation, faults: PairFaultModel) -> float:
+    """Return the value of `plan.objective` for the evaluation of a planning circuit.
+
+    For `accuracy` and `measured` it is the predicted number of logical errors. Without
+    a prediction, it is the expected number of faults.
+    """
+    if objective == "ebits":
+        return evaluation.pilot.ebits_per_shot
+    if objective == "duration":
+        return evaluation.pilot.mean_duration_s
+    if len(faults.table) == 1:
+        return sum(evaluation.expected_faults.values())
+    circuit = evaluation.distributed.circuit
+    try:
+        model = build_prediction_model(circuit, propagate_sensitivities(circuit))
+        if faults.edges and faults.has_graph:
+            distances, walks = (
+                faults.edges.predictor.distances,
+                faults.select_walks(evaluation.hardware),
+            )
+            return count_logical_errors(model, distances, _MAX_SOURCE_WORK, walks)
+    except RefusalError:
+        return math.inf  # The plan alone makes the error model too large, or no graph.
+    if faults.edges:
+        errors = LogicalErrors(model, weights := compute_weight(model.probabilities))
+        # A search that finds no logical error must not make a plan look perfect.
+        return (errors.count_errors(weights) or math.inf) + float(
+            model.probabilities[errors.is_undetectable].sum()
+        )
+    rows = find_rows(faults.table, describe_faults(model)["signature"])
+    weights = np.where(faults.table["is_native"][rows], 1, COMPOUND_FAULT_WEIGHT)
+    return float((model.probabilities * weights).sum())

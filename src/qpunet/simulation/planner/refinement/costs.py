@@ -1,0 +1,188 @@
+"""The objective as a function of the resources of `nets`, and its linearisation.
+
+It differs from `objective` in two ways: the faults are those of the uncut circuit plus the pairs',
+and the duration follows from the QPUs' loads instead of a pilot run.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.estimation.prediction import NOISY_WALKS
+from qpunet.simulation.planner.faults import COMPOUND_FAULT, FIRST_EDGE, OTHER_FAULT, PairFaultModel
+from qpunet.simulation.planner.network import PAIR_COST, UNREACHABLE_COST, PlanningNetwork
+from qpunet.simulation.planner.refinement.annealing import (
+    EDGE_WEIGHT,
+    EIGHTH_POWER,
+    LINEAR,
+    LINEAR_EDGE_WEIGHT,
+)
+from qpunet.simulation.planner.refinement.nets import QPU, RESOURCE, ROUTE, NetUsage, charge_nets
+from qpunet.support.arrays import Array
+
+_PROBABILITY_STEP = 1e-6
+_TIE_BREAK_SHARE = 1e-6
+"""The share of the objective that a pair costs by itself, so that an ideal network saves pairs."""
+
+
+class Timing(NamedTuple):
+    """What one pilot run says about the duration of other solutions.
+
+    Attributes:
+        duration_s: that run's mean duration.
+        local_s: the part of it that is not spent waiting for pairs.
+        load_factor: the remaining part, divided by that solution's `CostModel.compute_load`.
+    """
+
+    duration_s: float = 0.0
+    local_s: float = 0.0
+    load_factor: float = 1.0
+
+
+def tabulate_routes(hardware: Hardware, network: PlanningNetwork) -> Array:
+    """Return the `ROUTE` between each two QPUs."""
+    routes = np.zeros(network.pair_costs.shape, ROUTE)
+    routes["cost"], routes["previous"] = network.pair_costs / PAIR_COST, network.previous_qpus
+    is_usable = network.pair_costs < UNREACHABLE_COST
+    times = np.where(is_usable, hardware.pair_time, 0)
+    protocol_errors = hardware.qpu_table["protocol_error"]
+    shared = hardware.pair_errors[:, :, 2] + (protocol_errors[:, None] + protocol_errors) * 3 / 4
+    routes["flip"] = hardware.pair_errors[:, :, 0] + shared
+    routes["phase"] = hardware.pair_errors[:, :, 1] + shared
+    routes["load"] = times * (
+        1 + hardware.purification_rounds[routes["previous"], np.arange(len(routes))]
+    )
+    for name, value in (("flip", 0.5), ("phase", 0.5), ("load", routes["load"].sum())):
+        routes[name][~is_usable] = value
+    return routes
+
+
+class CostModel:
+    """The objective of one circuit on one network.
+
+    Args:
+        placement: the initial one, which decides how many free slots each QPU has.
+        compound_weight: how many mean faults a compound one costs, besides its parts.
+
+    Attributes:
+        walk_work: the entries that annealing evaluates in the time of one `linearize`.
+    """
+
+    def __init__(
+        self,
+        faults: PairFaultModel,
+        hardware: Hardware,
+        routes: Array,
+        objective: str,
+        timing: Timing,
+        placement: Array,
+        compound_weight: float,
+    ) -> None:
+        self._faults, self._objective, self._timing, self.routes = faults, objective, timing, routes
+        self._compound_weight = compound_weight
+        rates = 0.5 / np.stack([hardware.qpu_table["t1"], hardware.qpu_table["t2"]])
+        self._waiting_rates = rates.min(axis=1)
+        self._slots = slots = hardware.data_qubits.astype(np.int64)
+        self._qpus = qpus = np.zeros(len(slots), QPU)
+        # Refinement can fill a QPU up to its share, so none counts as emptier than that.
+        free_counts = slots - np.bincount(placement, minlength=len(slots))
+        free_shares = slots * free_counts.sum() // slots.sum()
+        qpus["scarcity"] = np.ldexp(1.0, -np.minimum(free_counts, free_shares))
+        qpus["stall_count"] = hardware.comm_qubits.clip(1, hardware.link.max_parallel_attempts)
+        hold_rates = rates[1] + qpus["scarcity"] * (0.5 / hardware.link.memory_t2 - rates[1])
+        qpus["hold_phase"] = hold_rates * timing.duration_s
+        qpus["x_excess"], qpus["z_excess"] = (rates.T - self._waiting_rates).T * timing.duration_s
+
+        edges, self._walks = faults.edges, faults.select_walks(hardware)
+        self.walk_work = edges.predictor.work if edges else 0
+        self._edges = slice(FIRST_EDGE, FIRST_EDGE + (len(edges.shares) if edges else 0))
+        self._loads = slice(self._edges.stop, -1)
+        self._resources = np.zeros(self._edges.stop + len(slots) + 1, RESOURCE)
+        scales, curves = self._resources["scale"], self._resources["curve"]
+        scales[:], curves[self._loads] = 1, EIGHTH_POWER
+        curves[self._edges] = LINEAR_EDGE_WEIGHT if self._walks is NOISY_WALKS else EDGE_WEIGHT
+        scales[self._edges] = edges.shares if edges else 0
+        scales[self._loads] = 1 / qpus["stall_count"]
+
+    def create_usage(self, entries: Array, nets: Array, values: Array) -> NetUsage:
+        """Return the resources that `nets` use under `values`."""
+        qpus, resources = self._qpus, self._resources.copy()
+        changed = np.zeros(len(resources) + 2, np.int32)
+        has_excess = bool(qpus["x_excess"].any() or qpus["z_excess"].any())
+        table = self._faults.table
+        # Charging writes to the entries, which threads share. `copy` would go field by field.
+        entries = entries.view(np.uint8).copy().view(entries.dtype)
+        usage = NetUsage(entries, values, table, self.routes, qpus, resources, changed, has_excess)
+        charge_nets(usage, nets)
+        return usage
+
+    def list_unequal_qpus(self) -> Array:
+        """Return shape (n, 2): the pairs of QPUs whose exchange can change the objective."""
+        links = self.routes["cost"] + self.routes["load"] + self.routes["flip"]
+        np.fill_diagonal(links, links.max(axis=1))
+        # `scarcity` follows the qubits, so only the slots count.
+        values = (self._qpus[name] for name in ("stall_count", "x_excess", "z_excess"))
+        rows = np.column_stack([links, self._slots, *values])
+        kinds = np.unique(rows, axis=0, return_inverse=True)[1]
+        return np.argwhere(kinds[:, None] < kinds)
+
+    def compute_load(self, resources: Array) -> float:
+        """Return a smooth maximum of the seconds that each QPU needs to generate its pairs."""
+        times = (resources["amount"] * resources["scale"])[self._loads]
+        return math.sqrt(math.sqrt(math.sqrt(np.square(np.square(np.square(times))).sum())))
+
+    def linearize(self, resources: Array) -> float:
+        """Return the objective, and set the prices to its derivatives in units of a mean pair."""
+        amounts = resources["amount"]
+        prices = resources["price"]
+        load = self.compute_load(resources)
+        waiting_s = self._timing.load_factor * load
+        prices[:], duration_s = 0, self._timing.local_s + waiting_s
+        value, time_price, pair_total = 0.0, 0.0, 0.0
+        if self._objective == "duration":
+            value, time_price = duration_s, 1.0
+        elif self._objective != "ebits":
+            value, time_price, pair_total = self._price_faults(resources, duration_s)
+        if load:
+            eighth_power = np.square(np.square(np.square(load)))
+            prices[self._loads] = time_price * waiting_s / (8 * eighth_power)
+        prices[-1] = _TIE_BREAK_SHARE * value or 1.0
+        tie_break = float(prices[-1] * amounts[-1])
+        if amounts[-1]:
+            prices *= amounts[-1] / (pair_total + time_price * waiting_s + tie_break)
+        return value + tie_break
+
+    def _price_faults(self, resources: Array, duration_s: float) -> tuple[float, float, float]:
+        """Return the objective, its derivative by the duration, and the pairs' share of it."""
+        amounts, prices, edges = resources["amount"], resources["price"], self._faults.edges
+        if edges is None:
+            prices[OTHER_FAULT], prices[COMPOUND_FAULT] = 1, self._compound_weight
+            time_price = self._faults.waits.sum() * self._waiting_rates.sum()
+            pair_total = (prices * amounts).sum()
+            return pair_total + time_price * duration_s, time_price, pair_total
+        rates = (edges.exposures * self._waiting_rates[:, None]).sum(axis=0)
+        resources["offset"][self._edges] = offsets = edges.probabilities + rates * duration_s
+        probabilities = offsets + amounts[self._edges] * edges.shares
+        errors, _, classes, scales, _ = edges.predictor
+        compute_weight = self._walks.compute_weight
+        weights = compute_weight(probabilities)
+        gradient: Array = np.zeros(len(classes))
+        value = errors.count_errors(weights[classes] * scales, gradient, self._walks)
+        gradient = np.bincount(classes, gradient * scales)
+        slopes = (compute_weight(probabilities + _PROBABILITY_STEP) - weights) / _PROBABILITY_STEP
+        increases = weights - compute_weight(offsets)
+        # A fault without a detector is a logical error by itself.
+        exposed = classes[errors.is_undetectable]
+        gradient[exposed], slopes[exposed] = 1 / edges.shares[exposed], 1
+        increases[exposed] = (probabilities - offsets)[exposed]
+        resources["curve"][FIRST_EDGE + exposed] = LINEAR
+        value += (gradient * probabilities)[exposed].sum()
+        pair_total = (gradient * increases).sum()
+        # A fault that is no edge counts as the two that it would split into.
+        prices[self._edges] = gradient
+        prices[OTHER_FAULT] = 2 * pair_total / (amounts[self._edges].sum() or 1)
+        prices[COMPOUND_FAULT] = prices[OTHER_FAULT] / 2 * self._compound_weight
+        value += (prices * amounts)[:FIRST_EDGE].sum()
+        return value, (gradient * slopes * rates).sum(), pair_total

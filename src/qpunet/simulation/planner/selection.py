@@ -1,0 +1,253 @@
+"""Chooses a configuration's plan: the best of the search's finalists on its real links."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from qpunet.simulation.circuit.coordinates import find_qubit_coordinates
+from qpunet.simulation.circuit.model import GATE2, Circuit
+from qpunet.simulation.circuit.products import sort_products
+from qpunet.simulation.compiler.budget import bound_means, check_budget
+from qpunet.simulation.compiler.cache import StageCache
+from qpunet.simulation.compiler.evaluation import Evaluation, evaluate_routing
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.routing_actions import ACTION, Routing
+from qpunet.simulation.compiler.schedule import ScheduleOptions, list_prefetch_options
+from qpunet.simulation.planner.candidates import CandidateBuilder, Trial
+from qpunet.simulation.planner.generators import MODES, Generator
+from qpunet.simulation.planner.interactions import extract_interactions
+from qpunet.simulation.planner.network import find_connected_qpus
+from qpunet.simulation.planner.planning_circuit import PlanningCircuit, build_planning_circuit
+from qpunet.simulation.planner.qubit_order import renumber_qubits, restore_routing
+from qpunet.simulation.planner.race import list_search_fidelities, race_finalists
+from qpunet.simulation.planner.refinement.problem import Problem
+from qpunet.simulation.planner.search import Search, search_candidates
+from qpunet.simulation.planner.search_results import (
+    Ranking,
+    SearchResults,
+    decode_ranking,
+    encode_ranking,
+)
+from qpunet.spec.aliases import Document
+from qpunet.spec.configuration import Configuration
+from qpunet.spec.search_keys import describe_plan_inputs, describe_search_inputs
+from qpunet.support.arrays import Array, pack_arrays
+from qpunet.support.errors import RefusalError
+from qpunet.support.threads import ThreadPool
+
+_MIN_THREADED_OPERATION_COUNT = 20_000
+"""In a smaller planning circuit, kernel calls are so short that threads mostly wait for the GIL."""
+
+
+@dataclass(frozen=True)
+class SelectedPlan:
+    """The selected routing, and a JSON-able row for each finalist and each refused generator."""
+
+    routing: Routing
+    options: ScheduleOptions
+    evaluation: Evaluation
+    alternatives: list[Document]
+
+
+def _describe_outcome(generator: Generator, outcome: str, trial: Trial | None = None) -> Document:
+    remote_gate, packing = MODES[generator.mode]
+    return {
+        "partition": generator.partition,
+        "remote_gate": remote_gate,
+        "packing": packing,
+        "purification_rounds": generator.purification_rounds,
+        "refinement_count": trial and trial.candidate.refinement_count,
+        "prefetch": trial and trial.options.prefetch_depth != 0,
+        "pair_count": trial and trial.pair_count,
+        "mean_duration_s": trial and trial.mean_duration_s,
+        "expected_faults": trial and trial.expected_faults,
+        "objective": trial.objective if trial and np.isfinite(trial.objective) else None,
+        "outcome": outcome,
+    }
+
+
+def update_section(configuration: Configuration, name: str, **values: object) -> Configuration:
+    """Return `configuration` with other `values` in its section `name`."""
+    section = getattr(configuration, name).model_copy(update=values)
+    return configuration.model_copy(update={name: section})
+
+
+class Planner:
+    """Plans one circuit.
+
+    Args:
+        search_result: from `SearchResults.serialize`. It replaces the searches that it matches.
+    """
+
+    def __init__(
+        self,
+        circuit: Circuit,
+        circuit_text: str | bytes,
+        cache: StageCache,
+        pool: ThreadPool,
+        search_result: bytes | None,
+    ) -> None:
+        self._circuit, self._cache, self._pool = renumber_qubits(circuit), cache, pool
+        self._input_circuit = circuit
+        coordinates = find_qubit_coordinates(circuit_text, self._circuit.qubit_labels)
+        self._coordinates = None if coordinates is None else np.array(coordinates, np.float64).T
+        self._has_gates = bool((circuit.operations["kind"] == GATE2).any())
+        self._problems: dict[str, tuple[Problem, StageCache]] = {}
+        self.search_results = SearchResults(search_result)
+
+    def run_search(self, configuration: Configuration) -> None:
+        """Add the search of `configuration` to `search_results`. Raises as `choose_plan` does."""
+        if self._has_gates:
+            self._find_finalists(self._create_builder(configuration))
+
+    def choose_plan(self, configuration: Configuration) -> SelectedPlan:
+        """Return the best plan found for `plan.objective` within the budget.
+
+        If that search finds none, the planner searches for the fewest ebits and the shortest shot.
+        If some QPUs have no route between them, it then tries without those.
+
+        Raises:
+            InvalidInputError: an explicit partition does not match the circuit.
+            RefusalError: the circuit does not fit, or no plan found meets the network's limits and
+                the budget.
+        """
+        try:
+            return self._choose_within_budget(configuration)
+        except RefusalError:
+            hardware = Hardware.from_configuration(configuration)
+            is_kept = find_connected_qpus(hardware)
+            slot_counts = hardware.data_qubits * is_kept
+            # A single QPU would answer a question about a network with an uncut circuit.
+            can_retry = 1 < is_kept.sum() < len(is_kept)
+            can_retry &= slot_counts.sum(dtype=np.int64) >= self._circuit.qubit_count
+            if not can_retry or isinstance(configuration.plan.partition, tuple):
+                raise
+        variant = update_section(configuration, "network", data_qubits=tuple(slot_counts.tolist()))
+        plan = self._choose_within_budget(variant)
+        hardware = replace(plan.evaluation.hardware, data_qubits=hardware.data_qubits)
+        return replace(plan, evaluation=replace(plan.evaluation, hardware=hardware))
+
+    def _choose_within_budget(self, configuration: Configuration) -> SelectedPlan:
+        budget, violations = configuration.budget, []
+        limits = {"ebits": budget.max_ebits, "duration": budget.max_duration}
+        fallbacks = [name for name, limit in limits.items() if limit is not None]
+        fallbacks += limits if fallbacks else []
+        for objective in dict.fromkeys([configuration.plan.objective, *fallbacks]):
+            variant = update_section(configuration, "plan", objective=objective)
+            for plan in self._list_plans(variant):
+                ebits, duration_s = bound_means(plan.evaluation.pilot, budget)
+                if (violation := check_budget(ebits, duration_s, budget)) is None:
+                    return plan
+                excess = 0 if budget.max_ebits is None else max(ebits - budget.max_ebits, 0)
+                violations.append((excess, duration_s, violation))
+        raise RefusalError(min(violations)[-1])
+
+    def _select_pool(self, builder: CandidateBuilder) -> ThreadPool:
+        operation_count = len(builder.problem.planning.circuit.operations)
+        return self._pool if operation_count >= _MIN_THREADED_OPERATION_COUNT else ThreadPool()
+
+    def _create_problem(self, objective: str) -> tuple[Problem, StageCache]:
+        planning = PlanningCircuit(self._circuit, 0, 0, np.arange(len(self._circuit.operations)))
+        if self._has_gates:
+            planning = build_planning_circuit(self._circuit, objective, self._cache)
+        planning = replace(planning, coordinates=self._coordinates)
+        return Problem(planning), self._cache.select_circuit(planning.compute_digest())
+
+    def _create_builder(self, configuration: Configuration) -> CandidateBuilder:
+        if (objective := configuration.plan.objective) not in self._problems:
+            self._problems = {objective: self._create_problem(objective)}
+        problem, cache = self._problems[objective]
+        return CandidateBuilder(problem, configuration, cache)
+
+    def _find_finalists(self, builder: CandidateBuilder) -> Ranking:
+        """Automatic purification includes the finalists of 0 rounds, so it cannot lose to them."""
+        if builder.configuration.link.purification_rounds != "auto":
+            return self._search_finalists(builder)
+        unpurified = update_section(builder.configuration, "link", purification_rounds=0)
+        builders = [CandidateBuilder(builder.problem, unpurified, builder.cache), builder]
+        (finalists, rows), purified = self._select_pool(builder).map_items(
+            self._search_finalists, builders
+        )
+        finalists = [
+            replace(x, generator=x.generator._replace(purification_rounds=0)) for x in finalists
+        ]
+        rows = [row | {"purification_rounds": 0} for row in rows]
+        return finalists + purified[0], rows + purified[1]
+
+    def _search_finalists(self, builder: CandidateBuilder) -> Ranking:
+        configuration = builder.configuration
+        inputs = describe_search_inputs(configuration.model_dump())
+        fidelities = list_search_fidelities(configuration)
+        variants = [update_section(configuration, "link", fidelity=x) for x in fidelities]
+
+        def search_finalists() -> Ranking:
+            builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in variants]
+            candidates, refusals = search_candidates(builders, self._select_pool(builder))
+            return candidates, [_describe_outcome(*item) for item in refusals.items()]
+
+        return self.search_results.get_ranking(builder.cache, inputs, search_finalists)
+
+    def _rank_finalists(self, builder: CandidateBuilder) -> Ranking:
+        """Pilot the finalists on the real links."""
+        finalists, refusal_rows = self._find_finalists(builder)
+
+        def build_arrays() -> dict[str, Array]:
+            search = Search(builder, self._select_pool(builder), builder.configuration.plan.effort)
+            trials = race_finalists(search, finalists, self._pool)
+            rows = [
+                _describe_outcome(x.candidate.generator, x.violation or "piloted", x)
+                for x in trials
+            ]
+            rows += [_describe_outcome(*item) for item in search.refusals.items()]
+            return encode_ranking(([trial.candidate for trial in trials], rows + refusal_rows))
+
+        inputs = describe_plan_inputs(builder.configuration.model_dump())
+        # `inputs` do not determine the finalists, which may be those of a faulty machine.
+        key_parts = ("trials", inputs, pack_arrays(encode_ranking((finalists, refusal_rows))))
+        return decode_ranking(builder.cache.get_arrays(key_parts, build_arrays))
+
+    def _list_plans(self, configuration: Configuration) -> Iterator[SelectedPlan]:
+        """Yield the finalists as plans of the input circuit, from the best.
+
+        Raises:
+            RefusalError: no candidate can run.
+        """
+        circuit, builder = self._circuit, self._create_builder(configuration)
+        choices = list_prefetch_options(configuration.plan.prefetch_depth)
+        if not self._has_gates:
+            placement = builder.placer.get_placement(builder.placer.first_partition)
+            yield self._create_plan(
+                Routing(placement, np.zeros(0, ACTION)), builder, choices[-1], []
+            )
+            return
+        candidates, rows = self._rank_finalists(builder)
+        if not candidates:
+            reasons = {row["purification_rounds"]: row["outcome"] for row in reversed(rows)}
+            raise RefusalError(". ".join(dict.fromkeys(map(reasons.__getitem__, sorted(reasons)))))
+        for candidate, row in zip(candidates, rows, strict=False):
+            assignment = builder.problem.planning.extend_assignment(
+                builder.build_assignment(candidate)
+            )
+            sorted_circuit = sort_products(circuit, assignment.placement)
+            routing = builder.route_candidate(
+                candidate, extract_interactions(sorted_circuit), assignment
+            )
+            options = choices[-1 if row["prefetch"] else 0]
+            selected = [item | {"outcome": "selected"} if item is row else item for item in rows]
+            yield self._create_plan(routing, builder, options, selected)
+
+    def _create_plan(
+        self,
+        routing: Routing,
+        builder: CandidateBuilder,
+        options: ScheduleOptions,
+        rows: list[Document],
+    ) -> SelectedPlan:
+        routing = restore_routing(routing, self._circuit)
+        circuit = sort_products(self._input_circuit, routing.placement)
+        directory = self._cache.call_directory
+        evaluation = evaluate_routing(
+            circuit, routing, builder.hardware, options, directory, self._pool
+        )
+        return SelectedPlan(routing, options, evaluation, rows)

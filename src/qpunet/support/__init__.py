@@ -1,0 +1,1 @@
+"""What several layers share: errors, files, processes, connections and lease messages."""

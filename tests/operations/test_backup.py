@@ -1,0 +1,111 @@
+import asyncio
+import itertools
+import shutil
+import signal
+
+import pytest
+
+from qpunet.control.ledger.entries import EndConfiguration
+from qpunet.operations import backup as backup_module
+from qpunet.operations.administration import back_up_cluster
+from qpunet.operations.backup import restore_backup
+from qpunet.support.errors import InvalidInputError, UnavailableError
+from qpunet.support.network.compression import compute_digest
+from qpunet.support.network.rpc import RpcEndpoint
+from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
+from tests.support.ledger_entries import create_batch
+
+
+@run_async
+async def test_backup_under_load_restores_every_earlier_commit(tmp_path):
+    async def commit_batches():
+        for index in itertools.count(1):
+            await cluster.append(index % 3, create_batch(key, index))
+
+    backup = tmp_path / "backup"
+    async with LedgerCluster(tmp_path / "old", 3) as cluster:
+        key = await cluster.start_configuration()
+        await cluster.append(0, create_batch(key, 0))
+        load = asyncio.create_task(commit_batches())
+        await asyncio.sleep(0.3)
+        count_before = await cluster.count_batches(0)
+        position_before = (await cluster.read(0)).client_position
+        backup_position = await back_up_cluster(cluster.directory, backup)
+        load.cancel()
+        await cluster.append(0, create_batch(key, 10**6))
+        with pytest.raises(InvalidInputError, match="already exists"):
+            await back_up_cluster(cluster.directory, backup)
+        old_position = (await cluster.read(0)).client_position
+        leader_directory = cluster.identities[await cluster.find_leader()].ledger_directory
+    with pytest.raises(InvalidInputError, match="already holds"):
+        await restore_backup(backup, tmp_path / "old")
+
+    for source, host_count in [(backup, 3), (leader_directory, 1)]:
+        await restore_backup(source, tmp_path / f"new-{host_count}")
+        async with LedgerCluster(tmp_path / f"new-{host_count}", host_count) as cluster:
+            view = await cluster.read(0, minimum=position_before)
+            assert view.position.index > backup_position.index
+            if source == backup:
+                with pytest.raises(UnavailableError, match="older backup"):
+                    await cluster.read(0, minimum=old_position)
+            else:
+                assert (await cluster.read(0, minimum=old_position)).client_position > old_position
+            assert list(view.members.values()) == [host.member for host in cluster.identities]
+            assert await cluster.count_batches(0) >= count_before
+            assert await cluster.get_blob(0, compute_digest(cluster.circuit)) == cluster.circuit
+            assert (await cluster.append(0, create_batch(key, 0))).status == "duplicate"
+
+    for pattern in ("replica.sqlite", "blobs/*"):
+        damaged = shutil.copytree(backup, tmp_path / "damaged", dirs_exist_ok=True)
+        path = next(damaged.glob(pattern))
+        path.write_bytes(path.read_bytes()[:-4])
+        with pytest.raises(InvalidInputError, match="corrupt"):
+            await restore_backup(damaged, tmp_path / "unused")
+        assert not list((tmp_path / "unused").iterdir())
+
+
+@run_async
+async def test_backup_takes_a_damaged_blob_from_another_host(tmp_path):
+    async with LedgerCluster(tmp_path / "old", 3) as cluster:
+        await cluster.start_configuration()
+        name = f"{compute_digest(cluster.circuit)}.zst"
+        paths = [host.ledger_directory / "blobs" / name for host in cluster.identities]
+        await wait_until(lambda: all(path.exists() for path in paths))
+        content = paths[0].read_bytes()
+        for path in paths[:2]:
+            path.write_bytes(content[:-1])
+        await back_up_cluster(cluster.directory, tmp_path / "backup")
+        with pytest.raises(InvalidInputError, match="deletes files in"):
+            await back_up_cluster(cluster.directory, cluster.directory / "cache" / "backup")
+    assert (tmp_path / "backup" / "blobs" / name).read_bytes() == content
+
+
+@run_async
+async def test_slow_backup_gets_the_blobs_of_configurations_that_end(tmp_path, monkeypatch):
+    async def download_slowly(*arguments):
+        await download_snapshot(*arguments)
+        await cluster.append(0, EndConfiguration(key, "failed", "a test ends it"))
+        await wait_until(lambda: not paths[1].exists() and not paths[2].exists())
+        await asyncio.sleep(3)  # The source's own collection would have run by then.
+
+    download_snapshot = backup_module.download_snapshot
+    monkeypatch.setattr(backup_module, "download_snapshot", download_slowly)
+    async with LedgerCluster(tmp_path / "old", 3, blob_retention_s=8) as cluster:
+        key, name = await cluster.start_configuration(), f"{compute_digest(b'model')}.zst"
+        paths = [host.ledger_directory / "blobs" / name for host in cluster.identities]
+        await wait_until(lambda: all(path.exists() for path in paths))
+        await cluster.read(0)
+        rpc = RpcEndpoint(host := cluster.identities[0])
+        await backup_module.write_backup(rpc, host, tmp_path / "backup")
+        await rpc.close()
+    assert (tmp_path / "backup" / "blobs" / name).exists()
+
+
+@run_async
+async def test_backup_waits_for_a_host_that_runs_but_misses_a_poll(tmp_path):
+    async with LedgerCluster(tmp_path / "old", 1) as cluster:
+        cluster.processes[0].send_signal(signal.SIGSTOP)
+        backup = asyncio.create_task(back_up_cluster(cluster.directory, tmp_path / "backup"))
+        await asyncio.wait([backup], timeout=5)
+        cluster.processes[0].send_signal(signal.SIGCONT)
+        assert (await backup).index > 0
