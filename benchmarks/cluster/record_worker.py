@@ -9,17 +9,27 @@ import argparse
 import contextlib
 import json
 import math
+import os
 import random
 import signal
 import subprocess
 import sys
 import time
 from collections import Counter
-from pathlib import Path
 
 import psutil
 
 _SAMPLE_INTERVAL_S = 1.0
+
+
+def read_machine_counters() -> dict[str, float]:
+    """Return the machine's CPU seconds in each state, and its network and disk bytes."""
+    network, disk = psutil.net_io_counters(pernic=True), psutil.disk_io_counters()
+    network.pop("lo")
+    return psutil.cpu_times()._asdict() | {
+        "network_bytes": max(item.bytes_sent + item.bytes_recv for item in network.values()),
+        "disk_bytes": disk.read_bytes + disk.write_bytes if disk else 0,
+    }
 
 
 def read_role_seconds(worker: psutil.Process) -> Counter[str]:
@@ -34,15 +44,15 @@ def read_role_seconds(worker: psutil.Process) -> Counter[str]:
 
 def record_lifetime(options: argparse.Namespace, lifetime_s: float, totals: Counter[str]) -> None:
     """Run one worker for `lifetime_s`, and add its CPU time to `totals`."""
-    command = [Path(sys.executable).with_name("qpunet"), "worker", options.worker_file]
+    command = [sys.executable, "-m", "benchmarks.cluster.traced_worker", options.lease_trace]
     deadline, seconds = time.monotonic() + lifetime_s, Counter[str]()
-    with subprocess.Popen([*command, *options.worker_options]) as worker:
+    with subprocess.Popen([*command, options.worker_file, *options.worker_options]) as worker:
         try:
             while (remaining_s := deadline - time.monotonic()) > 0:
                 if worker.poll() is not None:
                     raise SystemExit(f"the worker exited with code {worker.returncode}")
                 seconds = read_role_seconds(psutil.Process(worker.pid))
-                sample = {"time": time.time(), "idle": psutil.cpu_times().idle, **totals + seconds}
+                sample = {"time": time.time(), **read_machine_counters(), **totals + seconds}
                 print(json.dumps({name: round(n, 2) for name, n in sample.items()}), flush=True)
                 time.sleep(min(remaining_s, _SAMPLE_INTERVAL_S))
         finally:
@@ -59,6 +69,7 @@ def main() -> None:
     add("--mean-lifetime", type=float, help="replace the worker after exponential times, in s")
     add("--signal", choices=("SIGTERM", "SIGKILL"), default="SIGTERM", help="ends a worker")
     add("--seed", type=int, help="of the lifetimes")
+    add("--lease-trace", default=os.devnull, help="the file for the records of traced_worker")
     add("worker_file")
     add("worker_options", nargs=argparse.REMAINDER)
     options = parser.parse_args()
