@@ -58,6 +58,7 @@ class SubmitSweep(CallerEntry, frozen=True):
         shared_values: by digest, the texts that `configurations` refer to. See `shared_values`.
         max_queued_count: the sweep is rejected if its owner would have more queued configurations.
         requested_precisions: by configuration index, estimates as after a `RequestEstimates`.
+        priority: the initial one. It is no part of the contents, since `SetPriority` changes it.
     """
 
     owner: str
@@ -69,6 +70,8 @@ class SubmitSweep(CallerEntry, frozen=True):
     shared_values: dict[str, str] | msgspec.UnsetType = msgspec.UNSET
     max_queued_count: int | msgspec.UnsetType = msgspec.UNSET
     requested_precisions: dict[int, float] | msgspec.UnsetType = msgspec.UNSET
+    priority: int | msgspec.UnsetType = msgspec.UNSET
+    tags: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def sweep_id(self) -> str:
@@ -82,6 +85,7 @@ class SubmitSweep(CallerEntry, frozen=True):
         contents = SubmitSweep(
             self.owner, self.idempotency_key, self.name, self.configurations, self.swept_keys
         )
+        contents = msgspec.structs.replace(contents, tags=self.tags or msgspec.UNSET)
         return hashlib.sha256(msgspec.json.encode(contents)).hexdigest()
 
     @property
@@ -100,6 +104,13 @@ class CancelSweep(RequestEntry, frozen=True):
     sweep_id: str
     reason: str | None = None
     revision: int | None = None
+
+
+class SetPriority(RequestEntry, frozen=True):
+    """Changes the priority of a sweep and its successors."""
+
+    sweep_id: str
+    priority: int
 
 
 class CommitPlan(_Entry, frozen=True):
@@ -401,6 +412,7 @@ MAX_LABEL_INCREMENT = 1 << 32
 Entry = (
     SubmitSweep
     | CancelSweep
+    | SetPriority
     | CommitPlan
     | DiscardPlan
     | SupersedePlan

@@ -94,6 +94,7 @@ class StoredSweep(msgspec.Struct, frozen=True):
         disputed_count: the number of configurations that have a `dispute`.
         successor_ids: the sweeps that run its superseded work again, oldest first.
         predecessor_id: the sweep of which this one is a successor.
+        priority: of its owner's sweeps, the highest runs first, and the oldest among equals.
     """
 
     sweep_id: str
@@ -116,6 +117,8 @@ class StoredSweep(msgspec.Struct, frozen=True):
     disputed_count: int = 0
     successor_ids: tuple[str, ...] = ()
     predecessor_id: str | None = None
+    priority: int = 0
+    tags: tuple[str, ...] = ()
 
     @property
     def is_sampling(self) -> bool:

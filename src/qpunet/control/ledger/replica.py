@@ -22,6 +22,7 @@ from qpunet.control.ledger.entries import (
     RevokeUser,
     RevokeWorkerCredential,
     SetMembers,
+    SetPriority,
     SubmitSweep,
 )
 from qpunet.control.ledger.errors import CorruptReplicaError
@@ -44,6 +45,7 @@ _CACHED_RECORD_COUNT = 32
 _USER_ENTRIES = (
     SubmitSweep,
     CancelSweep,
+    SetPriority,
     RequestEstimates,
     AddUser,
     RevokeUser,

@@ -1,9 +1,17 @@
-"""Adds sweeps, and finds what a cancellation covers."""
+"""Adds sweeps, changes their priorities, and finds what a cancellation covers."""
 
 import msgspec
+from msgspec.structs import replace
 
 from qpunet.control.ledger import estimates
-from qpunet.control.ledger.entries import APPLIED, DUPLICATE, CancelSweep, Outcome, SubmitSweep
+from qpunet.control.ledger.entries import (
+    APPLIED,
+    DUPLICATE,
+    CancelSweep,
+    Outcome,
+    SetPriority,
+    SubmitSweep,
+)
 from qpunet.control.ledger.errors import RejectionError
 from qpunet.control.ledger.model import (
     ConfigurationKey,
@@ -62,6 +70,8 @@ def add_sweep(
         revision=revision,
         state_counts={"queued": len(entry.configurations)},
         predecessor_id=predecessor_id,
+        priority=entry.priority or 0,
+        tags=entry.tags or (),
     )
     for index, spec in enumerate(entry.configurations):
         key = ConfigurationKey(sweep_id, index)
@@ -72,6 +82,19 @@ def add_sweep(
             estimates.store_estimate(state, key, estimate)
     for digest in entry.blob_digests:
         add_blob_references(state, digest, 1)
+
+
+def set_priority(state: LedgerState, entry: SetPriority) -> Outcome:
+    """Apply `entry`. Subscribers see it as a change of each sweep's first configuration."""
+    if (sweep := state.get_sweep(entry.sweep_id)) is None:
+        raise RejectionError(f"sweep {entry.sweep_id} does not exist")
+    if sweep.priority != entry.priority:
+        revision = state.position.index
+        state.sweeps[sweep.sweep_id] = replace(sweep, priority=entry.priority, revision=revision)
+        state.changed_keys.add(ConfigurationKey(sweep.sweep_id, 0))
+    for successor_id in filter(state.get_sweep, sweep.successor_ids):
+        set_priority(state, replace(entry, sweep_id=successor_id))
+    return APPLIED
 
 
 def list_cancelled_statuses(state: LedgerState, entry: CancelSweep) -> list[ConfigurationStatus]:

@@ -1,15 +1,13 @@
-"""The table of sweeps. An ended sweep keeps only its ID in memory."""
+"""The table of sweeps. An ended sweep keeps only its row of the catalog in memory."""
 
-import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from sortedcontainers import SortedList
 
 from qpunet.control.ledger.model import StoredSweep
+from qpunet.control.ledger.sweep_catalog import SweepCatalog, SweepFilter
 from qpunet.control.ledger.tables import RowCache, RowSource, Table
-
-_ID_LENGTH = 16
 
 
 class SweepTable(Table[StoredSweep]):
@@ -29,11 +27,7 @@ class SweepTable(Table[StoredSweep]):
         self.queued_counts: Counter[str] = Counter()
         self._active_keys: dict[str | None, SortedList[tuple[int, str]]] = defaultdict(SortedList)
         """By owner, `_get_order_key` of the active sweeps. None has those of all owners."""
-        self._packed_ids: dict[str | None, bytearray] = defaultdict(bytearray)
-        """By owner, the concatenated IDs, oldest first. None has those of all owners."""
-        self._last_record_index = -1
-        self._last_record_ids: dict[str | None, list[str]] = {}
-        """By owner, the sorted IDs that end `_packed_ids` and were submitted in one record."""
+        self.catalog = SweepCatalog()
         sweeps = [self._decode(data)[0] for _, data in source.read_rows(self.name)]
         for sweep in sorted(sweeps, key=_get_order_key):
             self._update_indices(sweep, None)
@@ -48,9 +42,8 @@ class SweepTable(Table[StoredSweep]):
 
     def iterate_newest(self, owner: str | None = None, offset: int = 0) -> Iterator[StoredSweep]:
         """Yield the sweeps of `owner`, or of everyone, newest first, after the first `offset`."""
-        ids = self._packed_ids.get(owner, b"")
-        for stop in range(len(ids) - offset * _ID_LENGTH, 0, -_ID_LENGTH):
-            yield self[ids[stop - _ID_LENGTH : stop].decode()]
+        query = SweepFilter(owners=None if owner is None else [owner])
+        return map(self.__getitem__, self.catalog.find_ids(query, offset))
 
     def iterate_newest_active(
         self, owner: str | None = None, offset: int = 0
@@ -70,9 +63,6 @@ class SweepTable(Table[StoredSweep]):
         return older_count, len(keys) - older_count - 1
 
     def _update_indices(self, sweep: StoredSweep, previous: StoredSweep | None) -> None:
-        if previous is None:
-            assert len(sweep.sweep_id) == _ID_LENGTH
-            self._insert_id(sweep)
         if previous is None or previous.state_counts is not sweep.state_counts:
             self.state_counts.update(sweep.state_counts)
             self.state_counts.subtract(previous.state_counts if previous else ())
@@ -87,21 +77,8 @@ class SweepTable(Table[StoredSweep]):
         else:
             self.active.pop(sweep.sweep_id, None)
 
-    def _insert_id(self, sweep: StoredSweep) -> None:
-        """Keep the order of `_get_order_key`, which a host that loads its replica has too."""
-        if sweep.submission_index != self._last_record_index:
-            self._last_record_index, self._last_record_ids = sweep.submission_index, {}
-        for owner in (None, sweep.owner):
-            record_ids, packed_ids = (
-                self._last_record_ids.setdefault(owner, []),
-                self._packed_ids[owner],
-            )
-            later_count = len(record_ids) - bisect.bisect(record_ids, sweep.sweep_id)
-            bisect.insort(record_ids, sweep.sweep_id)
-            offset = len(packed_ids) - later_count * _ID_LENGTH
-            packed_ids[offset:offset] = sweep.sweep_id.encode()
-
     def _update_active_indices(self, sweep: StoredSweep, previous: StoredSweep | None) -> None:
+        self.catalog.put(sweep)
         previous_count = previous.state_counts.get("queued", 0) if previous else 0
         self.queued_counts[sweep.owner] += sweep.state_counts.get("queued", 0) - previous_count
         if sweep.is_active != (sweep.sweep_id in self.active):

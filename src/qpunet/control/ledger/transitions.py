@@ -48,6 +48,7 @@ from qpunet.control.ledger.entries import (
     RevokeWorkerCredential,
     SetEngineVersion,
     SetMembers,
+    SetPriority,
     SetTokensDisabled,
     SubmitSweep,
     SupersedePlan,
@@ -156,6 +157,8 @@ def _dispatch_entry(state: LedgerState, entry: Entry) -> Outcome:
             return submissions.submit_sweep(state, entry)
         case CancelSweep():
             return _cancel_sweep(state, entry)
+        case SetPriority():
+            return submissions.set_priority(state, entry)
         case EndConfiguration():
             return _end_configuration(state, entry)
         case AddUser():

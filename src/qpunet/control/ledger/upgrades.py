@@ -118,6 +118,8 @@ def _add_successor(state: LedgerState, keys: list[ConfigurationKey]) -> str:
         [_build_successor_spec(state, key) for key in keys],
         sweep.swept_keys,
         sweep.submitted_at,
+        priority=sweep.priority,
+        tags=sweep.tags,
         requested_precisions={
             index: estimate.precision
             for index, key in enumerate(keys)
