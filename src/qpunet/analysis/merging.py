@@ -7,7 +7,7 @@ longest counts. A pooled result keeps its runs in `pooled_from`, where a later m
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
-from typing import Any
+from typing import Any, cast
 
 from qpunet.analysis.identity import Result, get_engine_version, identify_plan
 from qpunet.analysis.keys import BASIS_KEY, DIGEST_KEYS, ENGINE_KEY, SERIES_KEY, VARIANT_KEY
@@ -27,6 +27,7 @@ from qpunet.analysis.rows import (
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import Tally, combine_digests
 from qpunet.spec.estimates import CONFLICT
+from qpunet.spec.result_schema import ConfigurationResult
 from qpunet.spec.results import build_accuracy, build_sweep_results
 from qpunet.spec.states import FINAL_STATES
 from qpunet.support.errors import InvalidInputError
@@ -91,8 +92,9 @@ def _pool_counts(runs: Sequence[Result]) -> Document:
                 impossible_shots=count_impossible_shots(run),
             )
         )
-    counts = build_accuracy(tally, len(tally.observable_errors), runs[0]["rounds"], runs[0]["plan"])
-    if "impossible_fraction" in runs[0] and (kept_shots := tally.shot_count - tally.discards):
+    first = runs[0]
+    counts = {**build_accuracy(tally, len(tally.observable_errors), first["rounds"], first["plan"])}
+    if "impossible_fraction" in first and (kept_shots := tally.shot_count - tally.discards):
         counts |= {
             "outcome_counts": _add_counts(run["outcome_counts"] for run in runs) or None,
             "measurement_counts": tally.measurement_counts or None,
@@ -281,10 +283,11 @@ def build_pooled_rows(results: Iterable[Result]) -> list[Row]:
     return _number_variants(sorted(_name_decoder_versions(rows), key=lambda row: row.index))
 
 
-def _build_merged_result(index: int, row: Row) -> Document:
+def _build_merged_result(index: int, row: Row) -> ConfigurationResult:
     (result,) = row.results
     variant = {VARIANT_KEY: row.parameters[VARIANT_KEY]} if VARIANT_KEY in row.parameters else {}
-    return {**result, "index": index, "parameters": result["parameters"] | variant}
+    merged = {**result, "index": index, "parameters": result["parameters"] | variant}
+    return cast(ConfigurationResult, merged)
 
 
 def merge_results(documents: Sequence[Mapping[str, Any]], name: str | None = None) -> Document:
@@ -317,4 +320,4 @@ def merge_results(documents: Sequence[Mapping[str, Any]], name: str | None = Non
     name = name or " + ".join(dict.fromkeys(source_name for _, source_name in sources))
     swept_keys = dict.fromkeys(key for document in documents for key in document["swept_keys"])
     merged = build_sweep_results(None, name, list(swept_keys), configurations)
-    return merged | {"merged_from": list(sources.values())}
+    return {**merged, "merged_from": list(sources.values())}

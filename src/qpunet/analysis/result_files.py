@@ -2,26 +2,22 @@
 
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Any, Literal, NotRequired, TypedDict
+from typing import Any, Literal, NotRequired, TypedDict
 
 import msgspec
 
 from qpunet.analysis.identity import Result, get_engine_version
 from qpunet.analysis.keys import DEFAULT_PARAMETERS
 from qpunet.spec.aliases import Document
+from qpunet.spec.plan_summary import Digest
+from qpunet.spec.result_schema import Count, PositiveCount, Quantity, Rate, SweepResults
 from qpunet.spec.series import CONTINUOUS_KEYS
 from qpunet.spec.text_files import read_text_file
 from qpunet.support.errors import InvalidInputError
 
 _MAX_FILE_BYTES = 1 << 30
 
-_Count = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
-_PositiveCount = Annotated[int, msgspec.Meta(ge=1, le=(1 << 63) - 1)]
-_Quantity = Annotated[float, msgspec.Meta(ge=0)]
-_Limit = _Quantity | Literal["inf"]
-_Rate = Annotated[float, msgspec.Meta(ge=0, le=1)]
-_Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]+$")]
-_State = Literal["queued", "running", "completed", "refused", "failed", "cancelled", "superseded"]
+_Limit = Quantity | Literal["inf"]
 
 _PARAMETER_TYPES: dict[str, Any] = {
     **{key: type(value) for key, value in DEFAULT_PARAMETERS.items() if value is not None},
@@ -29,22 +25,22 @@ _PARAMETER_TYPES: dict[str, Any] = {
     **{key: _Limit | None for key in DEFAULT_PARAMETERS if key.startswith("budget.")},
     **dict.fromkeys(
         ["max_errors", "batch_size", "rounds", "link.max_parallel_attempts", "circuit.distance"],
-        _PositiveCount | None,
+        PositiveCount | None,
     ),
     **dict.fromkeys(["circuit", "circuit.generator"], str),
-    **dict.fromkeys(["circuit.digest", "plan.partition_digest", "plan.file_digest"], _Digest),
+    **dict.fromkeys(["circuit.digest", "plan.partition_digest", "plan.file_digest"], Digest),
     **dict.fromkeys(["label", "plan.file", "circuit.noise_model"], str | None),
-    **dict.fromkeys(["seed", "network.data_qubits", "network.comm_qubits"], _Count | list[_Count]),
-    "circuit.rounds": _PositiveCount,
+    **dict.fromkeys(["seed", "network.data_qubits", "network.comm_qubits"], Count | list[Count]),
+    "circuit.rounds": PositiveCount,
     "circuit.basis": Literal["x", "z"] | None,
     "series": list[str | list[str]] | None,
-    "circuit.noise": _Rate | None,
-    "postselected_detectors": Literal["all"] | list[_Count],
-    "network.topology": str | list[tuple[_Count, _Count]],
-    "link.fidelity": _Rate,
-    **dict.fromkeys(["link.purification_rounds", "plan.prefetch_depth"], _Count | Literal["auto"]),
-    "plan.partition": str | list[_Count | None],
-    "estimate.precision": _Quantity | None,
+    "circuit.noise": Rate | None,
+    "postselected_detectors": Literal["all"] | list[Count],
+    "network.topology": str | list[tuple[Count, Count]],
+    "link.fidelity": Rate,
+    **dict.fromkeys(["link.purification_rounds", "plan.prefetch_depth"], Count | Literal["auto"]),
+    "plan.partition": str | list[Count | None],
+    "estimate.precision": Quantity | None,
 }
 _Parameters = TypedDict("_Parameters", _PARAMETER_TYPES, total=False)  # type: ignore[misc]
 
@@ -62,115 +58,15 @@ _ADDED_PARAMETERS = {
 """By engine version. A result that lacks one was edited, and the default could be wrong for it."""
 
 
-class _Rates(TypedDict):
-    reason: str | None
-    disputed: NotRequired[bool]
-    logical_error_rate: _Rate | None
-    confidence_interval: tuple[_Rate, _Rate] | None
-    logical_error_rate_per_round: _Rate | None
-    confidence_interval_per_round: tuple[_Rate, _Rate] | None
-
-
-class _OwnPlanEstimate(_Rates):
-    state: str
-    run_count: _Count
-
-
-class _Estimate(_OwnPlanEstimate):
-    own_plan_estimate: NotRequired[_OwnPlanEstimate | None]
-
-
-class _BatchSizes(TypedDict):
-    batch_size: NotRequired[_PositiveCount]
-    stream_batch_size: NotRequired[_PositiveCount]
-
-
-class _Distances(TypedDict):
-    before: _Count
-    after: _Count
-
-
-class _Plan(_BatchSizes):
-    ebits_per_shot: _Quantity
-    expected_faults: dict[str, float]
-    pairs_by_style: dict[str, _Count]
-    qubit_count: _Count
-    used_observable_count: NotRequired[_Count]
-    routing_digest: NotRequired[_Digest]
-    noiseless_digest: NotRequired[_Digest]
-    lowered_distance: NotRequired[_Distances | None]
-    logical_operators: NotRequired[list[str]]
-    cpu_s_per_shot: NotRequired[dict[str, _Quantity | None]]
-    partition: NotRequired[list[_Count | None] | None]
-
-
-class _Link(TypedDict):
-    qpus: tuple[_Count, _Count]
-    pairs_per_shot: _Quantity
-    ebits_per_shot: _Quantity | None
-    attempts_per_shot: _Quantity | None
-    expired_pairs_per_shot: _Quantity | None
-
-
-class _Run(_Rates, _BatchSizes):
-    index: _Count
+class _RunParameters(TypedDict):
     parameters: _Parameters
-    state: _State
-    engine_version: NotRequired[_PositiveCount | None]
-    timeline_digest: NotRequired[str | None]
-    decoder: str
-    decoder_version: NotRequired[str]
-    requested_shots: _Count
-    committed_shots: _Count
-    committed_batches: _Count
-    reused_shots: NotRequired[_Count]
-    discards: _Count
-    errors: _Count
-    observable_errors: list[_Count]
-    detection_events: _Count
-    rounds: _PositiveCount | None
-    predicted_error_rate: NotRequired[_Quantity | None]
-    estimate: NotRequired[_Estimate | None]
-    ebits_per_shot: _Quantity | None
-    remote_gate_count: _Count | None
-    state_teleport_count: _Count | None
-    correction_bits_per_shot: _Count | None
-    used_qpu_count: _Count | None
-    mean_duration_s: _Quantity | None
-    attempts_per_shot: _Quantity | None
-    expired_pairs_per_shot: _Quantity | None
-    mean_pair_fidelity: float | None
-    min_pair_fidelity: float | None
-    mean_pair_age_s: _Quantity | None
-    max_pair_age_s: _Quantity | None
-    max_hold_time_s: _Quantity | None
-    impossible_fraction: NotRequired[_Rate | None]
-    outcome_counts: NotRequired[dict[str, _Count] | None]
-    measurement_counts: NotRequired[list[_Count] | None]
-    outcome_digest: _Digest | None
-    costs: dict[str, _Count]
-    qpus: NotRequired[list[dict[str, float | None]]]
-    links: NotRequired[list[_Link]]
+    pooled_from: NotRequired[list["_RunParameters"]]
 
 
-class _Result(_Run):
-    plan: _Plan | None
-    pooled_from: NotRequired[Annotated[list[_Run], msgspec.Meta(min_length=1)]]
+class _SweepParameters(TypedDict):
+    """The types of `parameters`, which `SweepResults` leaves open."""
 
-
-class _Source(TypedDict):
-    sweep_id: str | None
-    name: str
-
-
-class _Document(_Source):
-    version: Literal[1, 2]
-    state: _State
-    predecessor_id: NotRequired[str | None]
-    successor_ids: NotRequired[list[str]]
-    swept_keys: list[str]
-    configurations: Annotated[list[_Result], msgspec.Meta(min_length=1)]
-    merged_from: NotRequired[list[_Source]]
+    configurations: list[_RunParameters]
 
 
 def _list_required_fields(run: Result) -> Iterator[tuple[Result, str, list[str]]]:
@@ -240,7 +136,8 @@ def read_results_file(path: Path) -> Document:
     text = read_text_file(path, _MAX_FILE_BYTES)
     try:
         document: Document = msgspec.json.decode(text)
-        msgspec.convert(document, _Document)
+        msgspec.convert(document, SweepResults)
+        msgspec.convert(document, _SweepParameters)
         _check_results(document["configurations"])
     except (ValueError, RecursionError) as error:
         raise InvalidInputError(f"{path}: expected a results.json of qpunet: {error}") from None

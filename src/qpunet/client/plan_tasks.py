@@ -1,6 +1,7 @@
 """Plans one configuration without a cluster."""
 
 from pathlib import Path
+from typing import cast
 
 from qpunet.analysis.output_files import write_output_file
 from qpunet.simulation.circuit.model import Circuit
@@ -17,6 +18,7 @@ from qpunet.simulation.pipeline.suggestions import list_suggestions
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.spec.result_schema import ConfigurationResult
 from qpunet.spec.results import build_configuration_result
 from qpunet.support.errors import InvalidInputError, RefusalError
 
@@ -55,7 +57,7 @@ def plan_configuration(
     write_plan: Path | None,
     resolve_policy: bool,
     thread_count: int,
-) -> Document:
+) -> ConfigurationResult:
     """Return a result in which the pilot run's predictions stand in for measured figures."""
     try:
         compiled = compile_configuration(
@@ -72,7 +74,7 @@ def plan_configuration(
         raise InvalidInputError(f"configuration {index}: {error}") from None
     if write_plan:
         write_output_file(write_plan, compiled.export_plan(resolve_policy=resolve_policy))
-    plan, distributed = dict(compiled.summary), compiled.plan.evaluation.distributed.circuit
+    plan, distributed = compiled.summary.copy(), compiled.plan.evaluation.distributed.circuit
     if shot_s := measure_decoder_seconds(distributed, compiled.decoder_model):
         plan["cpu_s_per_shot"] = plan["cpu_s_per_shot"] | {"decoding": shot_s}
     if with_suggestions:
@@ -84,4 +86,5 @@ def plan_configuration(
     result = build_configuration_result(
         index, configuration, "completed", plan=plan, decoder=decoder, engine_version=ENGINE_VERSION
     )
-    return result | {key: value for key, value in plan["predicted"].items() if key in result}
+    predictions = {key: value for key, value in plan["predicted"].items() if key in result}
+    return cast(ConfigurationResult, {**result, **predictions})

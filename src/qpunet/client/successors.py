@@ -37,7 +37,7 @@ def select_latest_results(sweeps: Sequence[Results]) -> Results:
     if not successors:
         return first
     sweep_id, results_by_id = first["sweep_id"], {sweep["sweep_id"]: sweep for sweep in sweeps}
-    configurations: list[Document] = [
+    configurations: list[Any] = [
         _find_latest_result(results_by_id, {"sweep_id": sweep_id, "index": index})
         | {"index": index}
         for index in range(len(first.configurations))

@@ -5,24 +5,29 @@ A figure that is undefined, such as a mean over zero shots, is None.
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, Final, TypeVar, cast
 
-from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics, Tally
 from qpunet.spec.configuration import Configuration, count_generated_rounds
 from qpunet.spec.parameters import get_parameters
+from qpunet.spec.plan_summary import PlanSummary
 from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
+from qpunet.spec.result_schema import (
+    Accuracy,
+    Communication,
+    ConfigurationResult,
+    Estimate,
+    LinkResult,
+    Outcomes,
+    QpuResult,
+    Rates,
+    SweepResults,
+)
 from qpunet.spec.states import ACTIVE_STATES, get_sweep_state
 
-RESULTS_VERSION = 2
+RESULTS_VERSION: Final = 2
 
-
-_PLAN_KEYS = (
-    "remote_gate_count",
-    "state_teleport_count",
-    "correction_bits_per_shot",
-    "used_qpu_count",
-)
+_Document = TypeVar("_Document", bound=Mapping[str, Any])
 _NETWORK_KEYS = ("qpus", "links")
 _PLAN_DETAIL_KEYS = ("partition", "qubit_coordinates", "alternatives", "timeline")
 
@@ -65,25 +70,32 @@ def _divide_all(counts: Sequence[int], denominator: float, length: int) -> list[
     return [count / denominator for count in (*counts, *[0] * (length - len(counts)))]
 
 
-def _add_round_figures(
-    figures: Mapping[str, Any], observable_count: int, round_count: int | None
-) -> Document:
-    """Return `figures` with its rate and its interval per round."""
+def _build_rates(
+    rate: float | None, interval: list[float] | None, observable_count: int, round_count: int | None
+) -> Rates:
+    def convert_rate(rate: float) -> float:
+        return convert_to_round_rate(rate, round_count or 1, observable_count)
 
-    def convert_rate(rate: float | None) -> float | None:
-        if rate is None or not round_count:
-            return None
-        return convert_to_round_rate(rate, round_count, observable_count)
-
-    if own := figures.get("own_plan_estimate"):
-        own = _add_round_figures(own, observable_count, round_count)
-        figures = {**figures, "own_plan_estimate": own}
-    interval = figures["confidence_interval"] if round_count else None
+    has_round_rate = rate is not None and round_count
     return {
-        **figures,
-        "logical_error_rate_per_round": convert_rate(figures["logical_error_rate"]),
-        "confidence_interval_per_round": interval and [*map(convert_rate, interval)],
+        "logical_error_rate": rate,
+        "confidence_interval": interval,
+        "logical_error_rate_per_round": convert_rate(rate or 0.0) if has_round_rate else None,
+        "confidence_interval_per_round": interval and [*map(convert_rate, interval)]
+        if round_count
+        else None,
     }
+
+
+def _complete_estimate(
+    published: Mapping[str, Any], observable_count: int, round_count: int | None
+) -> Estimate:
+    """Return the `published` estimate with its figures per round."""
+    estimate = cast(Estimate, dict(published))
+    if own := estimate.get("own_plan_estimate"):
+        estimate["own_plan_estimate"] = _complete_estimate(own, observable_count, round_count)
+    rate, interval = estimate["logical_error_rate"], estimate["confidence_interval"]
+    return {**estimate, **_build_rates(rate, interval, observable_count, round_count)}
 
 
 def count_used_observables(plan: Mapping[str, Any] | None, observable_count: int) -> int:
@@ -96,47 +108,50 @@ def build_accuracy(
     observable_count: int,
     round_count: int | None,
     plan: Mapping[str, Any] | None = None,
-) -> Document:
+) -> Accuracy:
     """Return a result's error counts, rates and intervals."""
     kept_shots = tally.shot_count - tally.discards
     rate = interval = None
     if kept_shots and observable_count:
         rate = tally.errors / kept_shots
         interval = list(compute_confidence_interval(tally.errors, kept_shots))
-    figures = {
+    return {
         "discards": tally.discards,
         "detection_events": sum(tally.qpu_detection_events),
         "errors": tally.errors,
         "observable_errors": tally.observable_errors or [0] * observable_count,
-        "logical_error_rate": rate,
-        "confidence_interval": interval,
+        **_build_rates(rate, interval, count_used_observables(plan, observable_count), round_count),
         "rounds": round_count,
     }
-    return _add_round_figures(figures, count_used_observables(plan, observable_count), round_count)
 
 
-def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Document:
+def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Communication:
     statistics, shot_count = totals.link_statistics, totals.tally.shot_count
     tick_s, pair_count = plan.get("tick_s", 0.0), statistics.delivered_pair_count
     ebit_count = sum(statistics.link_ebit_count)
-    pair_figures = {
-        "mean_pair_fidelity": 1 - statistics.infidelity / INFIDELITY_SCALE / (pair_count or 1),
-        "min_pair_fidelity": 1 - statistics.max_infidelity / INFIDELITY_SCALE,
-        "mean_pair_age_s": statistics.pair_age * _get_sum_unit_s(plan) / (pair_count or 1),
-        "max_pair_age_s": _convert_to_seconds(statistics.max_pair_age, tick_s),
-        "max_hold_time_s": _convert_to_seconds(statistics.max_hold_time, tick_s),
-    }
+    mean_infidelity = statistics.infidelity / INFIDELITY_SCALE / (pair_count or 1)
+
+    def get_pair_figure(value: float) -> float | None:
+        return value if pair_count else None
+
     return {
         "ebits_per_shot": ebit_count / shot_count if shot_count else plan.get("ebits_per_shot"),
-        **{key: plan.get(key) for key in _PLAN_KEYS},
+        "remote_gate_count": plan.get("remote_gate_count"),
+        "state_teleport_count": plan.get("state_teleport_count"),
+        "correction_bits_per_shot": plan.get("correction_bits_per_shot"),
+        "used_qpu_count": plan.get("used_qpu_count"),
         "mean_duration_s": _compute_ratio(statistics.duration * _get_sum_unit_s(plan), shot_count),
         "attempts_per_shot": _compute_ratio(sum(statistics.link_attempt_count), shot_count),
         "expired_pairs_per_shot": _compute_ratio(sum(statistics.link_expired_count), shot_count),
-        **(pair_figures if pair_count else dict.fromkeys(pair_figures)),
+        "mean_pair_fidelity": get_pair_figure(1 - mean_infidelity),
+        "min_pair_fidelity": get_pair_figure(1 - statistics.max_infidelity / INFIDELITY_SCALE),
+        "mean_pair_age_s": _compute_ratio(statistics.pair_age * _get_sum_unit_s(plan), pair_count),
+        "max_pair_age_s": get_pair_figure(_convert_to_seconds(statistics.max_pair_age, tick_s)),
+        "max_hold_time_s": get_pair_figure(_convert_to_seconds(statistics.max_hold_time, tick_s)),
     }
 
 
-def _build_outcomes(tally: Tally, measurement_count: int) -> Document:
+def _build_outcomes(tally: Tally, measurement_count: int) -> Outcomes:
     """Character i of an outcome is measurement i, as in Stim's `01` format."""
     outcome_counts = {
         f"{outcome:0{measurement_count}b}"[::-1][:measurement_count]: count
@@ -151,7 +166,7 @@ def _build_outcomes(tally: Tally, measurement_count: int) -> Document:
     }
 
 
-def _build_qpus(totals: CommittedTotals, plan: Mapping[str, Any]) -> list[Document]:
+def _build_qpus(totals: CommittedTotals, plan: PlanSummary) -> list[QpuResult]:
     statistics, tally, qpus = totals.link_statistics, totals.tally, plan["qpus"]
     columns = zip(
         qpus,
@@ -172,7 +187,7 @@ def _build_qpus(totals: CommittedTotals, plan: Mapping[str, Any]) -> list[Docume
     ]
 
 
-def _build_links(totals: CommittedTotals, plan: Mapping[str, Any]) -> list[Document]:
+def _build_links(totals: CommittedTotals, plan: PlanSummary) -> list[LinkResult]:
     statistics, shot_count, links = totals.link_statistics, totals.tally.shot_count, plan["links"]
     columns = zip(
         links,
@@ -198,14 +213,14 @@ def build_configuration_result(
     state: str,
     reason: str | None = None,
     *,
-    plan: Mapping[str, Any] | None = None,
+    plan: PlanSummary | None = None,
     decoder: str | None = None,
     decoder_version: str | None = None,
     engine_version: int | None = None,
     totals: CommittedTotals | None = None,
     estimate: Mapping[str, Any] | None = None,
     is_detailed: bool = True,
-) -> Document:
+) -> ConfigurationResult:
     """Return one entry of the results' `configurations`.
 
     Args:
@@ -217,15 +232,16 @@ def build_configuration_result(
         estimate: the result's `estimate`, without its figures per round.
         is_detailed: whether to include the parts that grow with the network and the circuit.
     """
-    plan, totals = plan or {}, totals or CommittedTotals()
+    plan, totals = plan or cast(PlanSummary, {}), totals or CommittedTotals()
     observable_count = plan.get("observable_count", 0)
+    used_count = count_used_observables(plan, observable_count)
     parameters = get_parameters(configuration)
     round_count = parameters["rounds"]
     if generator := parameters.get("circuit.generator"):
         round_count = count_generated_rounds(generator, parameters["circuit.rounds"])
     # The prediction assumes that every shot is decoded and kept.
     is_predictable = parameters["decoder"] != "none" and not parameters["postselected_detectors"]
-    result = {
+    result: ConfigurationResult = {
         "index": index,
         "parameters": parameters,
         "state": state,
@@ -237,22 +253,21 @@ def build_configuration_result(
         "reused_shots": totals.reused_shots,
         "committed_batches": totals.batch_count,
         "decoder": decoder or parameters["decoder"],
-        **({"decoder_version": decoder_version} if decoder_version else {}),
         "engine_version": engine_version,
         "timeline_digest": plan.get("timeline_digest"),
         **build_accuracy(totals.tally, observable_count, round_count, plan),
         "predicted_error_rate": plan.get("predicted_error_rate") if is_predictable else None,
-        "estimate": estimate
-        and _add_round_figures(
-            estimate, count_used_observables(plan, observable_count), round_count
-        ),
-        **_build_communication(totals, plan),
+        "estimate": _complete_estimate(estimate, used_count, round_count) if estimate else None,
+        # After `**`, mypy asks for the optional keys too.
+        **_build_communication(totals, plan),  # type: ignore[typeddict-item]
         "outcome_digest": totals.outcome_digest if totals.tally.shot_count else None,
         "costs": dict(totals.costs),
-        "plan": {key: plan[key] for key in plan if key not in _NETWORK_KEYS} or None,
+        "plan": _omit_keys(plan, _NETWORK_KEYS) or None,
     }
+    if decoder_version:
+        result["decoder_version"] = decoder_version
     if plan and not observable_count:
-        result |= _build_outcomes(totals.tally, plan["measurement_count"])
+        result = {**result, **_build_outcomes(totals.tally, plan["measurement_count"])}
     if not is_detailed:
         return remove_details(result)
     result["qpus"] = _build_qpus(totals, plan) if plan else []
@@ -260,18 +275,22 @@ def build_configuration_result(
     return result
 
 
-def remove_details(result: Mapping[str, Any]) -> Document:
+def _omit_keys(document: _Document, keys: Sequence[str]) -> _Document:
+    return cast(_Document, {key: document[key] for key in document if key not in keys})
+
+
+def remove_details(result: ConfigurationResult) -> ConfigurationResult:
     """Return a configuration's result without the parts that grow with the network."""
-    plan = result["plan"] or {}
-    return {
-        **{key: result[key] for key in result if key not in (*_NETWORK_KEYS, "pooled_from")},
-        "plan": {key: plan[key] for key in plan if key not in _PLAN_DETAIL_KEYS} or None,
-    }
+    plan = result["plan"] and _omit_keys(result["plan"], _PLAN_DETAIL_KEYS)
+    return {**_omit_keys(result, (*_NETWORK_KEYS, "pooled_from")), "plan": plan or None}
 
 
 def build_sweep_results(
-    sweep_id: str | None, name: str, swept_keys: Sequence[str], configurations: list[Document]
-) -> Document:
+    sweep_id: str | None,
+    name: str,
+    swept_keys: Sequence[str],
+    configurations: list[ConfigurationResult],
+) -> SweepResults:
     """Return the results document, from the results of `build_configuration_result`."""
     estimates = filter(None, (result.get("estimate") for result in configurations))
     state = get_sweep_state(

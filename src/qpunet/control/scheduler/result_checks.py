@@ -3,7 +3,6 @@
 import itertools
 import math
 import re
-from typing import Annotated
 
 import msgspec
 import zstandard
@@ -16,6 +15,7 @@ from qpunet.spec.configuration import MAX_BATCH_SIZE
 from qpunet.spec.counters import list_counters
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
+from qpunet.spec.plan_summary import PlanSummary
 from qpunet.spec.plans import Plan
 from qpunet.support.network.compression import MAX_BLOB_BYTES
 
@@ -27,9 +27,12 @@ _MAX_RUN_VALUE = 1e30
 
 _MAX_RUN_LIST_LENGTH = 1024
 
-_Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 40)]
-_Figure = Annotated[float, msgspec.Meta(ge=0, le=1e30)]
-_Unit = Annotated[float, msgspec.Meta(ge=1e-30, le=1e30)]
+_REQUIRED_SUMMARY_KEYS = {
+    *("tick_s", "sum_unit_s", "detector_count", "observable_count", "measurement_count"),
+    *("remote_gate_count", "state_teleport_count", "correction_bits_per_shot", "used_qpu_count"),
+    *("predicted_error_rate", "decoder", "qpus", "links", "partition"),
+}
+"""The optional fields of `PlanSummary` with which hosts and clients compute."""
 
 
 def _require_range(name: str, value: float, minimum: float, maximum: float) -> None:
@@ -41,40 +44,6 @@ class _Summary(msgspec.Struct):
     links: list[msgspec.Raw]
     observable_count: int
     measurement_count: int
-
-
-class _QpuSummary(msgspec.Struct):
-    qubit_count: _Count
-    comm_qubits: _Count
-    detector_count: _Count
-
-
-class _LinkSummary(msgspec.Struct):
-    qpus: tuple[_Count, _Count]
-
-
-class _WorkerSummary(msgspec.Struct):
-    """The values of a plan's summary with which hosts and clients compute."""
-
-    tick_s: _Unit
-    sum_unit_s: _Unit
-    qubit_count: _Count
-    detector_count: _Count
-    observable_count: Annotated[int, msgspec.Meta(ge=0, le=1 << 24)]
-    measurement_count: _Count
-    ebits_per_shot: _Figure
-    remote_gate_count: _Count
-    state_teleport_count: _Count
-    correction_bits_per_shot: _Count
-    used_qpu_count: _Count
-    expected_faults: dict[str, _Figure]
-    predicted_error_rate: _Figure | None
-    decoder: str | None
-    qpus: list[_QpuSummary]
-    links: list[_LinkSummary]
-    partition: list[_Count | None] | None
-    used_observable_count: _Count = 0
-    noiseless_digest: str = ""
 
 
 def list_expected_lengths(plan: Plan) -> tuple[int, ...]:
@@ -107,11 +76,13 @@ def check_plan(plan: Plan, configuration_json: str) -> None:
 def check_worker_plan(plan: Plan) -> None:
     """Check the summary, and the compressed frame after the plan's version byte. This blocks."""
     try:
-        summary = msgspec.json.decode(plan.summary_json, type=_WorkerSummary)
+        summary = msgspec.json.decode(plan.summary_json, type=PlanSummary)
         msgspec.json.decode(plan.summary_json)  # A typed decoder skips the other values.
     except (msgspec.DecodeError, RecursionError) as error:
         raise RejectionError(f"summary_json is invalid: {error}") from error
-    _require_range("the length of qpus", len(summary.qpus), plan.qpu_count, plan.qpu_count)
+    if missing_keys := _REQUIRED_SUMMARY_KEYS - summary.keys():
+        raise RejectionError(f"summary_json is invalid: it lacks {sorted(missing_keys)}")
+    _require_range("the length of qpus", len(summary["qpus"]), plan.qpu_count, plan.qpu_count)
     get_frame_bytes(plan)
     try:
         zstandard.decompress(plan.serialized_plan[1:])

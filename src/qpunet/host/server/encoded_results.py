@@ -15,6 +15,7 @@ from qpunet.control.replication.host import LedgerHost
 from qpunet.host.server.snapshots import ConfigurationRow, describe_validity, read_row
 from qpunet.spec.aliases import Document
 from qpunet.spec.estimates import build_empty_estimate
+from qpunet.spec.plan_summary import PlanSummary
 from qpunet.spec.results import CommittedTotals, build_configuration_result
 from qpunet.support.errors import UnavailableError
 
@@ -55,7 +56,7 @@ def _encode_result(
     plan = get_plan(status.key) if status.batch_size else None
     values = _SUMMARY_DECODER.decode(plan.summary_json if plan else "{}")
     copied_values = {key: values.pop(key) for key in _COPIED_PLAN_KEYS if key in values}
-    summary: Document = msgspec.json.decode(msgspec.json.encode(values)) | copied_values
+    summary: PlanSummary = msgspec.json.decode(msgspec.json.encode(values)) | copied_values
     result = build_configuration_result(
         status.key.configuration_index,
         msgspec.json.decode(state.get_spec(status.key).configuration_json),
@@ -68,8 +69,9 @@ def _encode_result(
         estimate=_build_estimate(row.estimate) if row.estimate else None,
         is_detailed=is_detailed,
     )
-    del result["reason"]
-    return msgspec.json.encode(result | describe_validity(status))
+    fields = {**result, **describe_validity(status)}
+    del fields["reason"]
+    return msgspec.json.encode(fields)
 
 
 class ResultCache:

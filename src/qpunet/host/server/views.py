@@ -199,7 +199,7 @@ class SweepViews:
     async def build_results(self, sweep_id: str, is_detailed: bool) -> Document:
         """Return the results document."""
         sweep, results = await self._read_results(sweep_id, slice(None), is_detailed)
-        document = build_sweep_results(sweep_id, sweep.name, sweep.swept_keys, [])
+        document = {**build_sweep_results(sweep_id, sweep.name, sweep.swept_keys, [])}
         document |= _describe_succession(sweep)
         return document | {"state": sweep.state, "configurations": results}
 

@@ -13,8 +13,8 @@ from qpunet.simulation.compiler.schedule.durations import PICOSECONDS
 from qpunet.simulation.compiler.schedule.policy import NO_TIMER
 from qpunet.simulation.compiler.timeline_summary import summarize_timeline
 from qpunet.simulation.error_model.detector_model import build_error_model
-from qpunet.spec.aliases import Document
 from qpunet.spec.batches import INFIDELITY_SCALE
+from qpunet.spec.plan_summary import PlanSummary, PolicySummary, QpuSummary
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
 
@@ -29,7 +29,7 @@ def get_detector_qpus(circuit: Circuit, record_qpus: Array) -> Array:
     return qpus
 
 
-def _count_pairs_by_style(evaluation: Evaluation) -> Document:
+def _count_pairs_by_style(evaluation: Evaluation) -> dict[str, int]:
     """A pair is `packed` if its cat copy serves more than one gate."""
     actions = evaluation.routing.actions
     copy_count = int(np.count_nonzero(actions["kind"] == routing_actions.OPEN_COPY))
@@ -75,7 +75,7 @@ def _describe_bottleneck(generation_times: Array, busy_times: Array, pair_counts
     return f"QPU {busy_times.argmax()}: its operations take {busy_times.max():.4g} s"
 
 
-def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> Document:
+def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> dict[str, float | None]:
     pilot = evaluation.pilot
     statistics, has_pairs = pilot.statistics, len(evaluation.routes.links) > 0
     min_fidelity = 1 - statistics.max_infidelity / INFIDELITY_SCALE
@@ -92,7 +92,7 @@ def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> Document:
     }
 
 
-def _summarize_policy(evaluation: Evaluation, options: ScheduleOptions) -> Document:
+def _summarize_policy(evaluation: Evaluation, options: ScheduleOptions) -> PolicySummary:
     policy, graph = evaluation.policy, evaluation.graph
     has_timer = policy.task_timers["pair"] != NO_TIMER
     request_timer_count = int(has_timer[graph.requests["task"]].sum())
@@ -138,7 +138,9 @@ def _count_used_observables(circuit: Circuit, distributed: Circuit) -> int:
     return len(np.unique(targets[targets >= len(distributed.detectors)])) or count
 
 
-def summarize_plan(circuit: Circuit, evaluation: Evaluation, options: ScheduleOptions) -> Document:
+def summarize_plan(
+    circuit: Circuit, evaluation: Evaluation, options: ScheduleOptions
+) -> PlanSummary:
     """Return the summary of a plan for the input `circuit`."""
     hardware, pilot, routes = evaluation.hardware, evaluation.pilot, evaluation.routes
     protocols, placement = evaluation.protocols, evaluation.routing.placement
@@ -150,14 +152,9 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation, options: ScheduleOp
         pilot.busy_times * pilot.tick_s,
     )
     detector_qpus = get_detector_qpus(circuit, protocols.record_qpus)
-    qpu_columns = {
-        "qubit_count": np.bincount(placement, minlength=qpu_count).tolist(),
-        "data_qubits": hardware.data_qubits.tolist(),
-        "comm_qubits": hardware.comm_qubits.tolist(),
-        "detector_count": np.bincount(detector_qpus, minlength=qpu_count).tolist(),
-        "pairs_per_shot": pair_counts.tolist(),
-    }
-    summary = {
+    qubit_counts = np.bincount(placement, minlength=qpu_count)
+    detector_counts = np.bincount(detector_qpus, minlength=qpu_count)
+    summary: PlanSummary = {
         "tick_s": pilot.tick_s,
         "sum_unit_s": pilot.sum_unit_s,
         "qubit_count": circuit.qubit_count,
@@ -176,8 +173,14 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation, options: ScheduleOp
         "policy": _summarize_policy(evaluation, options),
         "expected_faults": evaluation.expected_faults,
         "qpus": [
-            dict(zip(qpu_columns, row, strict=True))
-            for row in zip(*qpu_columns.values(), strict=True)
+            QpuSummary(
+                qubit_count=int(qubit_counts[qpu]),
+                data_qubits=int(hardware.data_qubits[qpu]),
+                comm_qubits=int(hardware.comm_qubits[qpu]),
+                detector_count=int(detector_counts[qpu]),
+                pairs_per_shot=int(pair_counts[qpu]),
+            )
+            for qpu in range(qpu_count)
         ],
         "links": [
             {"qpus": qpus, "pairs_per_shot": count}
@@ -187,4 +190,6 @@ def summarize_plan(circuit: Circuit, evaluation: Evaluation, options: ScheduleOp
         "routing_digest": _hash_routing(circuit, evaluation),
         "noiseless_digest": circuit.compute_noiseless_digest(),
     }
-    return summary | ({"timeline": summarize_timeline(evaluation)} if len(routes.links) else {})
+    if len(routes.links):
+        summary["timeline"] = summarize_timeline(evaluation)
+    return summary

@@ -5,7 +5,7 @@ import numpy as np
 from qpunet.simulation.compiler.evaluation import Evaluation
 from qpunet.simulation.compiler.lowering.link_timeline import to_ticks
 from qpunet.simulation.engine.timeline_format import TRACE_CONSUME, TRACE_HERALD, TRACE_START
-from qpunet.spec.aliases import Document
+from qpunet.spec.plan_summary import TimelineSummary
 from qpunet.support.arrays import Array
 
 _TIME_BIN_COUNT = 64
@@ -33,7 +33,7 @@ def _list_occupations(evaluation: Evaluation) -> tuple[Array, Array, Array]:
     )
 
 
-def summarize_timeline(evaluation: Evaluation) -> Document:
+def summarize_timeline(evaluation: Evaluation) -> TimelineSummary:
     """Bin the pilot's traced shots: busy communication qubits over time, and the ages of pairs."""
     pilot, comm_qubits = evaluation.pilot, evaluation.hardware.comm_qubits
     qpus, starts, stops = _list_occupations(evaluation)

@@ -25,6 +25,7 @@ from qpunet.simulation.estimation.prediction_walks import (
     raise_to_exponent,
 )
 from qpunet.simulation.estimation.rate_bounds import compute_cut_bound, compute_union_bound
+from qpunet.spec.plan_summary import LoweredDistance
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
 
@@ -215,7 +216,7 @@ class Prediction(NamedTuple):
     """
 
     error_rate: float | None = None
-    lowered_distance: dict[str, int] | None = None
+    lowered_distance: LoweredDistance | None = None
 
 
 def predict_errors(
@@ -244,7 +245,7 @@ def predict_errors(
     )
     return Prediction(
         error_count / (1 + error_count / max_rate),
-        next(({"before": before, "after": after} for after, before in losses), None),
+        next((LoweredDistance(before=before, after=after) for after, before in losses), None),
     )
 
 

@@ -5,7 +5,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 import numpy as np
 import stim
@@ -54,6 +53,7 @@ from qpunet.simulation.planner.plan_files.writer import write_plan_file
 from qpunet.simulation.planner.selection import Planner, SelectedPlan
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
 from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.spec.plan_summary import PlanSummary
 from qpunet.support.arrays import Array, pack_arrays, unpack_arrays, write_arrays
 from qpunet.support.errors import RefusalError
 from qpunet.support.threads import ThreadPool, locked_property
@@ -91,7 +91,7 @@ class CompiledConfiguration:
         return tuple(np.bincount(self._record_qpus, minlength=self.qpu_count).tolist())
 
     @locked_property
-    def summary(self) -> dict[str, Any]:
+    def summary(self) -> PlanSummary:
         """The plan's cost and predictions, as JSON values."""
         evaluation, cost = self.plan.evaluation, self._decoder_cost
         return self._plan_summary | {
@@ -200,7 +200,7 @@ class CompiledConfiguration:
         return read_result_order(self.circuit_text, self.circuit.measurement_count)
 
     @locked_property
-    def _plan_summary(self) -> dict[str, Any]:
+    def _plan_summary(self) -> PlanSummary:
         summary = summarize_plan(self.circuit, self.plan.evaluation, self.plan.options)
         coordinates = find_qubit_coordinates(self.circuit_text, self.circuit.qubit_labels)
         return summary | {"qubit_coordinates": coordinates}
