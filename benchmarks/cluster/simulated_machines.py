@@ -41,7 +41,7 @@ def _map_totals(directory: Path, role: str) -> MutableSequence[float]:
 
 def simulate_host_executor(directory_name: str) -> None:
     """Replace the executor of every `Agent` of this process. It only audits."""
-    from qpunet.operations import agent, worker_endpoint
+    from qpunet.host import agent, worker_endpoint
 
     async def run_executor(self: agent.Agent) -> None:
         simulation = _read_simulation(directory := Path(directory_name))
