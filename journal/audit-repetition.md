@@ -18,6 +18,11 @@ catches it. Release 0.4 then replaced all of its batches. With final results the
 A worker that only one host has contradicted is not excluded, but its results are repeated too. That does not apply to an optional decoder: one random plug-in
 would have every worker's whole history repeated.
 
+## Copies of a discarded plan
+
+With `max_errors`, a later batch is held without counting, yet other configurations can already reuse it. If the source's plan was then discarded, the end of the
+repetition disputed nothing, because it looked up the reuse key through the source's current plan. The commit now stores that key with the fingerprints.
+
 ## Limits
 
 - Results show no flag while their repetition waits.

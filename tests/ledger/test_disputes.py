@@ -11,11 +11,14 @@ from qpunet.control.ledger.entries import (
     DiscardPlan,
     DisputeBatch,
     EndConfiguration,
+    EndRepetition,
     PublishEstimate,
     RequestEstimates,
     ReuseBatches,
     ReuseConfiguration,
+    SuspectWorker,
 )
+from qpunet.control.ledger.model import UnauditedResults
 from qpunet.control.ledger.reuse import renew_reuse_key
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import SELF_AUDIT_REASON, DisputeCause
@@ -172,3 +175,29 @@ def test_a_self_audit_stays_in_the_reason_wherever_its_batch_counts(ledger, self
     for other in (key, ledger.start_configuration("reusing", shots=200, reuse_key="shared")):
         status = ledger.state.get_status(other)
         assert (status.state, status.reason) == ("completed", SELF_AUDIT_REASON)
+
+
+@pytest.mark.parametrize("wrong_indices", [(1,), None])
+@pytest.mark.parametrize("next_reuse_key", [None, "shared", "other"])
+def test_a_repetition_disputes_the_copies_of_a_discarded_plan(
+    ledger, wrong_indices, next_reuse_key
+):
+    """The source holds batch 1 without counting it, so its plan can still be discarded."""
+    source = ledger.start_configuration("source", b"model", "shared", shots=200, max_errors=9)
+    results = UnauditedResults("a:1", source, 0, {1: ("", "")})
+    ledger.apply(replace(create_shared_batch(source, 1), unaudited=results))
+    copy = ledger.start_configuration("copy", b"model", "shared", shots=200)
+    ledger.apply(ReuseBatches(copy, (1,)))
+    ledger.apply(create_shared_batch(copy, 0))
+    ledger.apply(DiscardPlan(source))
+    if next_reuse_key:
+        ledger.apply(create_plan(source, reuse_key=next_reuse_key))
+    assert ledger.state.get_status(copy).reused_shots == 100
+    ledger.reload()
+    ledger.apply(SuspectWorker("a:1"))
+    ledger.apply(EndRepetition("a:1", 0, wrong_indices))
+    cause = DisputeCause.FAULTY_WORKER if wrong_indices else DisputeCause.UNREPEATABLE
+    source_cause = cause if next_reuse_key == "shared" else None
+    assert get_disputes(ledger, source, copy) == [source_cause, cause]
+    later = ledger.start_configuration("later", b"model", "shared", shots=200)
+    assert not ledger.state.get_status(later).reused_shots

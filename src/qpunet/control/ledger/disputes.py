@@ -15,7 +15,7 @@ from qpunet.control.ledger.entries import (
 )
 from qpunet.control.ledger.errors import MismatchError
 from qpunet.control.ledger.holders import list_holders
-from qpunet.control.ledger.model import ConfigurationKey
+from qpunet.control.ledger.model import ConfigurationKey, UnauditedResults
 from qpunet.control.ledger.state import LedgerState, format_row_key
 from qpunet.control.ledger.statuses import require_current_plan, require_status, update_status
 from qpunet.spec.states import DisputeCause
@@ -76,28 +76,28 @@ def end_repetition(state: LedgerState, entry: EndRepetition) -> Outcome:
     if results.runs_key:
         for index in indices:
             _dispute_run(state, results.key, results.runs_key, index, cause)
-    elif indices and require_status(state, results.key).discard_count == results.discard_count:
-        _dispute_copies(state, results.key, indices, cause)
+    elif indices:
+        _dispute_copies(state, results, indices, cause)
     return APPLIED
 
 
 def _dispute_copies(
-    state: LedgerState, source: ConfigurationKey, indices: tuple[int, ...], cause: DisputeCause
+    state: LedgerState, results: UnauditedResults, indices: tuple[int, ...], cause: DisputeCause
 ) -> None:
-    """Dispute `source` and whatever may have reused them, as far as they hold one of `indices`."""
-    reuse_key = state.get_reuse_key(source)
-    get_shot_count = require_status(state, source).get_shot_count
+    """Dispute the source of `results` and whatever may have reused one of their `indices`."""
+    source, reuse_key = require_status(state, results.key), results.reuse_key
     reuse.mark_disputed(state, reuse_key)
-    for key in [source, *list_holders(state, reuse_key)]:
+    for key in [source.key, *list_holders(state, reuse_key)]:
         status = require_status(state, key)
+        is_source = (key, status.discard_count) == (source.key, results.discard_count)
         may_have_copies = status.reused_shots or (status.is_active and status.later_batches)
+        # Equal reuse keys imply equal batch sizes, and the source may have another plan by now.
+        get_shot_count = replace(source, batch_size=status.batch_size).get_shot_count
         if (
-            (key == source or may_have_copies)
-            and state.get_reuse_key(key) == reuse_key
-            and any(
-                state.get_recorded_digest(key, i) and status.get_shot_count(i) == get_shot_count(i)
-                for i in indices
-            )
+            is_source or (may_have_copies and reuse_key and state.get_reuse_key(key) == reuse_key)
+        ) and any(
+            state.get_recorded_digest(key, i) and status.get_shot_count(i) == get_shot_count(i)
+            for i in indices
         ):
             dispute_configuration(state, key, cause)
 

@@ -244,6 +244,7 @@ class UnauditedResults(msgspec.Struct, frozen=True, array_like=True, gc=False):
     Attributes:
         discard_count: that of the configuration, which identifies the plan.
         fingerprints: by index, what an audit compares.
+        reuse_key: that of the plan, set by the commit. Copies outlive a discarded plan.
     """
 
     worker_id: str
@@ -251,6 +252,7 @@ class UnauditedResults(msgspec.Struct, frozen=True, array_like=True, gc=False):
     discard_count: int
     fingerprints: Mapping[int, tuple[str, str]]
     runs_key: str | None = None
+    reuse_key: str | None = None
 
     @property
     def phase(self) -> Phase:

@@ -5,6 +5,8 @@ unaudited_counts    by worker ID, its next sequence number
 suspect_workers     by worker ID, the first sequence number whose repetition has not ended
 """
 
+from msgspec.structs import replace
+
 from qpunet.control.ledger.entries import APPLIED, DUPLICATE, Outcome
 from qpunet.control.ledger.model import UnauditedResults
 from qpunet.control.ledger.state import LedgerState
@@ -13,7 +15,8 @@ from qpunet.control.ledger.state import LedgerState
 def record_results(state: LedgerState, results: UnauditedResults) -> None:
     """Store `results`, which have just been committed."""
     number = state.unaudited_counts.get(results.worker_id) or 0
-    state.unaudited_results[f"{results.worker_id}/{number}"] = results
+    reuse_key = state.get_reuse_key(results.key)
+    state.unaudited_results[f"{results.worker_id}/{number}"] = replace(results, reuse_key=reuse_key)
     state.unaudited_counts[results.worker_id] = number + 1
 
 
