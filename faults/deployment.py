@@ -16,7 +16,6 @@ from typing import Any
 
 import httpx
 import psutil
-from prometheus_client.parser import text_string_to_metric_families
 
 from faults.network import FAKETIME_LIBRARY, Network
 from faults.session import open_http_client
@@ -220,21 +219,6 @@ class Deployment:
         with open_http_client(settings, 3) as http, contextlib.suppress(httpx.TransportError):
             return dict(http.get(host.endpoint + path).json())
         return {}
-
-    def read_sent_bytes(self, method_name: str) -> dict[Host, float]:
-        """Return the bytes of one peer method that each host has sent, if it answers."""
-        byte_counts = {}
-        with open_http_client(self.settings, 3) as http:
-            for host in self.hosts:
-                with contextlib.suppress(httpx.TransportError):
-                    metrics = http.get(f"{host.endpoint}/metrics").text
-                    byte_counts[host] = sum(
-                        sample.value
-                        for family in text_string_to_metric_families(metrics)
-                        for sample in family.samples
-                        if sample.labels.get("method") == method_name
-                    )
-        return byte_counts
 
     def wait_for_clock(self, host: Host, offset_s: float) -> None:
         """Return once the `Date` of the host's replies is `offset_s` from the true time."""

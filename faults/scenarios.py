@@ -20,7 +20,6 @@ from faults.forced_requests import send_forced_requests
 from faults.injector import DISK_DAMAGES, erase_memory, roll_back_disk, roll_back_machine, wipe_disk
 from faults.measurements import CommitProbe
 from faults.partial_failures import enable_disk_stalls, inject_partial_failures
-from faults.relay_scenario import disturb_relay_groups
 from faults.run_outages import share_output_directory
 from faults.scenario_steps import (
     ACTIONS,
@@ -383,7 +382,7 @@ class Scenario:
 
 
 CAMPAIGN_SCENARIOS = {
-    "relays-12": Scenario(disturb_relay_groups, 12, has_network=True),
+    "network-12": Scenario(inject_random_faults, 12, has_network=True, has_sharing=True),
     "random-12": Scenario(inject_random_faults, 12, has_sharing=True),
     "worker-faults": Scenario(inject_worker_faults, 1, prepare=disable_host_computing),
     "workers-network-3": Scenario(
@@ -425,7 +424,6 @@ CAMPAIGN_SCENARIOS = {
 SCENARIOS = CAMPAIGN_SCENARIOS | {
     "healthy": Scenario(run_without_faults, 1),
     "partitioned-3": Scenario(partition_every_minority, 3, has_network=True),
-    "network-12": Scenario(inject_random_faults, 12, has_network=True, has_sharing=True),
     "failover": Scenario(measure_failover, 3),
     "network-failover": Scenario(measure_failover, 5, has_network=True),
 }

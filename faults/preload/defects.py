@@ -77,20 +77,6 @@ def _plant_missing_read_barrier() -> None:
     _wrap_function(LedgerHost, "synchronize", synchronize)
 
 
-def _plant_false_relay_reports() -> None:
-    """A relay returns its own report for each host that does not answer. It takes a partition."""
-    from msgspec.structs import replace
-
-    from qpunet.control.replication.protocol.follower import Follower
-
-    async def serve_relay_sync(original: Any, follower: Any, relay: Any) -> Any:
-        reports = await original(follower, relay)
-        own_report = follower._host.get_report()
-        return {host.name: replace(own_report, member=host) for host in relay.hosts} | reports
-
-    _wrap_function(Follower, "serve_relay_sync", serve_relay_sync)
-
-
 def _plant_partial_commit() -> None:
     """One batch commits without its last QPU's record."""
     from msgspec.structs import replace
@@ -214,7 +200,6 @@ _DEFECTS = {
     "repeated-change": (_AGENT_MODULE, _plant_repeated_change),
     "stale-read": (_AGENT_MODULE, _plant_stale_read),
     "missing-read-barrier": (_AGENT_MODULE, _plant_missing_read_barrier),
-    "false-relay-reports": (_AGENT_MODULE, _plant_false_relay_reports),
     "partial-commit": (_AGENT_MODULE, _plant_partial_commit),
     "wrong-reuse": (_AGENT_MODULE, _plant_wrong_reuse),
     "repeated-run": (_AGENT_MODULE, _plant_repeated_run),

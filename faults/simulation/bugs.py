@@ -9,7 +9,6 @@ from typing import Any, NamedTuple
 from qpunet.control.replication.protocol import peer_confirmation
 from qpunet.control.replication.protocol.election import Election
 from qpunet.control.replication.protocol.epochs import EpochCoordinator
-from qpunet.control.replication.protocol.follower import Follower
 from qpunet.control.replication.protocol.follower_link import FollowerLink
 from qpunet.control.replication.protocol.host_state import HostState
 from qpunet.control.replication.protocol.leader import Leader
@@ -80,11 +79,6 @@ BUGS = {
     ),
     "intact-during-poll": Bug(
         Election._require_leaderless_majority, "poll.reports[self._name].is_intact", "True"
-    ),
-    "false-relay-reports": Bug(
-        Follower.serve_relay_sync,
-        "return await",
-        "return {host.name: await self.serve_sync(relay.request) for host in relay.hosts} | await",
     ),
 }
 

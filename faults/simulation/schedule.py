@@ -16,7 +16,7 @@ from qpunet.control.ledger.records import Record, RecordId
 from qpunet.control.replication.protocol import events
 
 _HOST_COUNT_WEIGHTS = (12, 12, 110, 16, 34, 3, 4, 1, 1, 1, 2, 1, 1, 1, 1)
-"""For 1 to 15 hosts. Small clusters are cheap and have the tightest majorities; 11 use relays."""
+"""For 1 to 15 hosts. Small clusters are cheap and have the tightest majorities."""
 
 _FAULT_INTERVALS_S = (0.005, 0.005, 0.03, 0.3, 1.5, 3.0)
 _OPERATOR_DELAY_S = 8.0

@@ -18,7 +18,6 @@ SCHEDULE_COUNT = 2000
 SHARD_COUNT = 4
 FIRST_SEEDS = {
     "read-before-first-commit": 850,
-    "false-relay-reports": 857,
     "read-without-confirmation": 111,
     "leader-ignores-later-term": 1135,
     "bare-majority-cold-start": 2311,

@@ -58,9 +58,7 @@ def get_response(output):
 def create_sync_request(replica, entries=(), durable_index=0):
     record = Record.create_first_of_term(replica.head, 1, "leader", entries)
     leader = replica.members["host-1"]
-    return messages.SyncRequest(
-        record.term, leader, replica.head, [record], durable_index, 0, None, None
-    )
+    return messages.SyncRequest(record.term, leader, replica.head, [record], durable_index, 0, None)
 
 
 def test_protocol_imports_no_clock_socket_or_file():
@@ -134,7 +132,7 @@ def start_download(machine, replica):
     """Return a request with a pending record, the leader's page, and the snapshot's download."""
     request = create_sync_request(replica, [create_sweep("a", circuit=b"X 0")])
     head = request.records[0].id
-    heartbeat = messages.SyncRequest(request.term, request.leader, head, [], 1, 1, None, None)
+    heartbeat = messages.SyncRequest(request.term, request.leader, head, [], 1, 1, None)
     [call] = find_instructions(send_request(machine, messages.SYNC, heartbeat), instructions.Call)
     page = messages.LogPage(None, head, 1)
     output = finish_operation(machine, call, page)

@@ -20,7 +20,6 @@ from qpunet.control.replication.etcd.maintenance import EtcdMaintenance
 from qpunet.control.replication.etcd.member import EtcdMember
 from qpunet.control.replication.file_transfer import FileTransfer
 from qpunet.control.replication.high_water_mark import HighWaterMark
-from qpunet.control.replication.leader_calls import LeaderCalls
 from qpunet.control.replication.protocol import events, instructions
 from qpunet.control.replication.protocol.etcd_layout import get_client_url
 from qpunet.control.replication.protocol.host_state import HostSettings
@@ -71,7 +70,6 @@ class Driver:
             identity.ledger_directory / BLOB_DIRECTORY_NAME, self.disk.track_write
         )
         self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.tasks)
-        self.leader_calls = LeaderCalls(self.rpc, self.replica, self.tasks)
         self.etcd = EtcdMember(identity, etcd_path)
         self.mark = HighWaterMark(identity)
         self.mark.record_membership(read_known_membership(identity).index)
@@ -219,8 +217,6 @@ class Driver:
                 self._publish_state(is_reset)
             case instructions.PublishStatus():
                 self.changed.notify()
-            case instructions.SetRelay(relay):
-                self.leader_calls.set_relay(relay)
             case instructions.RecordWriteFailure():
                 self.disk.record_write_failure()
             case instructions.DeleteSnapshot(name):

@@ -12,8 +12,6 @@ from typing import Any
 import msgspec
 
 from qpunet.control.ledger.entries import (
-    CommitBatches,
-    CommitResults,
     Entry,
     EntryPart,
     Outcome,
@@ -94,7 +92,6 @@ class LedgerHost:
         self._last_confirmation = 0, Position()
         """The number and the position of the latest one that has succeeded."""
         self.register(messages.APPEND, self._serve_append)
-        self.register(messages.APPEND_BATCH, self._serve_append)
         self.register(messages.CHANGE_MEMBER, self.change_member)
         self.register(messages.SYNCHRONIZE, lambda _: self._confirm_with_leader())
         self.register(messages.RECOVER, lambda _: self.recover())
@@ -274,7 +271,7 @@ class LedgerHost:
             raise UnavailableError(
                 f"host {self.name} has no leader: {self._election.failure_reason}"
             )
-        call = asyncio.ensure_future(driver.leader_calls.call(leader, method, request, timeout))
+        call = asyncio.ensure_future(driver.rpc.call(leader, method, request, timeout))
         try:
             while not call.done() and driver.leader == leader:
                 await asyncio.wait([call], timeout=2 * RETRY_DELAY_S)
@@ -418,11 +415,6 @@ class LedgerHost:
     ) -> Outcome:
         driver, request = self._driver, AppendRequest(self._host_state.member, entry_json)
         is_distributed = not entry.blob_digests
-        method = (
-            messages.APPEND_BATCH
-            if isinstance(entry, CommitBatches | CommitResults)
-            else messages.APPEND
-        )
 
         async def attempt() -> Outcome:
             # Without a leader, offers on every retry would load the hosts too much to elect one.
@@ -431,7 +423,7 @@ class LedgerHost:
                 is_distributed = await driver.transfer.distribute_blobs(
                     entry.blob_digests, self._host_state.member
                 )
-            response = await self.call_leader(method, request, timeout)
+            response = await self.call_leader(messages.APPEND, request, timeout)
             await self._wait_for_position(response.position)
             return response.outcome
 

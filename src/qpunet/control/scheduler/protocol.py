@@ -259,6 +259,6 @@ class Grant(msgspec.Struct, array_like=True):
     verifications: list[tuple[int, Capability]] = []
 
 
-UPDATE = Method("update_sessions", HostUpdate, Grant, relay_interval_s=0.075)
+UPDATE = Method("update_sessions", HostUpdate, Grant)
 WAKE = Method("wake", Empty, Empty)
 """Asks a host for an update now, because the leader has a grant for it."""

@@ -17,17 +17,11 @@ class PeerStoppedError(UnavailableError):
 
 @dataclass(frozen=True)
 class Method(Generic[Request, Response]):
-    """A remote method: its unique name, and the msgspec types of its request and response.
-
-    Attributes:
-        relay_interval_s: for a method of the leader, how long a relay may collect calls, or 0 for
-            direct calls.
-    """
+    """A remote method: its unique name, and the msgspec types of its request and response."""
 
     name: str
     request_type: type[Request]
     response_type: type[Response]
-    relay_interval_s: float = 0.0
 
 
 class RpcReply(msgspec.Struct, array_like=True):

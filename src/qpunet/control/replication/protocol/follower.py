@@ -40,7 +40,6 @@ class Follower:
         if host.accepts_term(request.term) and not self._replica.is_damaged:
             host.highest_term = request.term
             host.follow_leader(request.leader)
-            host.set_relay(request.relay)
             host.note_durable_index(request.durable_index)
             # The answer does not wait long, so that a slow disk does not look like a lost host.
             # An earlier term's request may still wait for a blob of its lost leader.
@@ -48,11 +47,6 @@ class Follower:
             sync = host.procedures.start_once(key, lambda: self._accept_sync(request))
             await self._runner.wait_until(sync.finished, lambda: sync.is_done, HEARTBEAT_INTERVAL_S)
         return host.get_report()
-
-    async def serve_relay_sync(self, relay: messages.RelayRequest) -> dict[str, ReplicaReport]:
-        """Forward the leader's request, and return each host's own report."""
-        runner = self._runner
-        return await runner.call_all(relay.hosts, messages.SYNC, relay.request, relay.timeout_s)
 
     async def _accept_sync(self, request: SyncRequest) -> None:
         host, writer = self._host, self._writer

@@ -6,7 +6,7 @@ from qpunet.support.network.members import Member
 
 
 class FollowerLink:
-    """The answers of one host, whether they come directly or through a relay.
+    """The answers of one host.
 
     Attributes:
         report: the host's last answer.
@@ -24,7 +24,7 @@ class FollowerLink:
         self.confirmed_round = 0
         self.answer_time = self.progress_time = term.host.runner.now
         self._term = term
-        self._answered_progress: LeaderProgress | None = None
+        self._has_answered = False
 
     @property
     def acknowledged_index(self) -> int:
@@ -34,13 +34,8 @@ class FollowerLink:
 
     def get_contact(self) -> Contact:
         """Return when and how the host last answered."""
-        admission = self.report.admission if self.report and self._answered_progress else None
+        admission = self.report.admission if self.report and self._has_answered else None
         return Contact(self._term.host.runner.now - self.answer_time, admission)
-
-    def has_reached(self, progress: LeaderProgress) -> bool:
-        """Return whether the host has answered a request at `progress`, and synced its head."""
-        is_synced = self.report is not None and self.report.head == progress.head
-        return is_synced and self._answered_progress == progress
 
     def accept_report(self, report: ReplicaReport, progress: LeaderProgress) -> None:
         """Count `report`, the host's answer to a request that was sent at `progress`."""
@@ -49,7 +44,7 @@ class FollowerLink:
             term.resign(f"host {self.member.name} has seen a later term or epoch")
             return
         previous_index = self.synced_index
-        self.report, self._answered_progress = report, progress
+        self.report, self._has_answered = report, True
         self.answer_time = term.host.runner.now
         if not replica.has_record(report.head):
             self.synced_index = 0

@@ -10,7 +10,7 @@ from qpunet.control.ledger.entries import Outcome
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.records import Record, RecordId
 from qpunet.control.replication.protocol.events import HostHealth
-from qpunet.control.replication.protocol.instructions import PublishStatus, SetRelay
+from qpunet.control.replication.protocol.instructions import PublishStatus
 from qpunet.control.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     Admission,
@@ -128,7 +128,6 @@ class HostState:
         self.open_snapshot_count = 0
         self.demotion_deadline = 0.0
         self.rollback_reason: str | None = None
-        self._relay: Member | None = None
         self._previous_progress = settings.previous_progress
         self.start_incarnation()
 
@@ -237,7 +236,6 @@ class HostState:
         previous = self.leader
         self._leader, self._leader_deadline = leader, self.runner.now + timeout_s
         if leader != previous:
-            self.set_relay(None)
             self.runner.emit(PublishStatus())
 
     def note_durable_index(self, durable_index: int) -> None:
@@ -252,12 +250,6 @@ class HostState:
         """Return whether this host has been behind its leader for seconds, and applied nothing."""
         index = self.replica.state.position.index
         return self._lag is not None and self._lag[0] == index and now - self._lag[1] > _MAX_LAG_S
-
-    def set_relay(self, relay: Member | None) -> None:
-        """Call the leader through `relay` from now on."""
-        if relay != self._relay:
-            self._relay = relay
-            self.runner.emit(SetRelay(relay))
 
     @property
     def admission(self) -> Admission:

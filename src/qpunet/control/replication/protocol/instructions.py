@@ -54,12 +54,6 @@ class PublishStatus(Notification):
     """The leader or the admission changed."""
 
 
-class SetRelay(Notification):
-    """Route frequent calls to the leader through `relay`, or directly if it is None."""
-
-    relay: Member | None
-
-
 class RecordWriteFailure(Notification):
     """Report the disk as unwritable for a moment."""
 

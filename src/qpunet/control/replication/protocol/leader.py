@@ -188,7 +188,7 @@ class Leader:
             self._runner.emit(instructions.PublishState(is_reset=True))
         term.progressed.notify()
         # Unless it is urgent, a large cluster learns the durable index with the next record.
-        if is_urgent or not (term.uses_relays and self._queue.proposals):
+        if is_urgent or not (term.pacing_s and self._queue.proposals):
             self._announce_durable_index()
 
     def _announce_durable_index(self) -> None:

@@ -10,7 +10,7 @@ from qpunet.control.ledger.entries import Outcome
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.records import Record, RecordId
 from qpunet.support.network.members import Member
-from qpunet.support.network.methods import Method, RpcReply
+from qpunet.support.network.methods import Method
 from qpunet.support.network.transfer import Chunk
 
 HEARTBEAT_INTERVAL_S = 0.25
@@ -119,7 +119,6 @@ class SyncRequest(msgspec.Struct, frozen=True, array_like=True):
     Attributes:
         trim_index: no host needs the records below it.
         admission: an incarnation, and the position that it must sync to be admitted.
-        relay: the host through which this request comes, and through which to call the leader.
     """
 
     term: Position
@@ -129,37 +128,11 @@ class SyncRequest(msgspec.Struct, frozen=True, array_like=True):
     durable_index: int
     trim_index: int
     admission: tuple[str, Position] | None
-    relay: Member | None
 
     @property
     def transfer_timeout_s(self) -> float:
         """The part of a call's timeout that allows for the size of `records`."""
         return sum(len(record.payload) for record in self.records) / _MIN_BYTES_PER_S
-
-
-class RelayRequest(msgspec.Struct, frozen=True, array_like=True):
-    """Asks a host to send `request` to `hosts`, and return the reports that come in `timeout_s`."""
-
-    request: SyncRequest
-    hosts: list[Member]
-    timeout_s: float
-
-
-class ForwardRequest(msgspec.Struct, frozen=True, array_like=True):
-    """Asks a relay to call `leader`, at least `interval_s` after its last call of the method."""
-
-    leader: Member
-    method_name: str
-    body: msgspec.Raw
-    interval_s: float
-    timeout_s: float
-
-
-class CombinedCalls(msgspec.Struct, frozen=True, array_like=True):
-    """The encoded requests of several hosts to one method."""
-
-    method_name: str
-    bodies: list[msgspec.Raw]
 
 
 class PromiseRequest(msgspec.Struct, frozen=True):
@@ -260,8 +233,6 @@ REPORT = Method("ledger.report", NoneType, ReplicaReport)
 PING = Method("ledger.ping", bytes, NoneType)
 LIST_MEMBERS = Method("ledger.list_members", NoneType, dict[str, Member])
 SYNC = Method("ledger.sync", SyncRequest, ReplicaReport)
-RELAY_SYNC = Method("ledger.relay_sync", RelayRequest, dict[str, ReplicaReport])
-FORWARD_CALL = Method("ledger.forward_call", ForwardRequest, RpcReply)
 PROMISE = Method("ledger.promise", PromiseRequest, PromiseResponse)
 START_ETCD = Method("ledger.start_etcd", StartEtcdRequest, NoneType)
 READ_LOG = Method("ledger.read_log", RecordId, LogPage)
@@ -271,8 +242,6 @@ FETCH_BLOBS = Method("ledger.fetch_blobs", FetchRequest, NoneType)
 
 # Served by the leader.
 APPEND = Method("ledger.append", AppendRequest, AppendResponse)
-APPEND_BATCH = Method("ledger.append_batch", AppendRequest, AppendResponse, relay_interval_s=0.25)
-COMBINED_CALLS = Method("ledger.combined_calls", CombinedCalls, list[RpcReply])
 REQUIRE_SPACE = Method("ledger.require_space", NoneType, NoneType)
 CONFIRM_POSITION = Method("ledger.confirm_position", NoneType, Position)
 LIST_CONTACTS = Method("ledger.list_contacts", NoneType, dict[str, Contact])

@@ -13,19 +13,14 @@ from qpunet.control.replication.protocol.messages import (
     is_majority,
     list_voters,
 )
-from qpunet.control.replication.protocol.relay_groups import RelayGroups
 from qpunet.control.replication.protocol.term import Term
 from qpunet.support.errors import UnavailableError
 
 _SYNC_TIMEOUT_S = 0.75
-_DIRECT_PERIOD_S = 2.0
-"""How long a host that has left a relay group stays outside, so that it delays no other host."""
 
 
 class Replicator:
     """Sends records and heartbeats to each host, one request at a time.
-
-    In a large cluster it delegates to a relay group while a host is admitted and up to date.
 
     Args:
         get_admission: returns the `SyncRequest.admission` for an incarnation.
@@ -39,7 +34,6 @@ class Replicator:
         self._host = term.host
         self._runner = term.host.runner
         self._get_admission = get_admission
-        self._relay_groups = RelayGroups(term)
 
     def update_links(self, reports: dict[str, ReplicaReport]) -> None:
         """Make `links` match the latest membership. `reports` has what is known of new hosts."""
@@ -95,17 +89,14 @@ class Replicator:
         host.trim_index = min([host.replica.state.position.index, *indices])
 
     async def _serve_link(self, link: FollowerLink) -> None:
-        direct_deadline = 0.0
         while link.is_active and self._term.is_current:
             try:
-                if await self._sync_directly(link, direct_deadline):
-                    await self._relay_groups.serve_link(link)
-                    direct_deadline = self._runner.now + _DIRECT_PERIOD_S
+                await self._sync_follower(link)
             except UnavailableError:
                 await self._runner.sleep(2 * RETRY_DELAY_S)
 
-    async def _sync_directly(self, link: FollowerLink, direct_deadline: float) -> bool:
-        """Send one request. Return True if a relay can take over, or False once the next is due."""
+    async def _sync_follower(self, link: FollowerLink) -> None:
+        """Send one request, and return once the next is due."""
         term, runner, report, admission = self._term, self._runner, link.report, None
         if report and report.admission != "admitted":
             admission = self._get_admission(report.incarnation)
@@ -117,11 +108,8 @@ class Replicator:
         if report.head != progress.head or report.admission != "admitted":
             has_progressed = request.records and report.head == request.records[-1].id
             await runner.sleep(term.pacing_s + (0 if has_progressed else RETRY_DELAY_S))
-        elif term.uses_relays and report.has_blobs and runner.now > direct_deadline:
-            return True
         else:
             await runner.sleep(term.pacing_s)
             await runner.wait_until(
                 term.work_available, lambda: term.get_progress() != progress, HEARTBEAT_INTERVAL_S
             )
-        return False

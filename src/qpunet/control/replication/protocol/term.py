@@ -8,7 +8,6 @@ from qpunet.control.ledger.records import RecordId
 from qpunet.control.replication.protocol.host_state import HostState
 from qpunet.control.replication.protocol.messages import SyncRequest
 from qpunet.control.replication.protocol.procedures import ProcedureGroup, Signal
-from qpunet.support.network.members import Member
 
 _UNPACED_HOST_COUNT = 9
 _PACING_PER_HOST_S = 0.0006
@@ -69,11 +68,6 @@ class Term:
         """The pause between requests to one host. It bounds the leader's CPU use at any size."""
         return max(0, self.follower_count - _UNPACED_HOST_COUNT) * _PACING_PER_HOST_S
 
-    @property
-    def uses_relays(self) -> bool:
-        """Whether the cluster is large enough for a second hop to save time."""
-        return self.follower_count > _UNPACED_HOST_COUNT
-
     def get_progress(self) -> LeaderProgress:
         """Return the values whose change is a reason to call the followers."""
         return LeaderProgress(self.host.replica.head, self.announced_index, self.round_number)
@@ -96,10 +90,7 @@ class Term:
         self.progressed.notify()
 
     def build_sync_request(
-        self,
-        previous: RecordId | None,
-        admission: tuple[str, Position] | None = None,
-        relay: Member | None = None,
+        self, previous: RecordId | None, admission: tuple[str, Position] | None = None
     ) -> SyncRequest:
         """Return a request with the records after `previous`, or with none if the log lacks it."""
         replica = self.host.replica
@@ -112,5 +103,4 @@ class Term:
             durable_index=replica.state.position.index,
             trim_index=self.host.trim_index,
             admission=admission,
-            relay=relay,
         )
