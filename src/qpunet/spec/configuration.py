@@ -208,6 +208,15 @@ class GeneratedCircuit(FrozenModel):
         return values | {"generator": f"{name.removesuffix(f'_{basis}')}_{basis}"}
 
 
+class LinkValues(FrozenModel):
+    """The values that may differ between links. None keeps the value of `Link`."""
+
+    success_probability: _SuccessProbability | None = None
+    attempt_time: Duration | None = None
+    fidelity: _Fidelity | None = None
+    pair_bias: _PairBias | None = None
+
+
 class Network(FrozenModel):
     """The QPUs, their sizes and which of them are linked."""
 
@@ -232,14 +241,10 @@ class Network(FrozenModel):
         return self
 
 
-class LinkOverride(FrozenModel):
-    """Values for the link between two QPUs. None keeps the value of `Link`."""
+class LinkOverride(LinkValues):
+    """Values for the link between two QPUs, which precede those of its switch."""
 
     qpus: tuple[_Index, _Index]
-    success_probability: _SuccessProbability | None = None
-    attempt_time: Duration | None = None
-    fidelity: _Fidelity | None = None
-    pair_bias: _PairBias | None = None
 
 
 class Link(FrozenModel):

@@ -1,7 +1,9 @@
 """A configuration's QPUs and links as arrays, and route search over them."""
 
+import decimal
 import math
 from dataclasses import dataclass, replace
+from decimal import Decimal
 from functools import cached_property
 from typing import NamedTuple, Self
 
@@ -16,11 +18,13 @@ LINK_CLASS = np.dtype(
     [
         ("success_probability", "f8"),
         ("attempt_time", "f8"),
+        ("deadline", "f8"),
         ("fidelity", "f8"),
         ("pair_errors", "f8", 3),
     ]
 )
 """`pair_errors` is a fresh pair's probabilities of X, Z and Y."""
+SWITCH = np.dtype([("analyzer_count", "i8"), ("reconfiguration_time", "f8")])
 QPU_VALUES = np.dtype([("t1", "f8"), ("t2", "f8"), ("protocol_error", "f8")])
 _QPU_ERROR_KEYS = ("t1", "t2", "protocol_error", "override")
 
@@ -206,6 +210,7 @@ def _classify_links(network: Network, link: Link) -> tuple[Array, Array]:
     table = np.zeros(len(rows), LINK_CLASS)
     for name in ("success_probability", "attempt_time", "fidelity"):
         table[name] = [row[name] for row in rows]
+    table["deadline"] = [row.get("deadline", math.inf) for row in rows]
     x, y, z = np.array([row["pair_bias"] for row in rows]).T
     table["pair_errors"] = (np.stack([x, z, y]) / (x + y + z) * (1 - table["fidelity"])).T
     return classes, table
@@ -220,12 +225,41 @@ def _tabulate_qpus(qpu: Qpu, qpu_count: int) -> Array:
     return table
 
 
+def compute_attempt_limits(table: Array) -> Array:
+    """Return by `LINK_CLASS` row `deadline / attempt_time`, which is whole if it nearly is."""
+    with np.errstate(divide="ignore"):
+        limits = table["deadline"] / table["attempt_time"]
+    return np.where(np.isclose(limits, np.rint(limits), 1e-12, 0), np.rint(limits), limits)
+
+
+def _truncate_attempts(probability: float, limit: float) -> tuple[float, float]:
+    """Return the mean and the standard deviation of a geometric count that ends at `limit`."""
+    with decimal.localcontext(prec=60):  # The terms cancel, and no processor may round otherwise.
+        success, end, count = Decimal(probability), Decimal(limit), math.floor(limit)
+        late = (1 - success) ** count if count else Decimal(1)
+        mean = (1 - late) / success + late * (end - count)
+        square = ((2 - success) * (1 - late) / success - 2 * count * late) / success
+        variance = square + late * (end * end - count * count) - mean * mean
+        return float(mean), math.sqrt(max(float(variance), 0))
+
+
+def compute_attempt_moments(table: Array) -> tuple[Array, Array]:
+    """Return by `LINK_CLASS` row the mean and standard deviation of one pair's seconds."""
+    probabilities, limits = table["success_probability"], compute_attempt_limits(table)
+    means = table["attempt_time"] / probabilities
+    moments = np.stack([means, means * np.sqrt(1 - probabilities)])
+    for row in np.flatnonzero(limits < np.inf):
+        counts = _truncate_attempts(float(probabilities[row]), float(limits[row]))
+        moments[:, row] = table["attempt_time"][row] * np.array(counts)
+    return moments[0], moments[1]
+
+
 def _estimate_hops(table: Array, max_rounds: int) -> tuple[Array, Array]:
     """Return the rough time and the X, Z and Y errors of one hop's pair.
 
     Row `rounds * len(table) + i` is for row i of `table` after that many purification rounds.
     """
-    times, errors = [table["attempt_time"] / table["success_probability"]], [table["pair_errors"]]
+    times, errors = [compute_attempt_moments(table)[0]], [table["pair_errors"]]
     for _ in range(max_rounds):
         x, z, y = errors[-1].T
         i = 1 - x - y - z
@@ -246,6 +280,8 @@ class Hardware:
         link_classes: int32 matrix: the link's row in `link_table`, or -1.
         link_table: `LINK_CLASS` rows.
         purification_rounds: int8 matrix, 0 without a link.
+        link_switches: int32 matrix: the row in `switch_table` of the link's switch, or -1.
+        switch_table: `SWITCH` rows.
     """
 
     link: Link
@@ -257,6 +293,8 @@ class Hardware:
     link_classes: Array
     link_table: Array
     purification_rounds: Array
+    link_switches: Array
+    switch_table: Array
 
     @classmethod
     def from_configuration(cls, configuration: Configuration) -> Self:
@@ -274,6 +312,8 @@ class Hardware:
             classes,
             table,
             (classes >= 0) * np.int8(rounds),
+            np.full_like(classes, -1),
+            np.zeros(0, SWITCH),
         )
 
     def with_purification(self, rows: Array) -> Self:

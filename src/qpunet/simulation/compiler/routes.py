@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.simulation.circuit.products import enumerate_members
-from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.hardware import Hardware, compute_attempt_moments
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
 
@@ -72,12 +72,11 @@ def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) 
     entry_counts = np.zeros((2, len(qpus)), np.int64)
     for entries in (hop_entries, hop_entries + 1):
         entry_counts[:, entries] += [rounds + 1, hop_attempt_counts]
-    offsets, table = np.append(0, np.cumsum(lengths)), hardware.link_table
+    offsets = np.append(0, np.cumsum(lengths))
     pair_times, pair_deviations = np.zeros(len(lengths)), np.zeros(len(lengths))
-    hop_times = (table["attempt_time"] / table["success_probability"])[classes] * (1 << rounds)
-    np.maximum.at(pair_times, hop_requests, hop_times)
-    hop_deviations = hop_times * np.sqrt(1 - table["success_probability"])[classes]
-    np.maximum.at(pair_deviations, hop_requests, hop_deviations)
+    means, deviations = compute_attempt_moments(hardware.link_table)
+    np.maximum.at(pair_times, hop_requests, means[classes] * (1 << rounds))
+    np.maximum.at(pair_deviations, hop_requests, deviations[classes] * (1 << rounds))
     return Routes(
         offsets,
         qpus,
