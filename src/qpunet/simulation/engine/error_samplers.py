@@ -6,7 +6,7 @@ arrays by address. Its `ErrorSampler` keeps them alive.
 
 import numpy as np
 
-from qpunet.simulation.engine.fault_format import LinkFaults
+from qpunet.simulation.engine.fault_format import AttemptFaults, LinkFaults
 from qpunet.simulation.engine.frame_format import EVENT_SITE_SHIFT, MAX_BLOCK_SITES
 from qpunet.simulation.engine.streams import TILE_WORDS
 from qpunet.simulation.engine.timeline_format import LANE_COUNT
@@ -19,7 +19,8 @@ from qpunet.support.arrays import Array, Row
 _PREFETCH_DISTANCE = 24
 
 SAMPLER = np.dtype(
-    [(name, "i8") for name in LinkFaults._fields]
+    [(name, "i8") for name in LinkFaults._fields + AttemptFaults._fields]
+    + [(name, "i8") for name in ("attempt_site_count", "stored_pair_count", "attempt_sums")]
     + [(name, "i8") for name in ("lanes", "candidates")]
     + [(name, "i8") for name in ("events", "masks", "site_offsets", "site_events")]
     + [(name, "i8") for name in ("packed_site_count", "sparse_site_count", "event_capacity")]
@@ -73,6 +74,15 @@ class ErrorSampler:
             row[name] = array.ctypes.data
         row["packed_site_count"], row["sparse_site_count"] = site_counts
         row["event_capacity"], row["batch_key"] = event_capacity, batch_key
+
+    def add_attempt_faults(self, faults: AttemptFaults, sums: Array | None = None) -> None:
+        """Also draw `faults`, or instead add their probabilities to the float64 `sums`."""
+        row = self.initial_row
+        self._arrays |= faults._asdict() | ({} if sums is None else {"attempt_sums": sums})
+        for name, array in self._arrays.items():
+            row[name] = array.ctypes.data
+        row["attempt_site_count"] = len(faults.attempt_sites)
+        row["stored_pair_count"] = len(faults.stored_pairs)
 
     def serialize_sites(self, packed: tuple[int, int], sparse: tuple[int, int]) -> Array:
         """Return the buffer (`engine.links`) for ranges of `packed` and `sparse` sites."""

@@ -47,6 +47,37 @@ COMM_CLASS, PAIR_CLASS, FIRST_DATA_CLASS = range(3)
 """Rows of the decay classes. A pair decays like two communication qubits."""
 
 
+ATTEMPT_SITE = np.dtype(
+    [(name, "i8") for name in ("start_offset", "stop_offset")]
+    + [(name, "i4") for name in ("start_address", "stop_address", "qpu", "site")]
+)
+"""A wait during which the attempts of `qpu` dephase a qubit. Each end is a register plus ticks.
+`site` is a packed site, or -1 minus a sparse one."""
+
+STORED_PAIR = np.dtype(
+    [(name, "i4") for name in ("request", "site", "herald_address", "stop_address")]
+    + [(name, "i4") for name in ("hop_start", "hop_count", "route_start")]
+)
+"""A pair whose halves attempts can dephase until its consumption at `stop_address`. `site` is as in
+`ATTEMPT_SITE`. `herald_address` is -1 unless the pair is direct."""
+
+QPU_DEPHASING = np.dtype([(name, "f4") for name in ("hazard", "max_burst", "max_rate")])
+"""-log(1 - 2 `attempt_dephasing`). The attempts that end within t ticks have a total hazard of at
+most `max_burst + max_rate * t`."""
+
+
+class AttemptFaults(NamedTuple):
+    """`ATTEMPT_SITE` and `STORED_PAIR` rows, int32 QPUs of all routes, and `QPU_DEPHASING` rows.
+
+    Only a program with `qpu.attempt_dephasing` has them. Its timeline reuses no register.
+    """
+
+    attempt_sites: Array
+    stored_pairs: Array
+    route_qpus: Array
+    qpu_dephasing: Array
+
+
 class LinkFaults(NamedTuple):
     """`SEGMENT` rows, `IDLE_SITE` rows, `DECAY_CLASS` rows, and a `PAIR` row for each request."""
 

@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 
+from qpunet.simulation.engine.attempt_log import record_attempts
 from qpunet.simulation.engine.link_totals import (
     AGE_MAXIMUM,
     AGE_SUM,
@@ -82,7 +83,12 @@ def reserve_slots(
 
 @inline_kernel
 def run_attempts(
-    registers: Array, claims: Claims, hop: Row, interval: tuple[Vector, Vector], attempts: Vector
+    registers: Array,
+    claims: Claims,
+    hop: Row,
+    interval: tuple[Vector, Vector],
+    attempts: Vector,
+    log: Row,
 ) -> tuple[Vector, Vector]:
     """Make `attempts` within `interval`, whenever earlier requests leave a slot of each claim.
 
@@ -96,7 +102,12 @@ def run_attempts(
         end = min(interruption, stop)
         herald = select(is_active, time + to_ticks(hop, attempts, registers.dtype), herald)
         remainder = select(herald > end, subtract_attempts(hop, attempts, end - time), 0)
-        attempts = select(is_active & (interruption > time), remainder, attempts)
+        remainder = select(is_active & (interruption > time), remainder, attempts)
+        if log.capacity:
+            count = attempts - remainder
+            last_end = time + to_ticks(hop, count, registers.dtype)
+            record_attempts(log, hop, last_end, count, registers.dtype)
+        attempts = remainder
         is_active &= (attempts > 0) & (max(time, end) < stop)
         time = select(is_active, max(time, end), interval[0])
     return herald, attempts
@@ -104,7 +115,7 @@ def run_attempts(
 
 @inline_kernel
 def age_pairs(
-    times: Array, attempt_pools: tuple[Array, Claims], hop: Row, key: Any, sums: Array
+    times: Array, attempt_pools: tuple[Array, Claims], hop: Row, key: Any, sums: Array, log: Row
 ) -> Vector:
     """Regenerate the pairs that outlive the cutoff, and add the ages of all pairs to `sums`.
 
@@ -120,7 +131,7 @@ def age_pairs(
         attempts = count_attempts(hop, to_coarse_exponential(draw_words(key, retry_count)))
         attempts = select(is_expired, attempts, 0)
         interval = (herald + hop.cutoff, get_max_time(times, herald))
-        next_herald, _ = run_attempts(registers, claims, hop, interval, attempts)
+        next_herald, _ = run_attempts(registers, claims, hop, interval, attempts, log)
         herald = select(is_expired, max(next_herald, herald + 1), herald)
         add_to_row(sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
         add_to_row(sums, get_link_row(hop.link, EXPIRED_SUM), min(attempts, 1))

@@ -16,8 +16,9 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.simulation.engine import timeline_format as columns
+from qpunet.simulation.engine.attempt_log import AttemptLog
 from qpunet.simulation.engine.error_samplers import SAMPLER, ErrorSampler
-from qpunet.simulation.engine.fault_format import LinkFaults
+from qpunet.simulation.engine.fault_format import AttemptFaults, LinkFaults
 from qpunet.simulation.engine.link_statistics import Constants, summarize_totals
 from qpunet.simulation.engine.requests import Workspace, create_workspace
 from qpunet.simulation.engine.streams import TILE_SHOTS
@@ -47,14 +48,19 @@ class LinkProgram:
     """A loaded `link.bin`, which holds the fields of `Timeline`, `LinkFaults` and `Constants`.
 
     Attributes:
+        attempt_faults: None without `qpu.attempt_dephasing`.
         packed_offsets, sparse_offsets: each QPU's range of sites.
         site_digest: equal for programs with equal `idle_sites`.
         event_capacity: the sparse events of one tile for which a run allocates memory.
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
-        self.timeline = Timeline(*(arrays[name] for name in Timeline._fields))
+        self.timeline = Timeline(
+            **{name: arrays[name] for name in Timeline._fields if name in arrays}
+        )
         self.faults = LinkFaults(*(arrays[name] for name in LinkFaults._fields))
+        attempt_arrays = [arrays[name] for name in AttemptFaults._fields if name in arrays]
+        self.attempt_faults = AttemptFaults(*attempt_arrays) if attempt_arrays else None
         self.constants = Constants(*(arrays[name] for name in Constants._fields))
         self.packed_offsets: list[int] = arrays["packed_offsets"].tolist()
         self.sparse_offsets: list[int] = arrays["sparse_offsets"].tolist()
@@ -143,6 +149,9 @@ class LinkRun:
         self._members = sorted(members, key=lambda member: member.program.site_digest)
         self._program, self._timeline_key = members[0].program, keys.pop()
         self._time_type = get_time_type(self._program.timeline)
+        link_qpus = self._program.constants.link_qpus
+        is_logged = any(member.program.attempt_faults for member in members)
+        self._log = AttemptLog(self._program.timeline, link_qpus if is_logged else None)
         self._restart()
 
     @property
@@ -186,7 +195,7 @@ class LinkRun:
         overflowed = np.flatnonzero(samplers["event_count"] > samplers["event_capacity"])
         for index in overflowed:
             self._members[index].program.event_capacity = 2 * int(samplers["event_count"][index])
-        return len(overflowed) == 0
+        return not self._log.grow_after_overflow() and len(overflowed) == 0
 
     def _add_statistics(self) -> None:
         timeline, samplers = self._program.timeline, self._workspace.samplers
@@ -212,8 +221,10 @@ class LinkRun:
                 (program.packed_offsets[-1], program.sparse_offsets[-1]),
                 program.event_capacity,
             )
+            if program.attempt_faults:
+                member.sampler.add_attempt_faults(program.attempt_faults)
         samplers = np.concatenate([member.sampler.initial_row for member in self._members])
-        self._workspace = create_workspace(timeline, samplers, _NO_DRAW_LIMIT)
+        self._workspace = create_workspace(timeline, samplers, _NO_DRAW_LIMIT, self._log.row)
         self._totals = create_totals(timeline)
         self._next_shot = self._summarized_shot = self.first_shot
 
@@ -227,7 +238,9 @@ def load_kernels() -> None:
     parameters["register_file_size"] = LANE_COUNT
     dtypes = (columns.STEP, columns.INPUT, columns.REQUEST, columns.CLAIM, columns.HOP, np.int32)
     rows = [parameters, *(np.zeros(0, dtype) for dtype in dtypes)]
-    timeline = Timeline._make([*rows, np.zeros(1, columns.INPUT)])
-    workspace = create_workspace(timeline, np.zeros(0, SAMPLER), _NO_DRAW_LIMIT)
+    timeline = Timeline(*rows, *[np.zeros(1, columns.INPUT)])
+    workspace = create_workspace(
+        timeline, np.zeros(0, SAMPLER), _NO_DRAW_LIMIT, AttemptLog(timeline).row
+    )
     simulate_shots(timeline, workspace, (0, 0, 0), True, create_totals(timeline))
     ErrorSampler(LinkFaults._make(rows[:4])).serialize_sites((0, 0), (0, 0))

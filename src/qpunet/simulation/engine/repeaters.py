@@ -14,6 +14,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from qpunet.simulation.engine.attempt_log import LOG, record_attempts
 from qpunet.simulation.engine.heralding import count_attempts
 from qpunet.simulation.engine.link_totals import mask_lanes
 from qpunet.simulation.engine.pair_states import (
@@ -24,6 +25,7 @@ from qpunet.simulation.engine.pair_states import (
     purify_pairs,
 )
 from qpunet.simulation.engine.streams import (
+    compute_decay,
     compute_hazards,
     draw_bits,
     to_coarse_exponential,
@@ -33,6 +35,7 @@ from qpunet.simulation.engine.timeline_format import (
     ATTEMPTS,
     EBITS,
     EXPIRED,
+    HOP_DEPHASING,
     LANE_COUNT,
     PARAMETERS,
     SLOT_TIME,
@@ -40,6 +43,7 @@ from qpunet.simulation.engine.timeline_format import (
     get_time_type,
 )
 from qpunet.simulation.kernels.hints import keep_code_compact
+from qpunet.simulation.kernels.intrinsics import to_pointer
 from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel
 from qpunet.simulation.kernels.simd import (
     Vector,
@@ -58,7 +62,8 @@ from qpunet.simulation.kernels.simd import (
 from qpunet.support.arrays import Array, Row
 
 # A slot's float32 rows: a hop's counters, its latest purified pair, and the total time for which
-# the pairs that were swapped into its segment were stored.
+# the pairs that were swapped into its segment were stored. In the slot of a purification level,
+# that last row is instead the hop's count of attempts when the pair was stored.
 _X, _Z, _Y, _AGE, _SLOT_SIZE = range(SLOT_TIME, SLOT_TIME + 5)
 # Its integer rows. Hop h's pair is a segment of the hops from h to below `_STOP`, made at `_TIME`
 # (-1 if the slot is empty). The hop itself attempts until `_BUSY_UNTIL`, and has made the draws
@@ -73,6 +78,9 @@ _STATE = np.dtype(
         ("max_draw_count", "i8"),
         ("outcome_row_count", "i8"),
         ("lifetime", "i8"),
+        ("hop_start", "i8"),
+        ("log_address", "i8"),
+        ("hop_dephasing_address", "i8"),
     ]
 )
 # Addresses in `Route.pair_counts`.
@@ -110,7 +118,7 @@ def count_outcome_rows(timeline: Timeline) -> int:
     return min(((1 << round_count) - 1) * (hop_count + retry_count), _MAX_OUTCOME_ROW_COUNT)
 
 
-def create_route(timeline: Timeline, max_draw_count: int) -> Route:
+def create_route(timeline: Timeline, max_draw_count: int, log: Array) -> Route:
     """Return a route without hops. A request stops after `max_draw_count` draws."""
     slot_count = len(timeline.finish_times) + int(
         timeline.hops["purification_rounds"].max(initial=0)
@@ -119,7 +127,12 @@ def create_route(timeline: Timeline, max_draw_count: int) -> Route:
     slots[:] = 0
     integers = allocate_aligned(slot_count * _INTEGER_COUNT * LANE_COUNT, get_time_type(timeline))
     row_count = count_outcome_rows(timeline)
-    state = np.array([(*timeline.parameters.item(), 0, 0, max_draw_count, row_count, 0)], _STATE)
+    addresses = (
+        log.ctypes.data,
+        timeline.hop_dephasing.ctypes.data * any(timeline.hop_dephasing.shape),
+    )
+    values = (*timeline.parameters.item(), 0, 0, max_draw_count, row_count, 0, 0, *addresses)
+    state = np.array([values], _STATE)
     counts = allocate_aligned(_FAILURE_HAZARD + LANE_COUNT, np.int32)
     return Route(state, slots, integers, slots[:0], counts, timeline.hops[:0])
 
@@ -222,7 +235,33 @@ def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
     attempts = count_attempts(route.hops[hop], sample)
     _add_count(route, hop, ATTEMPTS, mask, attempts)
     duration = convert(attempts, route.integers.dtype) * route.hops[hop].attempt_time
+    log, count = to_pointer(route.state[0].log_address, LOG)[0], select(mask, attempts, 0)
+    record_attempts(log, route.hops[hop], start + duration, count, route.integers.dtype)
     return select(mask, start + duration, start)
+
+
+@inline_int64_kernel
+def _get_dephasing(route: Route, hop: int) -> Row:
+    state = route.state[0]
+    return to_pointer(state.hop_dephasing_address, HOP_DEPHASING)[state.hop_start + hop]
+
+
+@inline_kernel
+def _dephase_pair(pair: PairErrors, hazard: Vector) -> PairErrors:
+    return combine_errors(pair, (hazard * 0, compute_decay(hazard) * 0.5, hazard * 0))
+
+
+@inline_kernel
+def record_delivery(route: Route, purified: PairErrors, age: Vector) -> None:
+    """Log the results of `deliver_pair`, and when each hop made its pair."""
+    log, hop_start = to_pointer(route.state[0].log_address, LOG)[0], route.state[0].hop_start
+    if log.capacity:
+        arrivals = to_pointer(log.arrivals, route.integers.dtype)
+        for hop in range(len(route.hops)):
+            store(arrivals, (hop_start + hop) * LANE_COUNT, _load_integer(route, hop, _BUSY_UNTIL))
+        for row, values in enumerate((purified[0], purified[1], purified[2], age)):
+            states = to_pointer(log.pair_states, np.float32)
+            store(states, (4 * hop_start + row) * LANE_COUNT, values)
 
 
 @inline_int64_kernel
@@ -264,10 +303,14 @@ def _purify_fresh_pair(
         if pack_mask(is_stored):
             _add_count(route, hop, EXPIRED, is_expired, 1.0)
             _store_pair(route, slot, is_stored, time, pair)
+            _store_field(route, slot, _AGE, is_stored, _load_field(route, hop, ATTEMPTS))
             mask &= ~is_stored
             if not pack_mask(mask):
                 break
         kept = age_pair(_load_pair(route, slot), convert(time - stored_time, np.float32), state)
+        if state.hop_dephasing_address:
+            attempts = _load_field(route, hop, ATTEMPTS) - _load_field(route, slot, _AGE)
+            kept = _dephase_pair(kept, attempts * _get_dephasing(route, hop).hazard)
         success, pair = purify_pairs(kept, pair, link)
         pair = age_pair(pair, float(state.protocol_time), state)
         _add_count(route, hop, EBITS, mask, 2.0 * (level == 0))
@@ -331,6 +374,9 @@ def _purify_hop(route: Route, hop: int, mask: Vector, time: Vector) -> None:
             other_time = _herald_pair(route, hop, needs_two, start)
             first_time, time = _replace_expired_pairs(route, hop, needs_two, time, other_time)
             _store_pair(route, first_level, needs_two, first_time, fresh)
+            later_attempts = convert(time - first_time, np.float32) / max(link.attempt_time, 1)
+            attempts = _load_field(route, hop, ATTEMPTS) - later_attempts
+            _store_field(route, first_level, _AGE, needs_two, attempts)
         is_finished, time, pair = _purify_fresh_pair(route, hop, mask, time, fresh)
         is_finished |= mask & is_abandoned(route, time)
         _store_pair(route, hop, is_finished, time, pair)
@@ -349,8 +395,7 @@ def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> Non
         _store_integer(route, hop, _TIME, mask, _herald_pair(route, hop, mask, time))
     _store_integer(route, hop, _STOP, mask, hop + 1)
     _store_field(route, hop, _AGE, mask, 0.0)
-    if route.state[0].has_serial_hops:
-        _store_integer(route, hop, _BUSY_UNTIL, mask, _load_integer(route, hop, _TIME))
+    _store_integer(route, hop, _BUSY_UNTIL, mask, _load_integer(route, hop, _TIME))
 
 
 @inline_kernel
@@ -490,6 +535,10 @@ def _is_usable(route: Route, purified: PairErrors, age: Vector, wait: Vector) ->
     if state.max_infidelity < 1:
         age += convert(wait, np.float32)
         x, z, y = complete_pair(purified, hop.route_errors, age, state)
+        if state.hop_dephasing_address:
+            rates = _get_dephasing(route, 0)
+            hazard = select(age > 0, age * rates.max_rate + rates.max_burst, 0)
+            x, z, y = _dephase_pair((x, z, y), hazard)
         is_usable &= x + z + y <= state.max_infidelity
     return is_usable
 

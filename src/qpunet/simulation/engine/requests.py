@@ -6,6 +6,7 @@ import numpy as np
 
 from qpunet.simulation.engine import stored_pairs
 from qpunet.simulation.engine import timeline_format as columns
+from qpunet.simulation.engine.attempt_log import record_attempts
 from qpunet.simulation.engine.heralding import (
     count_attempts,
     reserve_slots,
@@ -22,7 +23,7 @@ from qpunet.simulation.engine.pools import (
     wait_for_own_slots,
 )
 from qpunet.simulation.engine.repeaters import Route, create_route
-from qpunet.simulation.engine.stored_pairs import START, PairScratch
+from qpunet.simulation.engine.stored_pairs import BORROW_START, BORROW_STOP, START, PairScratch
 from qpunet.simulation.engine.streams import derive_key, fill_exponentials
 from qpunet.simulation.engine.timeline_format import (
     HERALD,
@@ -78,8 +79,10 @@ class Workspace(NamedTuple):
     route: Route
 
 
-def create_workspace(timeline: Timeline, samplers: Array, max_draw_count: int) -> Workspace:
-    """Allocate scratch space.
+def create_workspace(
+    timeline: Timeline, samplers: Array, max_draw_count: int, log: Array
+) -> Workspace:
+    """Allocate scratch space, with the `row` of an `AttemptLog`.
 
     A swapped or purified request stops after `max_draw_count` draws.
     """
@@ -89,8 +92,8 @@ def create_workspace(timeline: Timeline, samplers: Array, max_draw_count: int) -
         allocate_aligned(DRAW_BLOCK * LANE_COUNT, np.float32),
         np.empty(0, np.float32),
         samplers,
-        stored_pairs.create_pair_scratch(timeline),
-        create_route(timeline, max_draw_count),
+        stored_pairs.create_pair_scratch(timeline, log),
+        create_route(timeline, max_draw_count, log),
     )
 
 
@@ -141,6 +144,17 @@ def _store_direct_pair(
     return load(scratch.times, HERALD)
 
 
+@leaf_kernel
+def _log_plain_attempts(log: Row, hop: Row, times: Array, draws: Array) -> None:
+    """Log the attempts before a borrower yielded, and the remaining ones."""
+    keep_code_compact()
+    attempts, start = load(draws, 0), load(times, BORROW_START)
+    remainder = subtract_attempts(hop, attempts, load(times, BORROW_STOP) - start)
+    first_end = start + to_ticks(hop, attempts - remainder, times.dtype)
+    record_attempts(log, hop, first_end, attempts - remainder, times.dtype)
+    record_attempts(log, hop, load(times, HERALD), remainder, times.dtype)
+
+
 @inline_kernel
 def _herald_plain_pair(
     timeline: Timeline, workspace: Workspace, claims: Claims, index: int
@@ -152,7 +166,7 @@ def _herald_plain_pair(
     registers = workspace.registers
     request, times = timeline.requests[np.uint64(index)], workspace.pairs.times
     hop, notice = timeline.hops[np.uint64(request.hop_start)], timeline.parameters[0].notice
-    is_early = request.trigger_address != READY
+    is_early, is_logged = request.trigger_address != READY, workspace.pairs.log[0].capacity > 0
     draws = get_rows(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
     store(draws, 0, _draw_attempts(workspace, hop, index))
     for lane in range(0, LANE_COUNT, SHORT_LANES):
@@ -169,10 +183,15 @@ def _herald_plain_pair(
         herald = select(start + duration > stop, own_time + remainder, start + duration)
         store(times, START + lane, herald - duration)
         store(times, HERALD + lane, herald)
+        if is_logged:
+            store(times, BORROW_START + lane, start)
+            store(times, BORROW_STOP + lane, select(start + duration > stop, stop, start))
         if is_early:
             store(lanes, HERALD, start)
         else:
             record_claims(lanes, claims, start, herald)
+    if is_logged:
+        _log_plain_attempts(workspace.pairs.log[0], hop, times, draws)
 
 
 @inline_kernel
@@ -221,7 +240,9 @@ def _herald_direct_pair(
     interval, first_herald = (start, stop), start
     while pack_mask(remainder > 0):
         is_active = remainder > 0
-        time, remainder = run_attempts(registers, claims, hop, interval, remainder)
+        time, remainder = run_attempts(
+            registers, claims, hop, interval, remainder, workspace.pairs.log[0]
+        )
         interval = (own_time, get_max_time(registers, start))
         first_herald = select(is_active, time, first_herald)
     herald = _store_direct_pair(workspace, claims, hop, stream, (ready, first_herald))
@@ -256,6 +277,7 @@ def _herald_repeated_pair(
     hops = timeline.hops[request.hop_start : request.hop_stop]
     route = Route(state, slots, integers, draws, pair_counts, hops)
     state[0].key, state[0].draw_count = derive_key(key, -1 - index), 0
+    state[0].hop_start = request.hop_start
     if not stored_pairs.deliver_repeated_pair(
         route, times, index, workspace.samplers, totals, shot_count
     ):

@@ -30,7 +30,13 @@ from qpunet.simulation.engine.link_totals import (
     update_maximum,
 )
 from qpunet.simulation.engine.pair_states import complete_pair
-from qpunet.simulation.engine.repeaters import Route, deliver_pair, flush_counts, is_abandoned
+from qpunet.simulation.engine.repeaters import (
+    Route,
+    deliver_pair,
+    flush_counts,
+    is_abandoned,
+    record_delivery,
+)
 from qpunet.simulation.engine.streams import compute_decay, derive_key
 from qpunet.simulation.engine.timeline_format import (
     DECAY_CLASS,
@@ -56,31 +62,35 @@ from qpunet.simulation.kernels.simd import (
 from qpunet.spec.batches import INFIDELITY_SCALE
 from qpunet.support.arrays import Array, Row
 
-START = HERALD + LANE_COUNT
+START, BORROW_START, BORROW_STOP = range(HERALD + LANE_COUNT, HERALD + 4 * LANE_COUNT, LANE_COUNT)
 
 
 class PairScratch(NamedTuple):
     """Scratch space of the current request.
 
     Attributes:
-        times: the rows `READY`, `HERALD` and `START`.
+        times: the rows `READY`, `HERALD` and `START`, and for the log the interval from
+            `BORROW_START` to `BORROW_STOP` after which a borrower yielded.
         sums: the float32 lane sums of `link_totals`.
         ageing_site: one `IDLE_SITE` row over `times`.
+        log: the `row` of an `AttemptLog`.
     """
 
     times: Array
     sums: Array
     ageing_site: Array
+    log: Array
 
 
-def create_pair_scratch(timeline: Timeline) -> PairScratch:
+def create_pair_scratch(timeline: Timeline, log: Array) -> PairScratch:
     """Allocate zeroed scratch space."""
     sums = allocate_aligned(
         count_sum_rows(timeline.parameters[0]["link_count"]) * LANE_COUNT, np.float32
     )
     sums[:] = 0
     site = np.array([(HERALD, READY, 0, 0, PAIR_CLASS, 1)], IDLE_SITE)
-    return PairScratch(allocate_aligned(START + LANE_COUNT, get_time_type(timeline)), sums, site)
+    times = allocate_aligned(BORROW_STOP + LANE_COUNT, get_time_type(timeline))
+    return PairScratch(times, sums, site, log)
 
 
 @inline_kernel
@@ -118,7 +128,7 @@ def store_direct_pair(
     """
     keep_code_compact()
     key, request_index = derive_key(stream[0], -1 - stream[1]), stream[1]
-    age = age_pairs(scratch.times, attempt_pools, hop, key, scratch.sums)
+    age = age_pairs(scratch.times, attempt_pools, hop, key, scratch.sums, scratch.log[0])
     times, sites = get_pointers(scratch.times), scratch.ageing_site.ctypes.data
     dephasing_rate, dephasing = np.float32(0), age * 0
     for sampler in samplers:
@@ -157,6 +167,7 @@ def deliver_repeated_pair(
     if pack_mask(is_abandoned(route, max(herald, ready))):
         update_maximum(scalars, columns.MAX_DURATION, max(herald, ready), LANE_COUNT)
         return False
+    record_delivery(route, purified, age)
     flush_counts(route, shot_count, sum_ticks(max(herald, ready) - start, shot_count), totals.links)
     if pack_mask(herald < ready):
         scalars[columns.AGE] += sum_ticks(max(ready - herald, 0), shot_count)

@@ -5,6 +5,8 @@ from typing import Any
 import numpy as np
 
 from qpunet.simulation.engine import timeline_format as columns
+from qpunet.simulation.engine.attempt_dephasing import dephase_stored_pairs, dephase_waiting_qubits
+from qpunet.simulation.engine.attempt_log import index_runs
 from qpunet.simulation.engine.decoherence import (
     accept_candidates,
     prefetch_sites,
@@ -193,7 +195,7 @@ def simulate_shots(
 
     Errors go to the workspace's samplers. With `is_last`, their last tile ends with these shots.
     An abandoned request sets `ABANDONED` to its index plus 1. The results are also invalid if
-    a sampler dropped events.
+    a sampler dropped events, or the attempt log runs.
     """
     timeline_key, first_shot, total_shot_count = shots
     end_shot = first_shot + total_shot_count
@@ -203,9 +205,17 @@ def simulate_shots(
         for sampler in workspace.samplers:
             start_lane_group(sampler, shot)
         shot_count = min(end_shot - shot, LANE_COUNT)
-        key = derive_key(timeline_key, PAIR_STREAMS + shot)
+        key, log = derive_key(timeline_key, PAIR_STREAMS + shot), workspace.pairs.log[0]
+        log.run_count = 0
         if not _run_steps(timeline, workspace, key, shot_count, totals):
             return
+        if log.run_count > log.capacity:
+            return
+        if log.capacity:
+            index_runs(log, workspace.registers)
+            for sampler in workspace.samplers:
+                dephase_stored_pairs(sampler, log, workspace.registers)
+                dephase_waiting_qubits(sampler, log, workspace.registers)
         _add_durations(timeline, workspace, shot_count, totals)
         flush_sums(workspace.pairs.sums, timeline.hops, shot_count, totals.scalars, totals.links)
         next_shot = shot + shot_count

@@ -96,6 +96,12 @@ The last three fields are 0 unless they affect times. A purified hop has a fresh
 `PairErrors` and the `protocol_error` at each end. With a `min_pair_fidelity`, the first hop of a
 route has the `errors` of the request's `PAIR` as `route_errors`."""
 
+HOP_DEPHASING = np.dtype([(name, "f4") for name in ("hazard", "max_burst", "max_rate")])
+"""`qpu.attempt_dephasing` of a `HOP`, as far as it affects times. `hazard` is that of one of its
+attempts on both halves of a pair that waits for a purification round. With a `min_pair_fidelity`,
+a route whose pairs were stored for t ticks in total has a hazard of at most its first hop's
+`max_burst + max_rate * t`."""
+
 DECAY_CLASS = np.dtype([("relaxation", "f4"), ("dephasing", "f4"), ("error_rate", "f4")])
 """1 / T1, 1 / T2 and the rate of all Pauli flips, per tick."""
 
@@ -118,6 +124,7 @@ class Timeline(NamedTuple):
         parameters: one `PARAMETERS` row.
         release_qpus: int32, the QPU of each release.
         finish_times: `INPUT` rows: the end of each QPU's last operation.
+        hop_dephasing: a `HOP_DEPHASING` row for each hop, or none.
     """
 
     parameters: Array
@@ -128,6 +135,13 @@ class Timeline(NamedTuple):
     hops: Array
     release_qpus: Array
     finish_times: Array
+    hop_dephasing: Array = np.zeros(0, HOP_DEPHASING)
+
+
+def list_timeline_arrays(timeline: Timeline) -> dict[str, Array]:
+    """Return the arrays by name. An empty optional one is omitted, so it changes no digest."""
+    arrays, optional = timeline._asdict(), Timeline._field_defaults
+    return {name: array for name, array in arrays.items() if len(array) or name not in optional}
 
 
 def get_time_type(timeline: Timeline) -> type:

@@ -21,6 +21,7 @@ from qpunet.simulation.engine.timeline_format import (
     TRACE_CONSUME,
     TRACE_HERALD,
     Timeline,
+    list_timeline_arrays,
 )
 from qpunet.simulation.kernels.jit import kernel
 from qpunet.simulation.kernels.sorting import sort_by_key
@@ -161,7 +162,7 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
         .sum()
         / 1e9
     )
-    arrays = timeline._asdict() | faults._asdict() | pilot.constants._asdict()
+    arrays = list_timeline_arrays(timeline) | faults._asdict() | pilot.constants._asdict()
     arrays["packed_offsets"], arrays["sparse_offsets"] = link_sites[1:]
     arrays["site_digest"] = np.frombuffer(xxhash.xxh3_128_digest(sites.tobytes()), np.uint8)
     arrays["timeline_key_mask"] = np.zeros((), np.int64)

@@ -14,6 +14,7 @@ from qpunet.simulation.compiler.lowering.frame_lowering import lower_frames
 from qpunet.simulation.compiler.lowering.link_sites import lower_link_program
 from qpunet.simulation.compiler.pilot import Pilot
 from qpunet.simulation.compiler.program_files import hash_sampling_files
+from qpunet.simulation.engine.timeline_format import list_timeline_arrays
 from qpunet.support.arrays import pack_arrays
 from qpunet.support.threads import ThreadPool
 
@@ -32,7 +33,9 @@ def hash_to_key(data: bytes) -> int:
 
 def hash_timeline(pilot: Pilot) -> bytes:
     """Return the digest of everything in a plan that determines the times of its shots."""
-    return xxhash.xxh3_128_digest(b"%d " % pilot.tick + pack_arrays(pilot.timeline._asdict()))
+    return xxhash.xxh3_128_digest(
+        b"%d " % pilot.tick + pack_arrays(list_timeline_arrays(pilot.timeline))
+    )
 
 
 def lower_sampling_files(
