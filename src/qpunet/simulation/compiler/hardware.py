@@ -229,7 +229,9 @@ def compute_attempt_limits(table: Array) -> Array:
     """Return by `LINK_CLASS` row `deadline / attempt_time`, which is whole if it nearly is."""
     with np.errstate(divide="ignore"):
         limits = table["deadline"] / table["attempt_time"]
-    return np.where(np.isclose(limits, np.rint(limits), 1e-12, 0), np.rint(limits), limits)
+    return np.asarray(
+        np.where(np.isclose(limits, limits.round(), 1e-12, 0), limits.round(), limits)
+    )
 
 
 def _truncate_attempts(probability: float, limit: float) -> tuple[float, float]:
