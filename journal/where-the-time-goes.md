@@ -6,3 +6,57 @@ On 32 cores a fifth of the reference sweep keeps every core busy, so that run sh
 happens when a sweep has more cores than configurations: how long the searches, the audits and the last batches leave machines idle,
 and how much work is done twice. The smallest cluster that shows it has about as many workers as the sweep has families and audits
 of them, so the run uses 125 workers of 8 cores, on which the shots alone need about a minute.
+
+## First table, at 50642a06
+
+The whole reference sweep, 300 configurations of 1,000,000 shots, on a new cluster: 3 hosts with `--cores 0`, and 125 workers of 8 AMD EPYC
+vCPUs. The job has its full size. The cluster has an eighth of the target's 1,000 workers: 2,048 cores is the most that can be borrowed,
+and costs 34 core-hours a minute. It is one run, which cost 112 core-hours with the machines' start. `benchmarks.cluster.time_table` prints
+these figures from the workers' CPU counters and lease traces.
+
+**It took 111.4 s**, or 9,700 configurations an hour. The first commit came after 17.1 s.
+
+| Limit | Seconds on 1,000 cores | How it is counted |
+|---|--:|---|
+| Today's kernels, with no wait and nothing done twice | 54 | 3e8 shots x (125 us decoder + 23 QPUs + about 25 links, if 10 members always share a timeline), plus 2,500 CPU s for 30 searches and 300 plans |
+| The hardware's floor | 12 | 3e8 x (28 / 10 timeline + 5 frames + 1.5 readout + 29 matcher) us, from the operation counts of earlier work. The matcher's is the mean over fidelities. These are estimates. |
+
+So the run is 2.1 times the first limit, and 9 times the second.
+
+| Phase | Leases | First start, s | Machines finished: 50 / 90 / 100%, s | One lease: median / slowest 1%, s | CPU s |
+|---|--:|--:|--:|--:|--:|
+| Searches | 30 | 0.1 | 13.3 / 16.8 / 20.8 | 13.3 / 20.2 | 703 |
+| Their audits | 21 | 0.1 | 12.0 / 16.8 / 20.1 | 11.8 / 19.4 | 494 |
+| Plans of the other members | 277 | 4.2 | 17.4 / 21.2 / 24.9 | 8.5 / 14.6 | 1,810 |
+| Their audits | 314 | 4.3 | 19.0 / 24.4 / 27.0 | 8.3 / 13.3 | 1,907 |
+| Rebuilds on further machines | 1,619 | 9.0 | 82.1 / 94.5 / 101.1 | 4.8 / 11.7 | 5,053 |
+| Sampling | 3,745 | 9.0 | 90.1 / 96.6 / 104.5 | 6.6 / 24.7 | 57,704 |
+| Its audits | 924 | 44.9 | 98.8 / 106.4 / 111.3 | 4.3 / 19.5 | 6,326 |
+| Everything | | | 98.4 / 106.2 / 111.3 | | 74,000 |
+
+Single requests during the run: `cluster status` 19 ms at the median and 92 ms for the slowest 1%; `/metrics` 16 and 57 ms. None failed.
+
+| Share of all cores | Up to the 90% (0 to 106 s) | 0 to 20 s | 30 to 80 s | 90 to 110 s |
+|---|--:|--:|--:|--:|
+| Computing shots | 60.1% | 4% | 92% | 21% |
+| Compiling | 9.7% | 25% | 4% | 2% |
+| The worker's own process, which also sends (0.04 MB/s a machine) | 0.9% | 0.6% | 1.2% | 0.4% |
+| Waiting for the disk (19 MB/s a machine is written in the background) | 0.0% | 0 | 0 | 0 |
+| Stolen by the hypervisor | 1.1% | 1% | 1% | 1% |
+| Idle beside a serial compilation | 8.4% | 35% | 0.5% | 3% |
+| Idle beside too few batches | 2.4% | 0.4% | 0.6% | 7% |
+| Idle without a lease: waiting for searches at first, and for the last machines at the end | 16.4% | 34% | 0 | 66% |
+
+Of the 57,400 CPU seconds of batches that counted, decoders took 37,457, links 13,098 and QPUs 6,886. A decoder took 205, 150, 112, 82 and 56 us a shot
+at fidelity 0.95 to 0.99. A timeline served 5.0 members on average instead of 10, and 1.8 in audits. The leader's agent used 0.38 cores.
+
+**Why the last ones were last.** Not speed: machines took 0.75 to 1.48 times the median's CPU time, and the last one 1.14 times. There was no fault.
+It had more work, and others waited for it. Windows close only when their configuration has no batch left, so nearly all audits come at the end: under 1% of
+the shots were committed after 60 s, and 39% after 90 s. The last machine got eight audit leases between 88 and 92 s, 155 CPU seconds in all, and ran them until
+111 s while two thirds of the cluster had no lease. Other machines rebuilt a single configuration for 7 s, to run its batches without sharing a timeline.
+
+**What follows.**
+
+1. With a backlog, the machines are busy, and two thirds of their time is the matcher. Give them less to do.
+2. The first 25 s are two serial compilations in a row. Shorten them, which also makes the 9,000 CPU seconds of repeated compilations cheaper.
+3. The last 25 s are a tail. Audit earlier, audit a family on one timeline, and spread the last audits and batches.
