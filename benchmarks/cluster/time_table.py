@@ -105,8 +105,8 @@ def print_batches(leases: list[TracedLease]) -> None:
     for kind, cost in costs.items():
         timeline_count = cost.pop("timelines")
         print(
-            f"{counts[kind]} {kind} batches, {counts[kind] / timeline_count:.1f} a timeline; CPU s:",
-            *(f"{name.split('_')[0]} {value / 1e9:,.0f}" for name, value in cost.items()),
+            f"{counts[kind]} {kind} batches, {counts[kind] / timeline_count:.1f} a timeline; CPU:",
+            *(f"{name.split('_')[0]} {value / 1e9:,.0f} s" for name, value in cost.items()),
         )
 
 
