@@ -145,13 +145,16 @@ class Simulation:
         self.machines[executor.info.machine].remove(executor)
         self.scheduler.remove_host(executor.info.name)
 
-    def submit(self, user, job_count, batch_count, batch_seconds, compile_seconds, **options):
+    def submit(
+        self, user, job_count, batch_count, batch_seconds, compile_seconds, priority=0, **options
+    ):
         values = user, batch_count, batch_seconds, compile_seconds
-        return self.submit_jobs([Job(*values, **options) for _ in range(job_count)])
+        return self.submit_jobs([Job(*values, **options) for _ in range(job_count)], priority)
 
-    def submit_jobs(self, jobs):
+    def submit_jobs(self, jobs, priority=0):
         sweep_id = f"sweep-{len(self.jobs)}"
         self.scheduler.queue.add_sweep(sweep_id, jobs[0].user, len(self.jobs))
+        self.scheduler.queue.set_priority(sweep_id, priority)
         for index, job in enumerate(jobs):
             key, job.submitted_at = ConfigurationKey(sweep_id, index), self.now
             self.jobs[key] = job

@@ -49,6 +49,10 @@ app.command("list")(sweep_commands.list_sweeps)
 app.command("watch")(sweep_commands.watch_sweep)
 app.command("results")(result_commands.show_results)
 app.command("cancel")(sweep_commands.cancel_sweep)
+app.command("prioritize", context_settings={"ignore_unknown_options": True})(  # For "-1".
+    sweep_commands.prioritize_sweep
+)
+app.command("download")(sweep_commands.download_sweep)
 app.command("rerun")(sweep_commands.rerun_sweep)
 app.command("samples")(sweep_commands.download_samples)
 app.command("report")(result_commands.write_report)

@@ -112,13 +112,21 @@ def export_circuit(
 def submit_sweep(
     sweep_file: SweepFileArgument,
     idempotency_key: IdempotencyKeyOption = None,
+    priority: Annotated[
+        int | None, typer.Option(help="Of your sweeps, the highest runs first. Default: 0.")
+    ] = None,
+    tags: Annotated[
+        list[str] | None, typer.Option("--tag", help="For `list --tag`. It may be repeated.")
+    ] = None,
     output_format: FormatOption = Format.JSON,
 ) -> None:
     """Submit a sweep and print its ID once it is durable. The default key is its content."""
     sweep = qpunet.Sweep.from_file(sweep_file)
     with qpunet.Client() as client:
         if idempotency_key is None:
-            sweep_id = client.submit_or_resume(sweep)
+            sweep_id = client.submit_or_resume(sweep, priority=priority, tags=tags or ())
         else:
-            sweep_id = client.submit(sweep, idempotency_key=idempotency_key)
+            sweep_id = client.submit(
+                sweep, idempotency_key=idempotency_key, priority=priority or 0, tags=tags or ()
+            )
     print_sweep_id(sweep_id, output_format)

@@ -68,24 +68,46 @@ def _format_summary(summary: dict[str, Any]) -> list[str]:
         _format_state(summary),
         f"{summary['state_counts'].get('completed', 0)} of {summary['configuration_count']}",
         f"{summary['committed_shots']:,}",
+        str(summary.get("priority", 0)),
+        make_printable(", ".join(summary.get("tags", ()))),
     ]
 
 
 def _print_summaries(summaries: list[dict[str, Any]]) -> None:
     from qpunet.analysis.tables import build_table
 
-    headers = ("ID", "name", "user", "submitted", "state", "completed", "shots")
+    headers = ("ID", "name", "user", "submitted", "state", "completed", "shots", "priority", "tags")
     print_rich(build_table(headers, map(_format_summary, summaries)))
+
+
+def _print_summary(summary: dict[str, Any], output_format: Format) -> None:
+    if output_format == Format.JSON:
+        print_json(summary)
+    else:
+        _print_summaries([summary])
 
 
 def list_sweeps(
     user: Annotated[str | None, typer.Option(help="List only this user's sweeps.")] = None,
     limit: Annotated[int, typer.Option(min=1, help="The most sweeps to list.")] = 1000,
+    tags: Annotated[
+        list[str] | None, typer.Option("--tag", help="A tag. If repeated, all must match.")
+    ] = None,
+    name: Annotated[str | None, typer.Option(help="A part of the name.")] = None,
+    states: Annotated[
+        list[str] | None,
+        typer.Option("--state", help="Such as running. If repeated, any may match."),
+    ] = None,
+    since: Annotated[
+        str | None, typer.Option(help="The earliest submission, such as 2027-01-31 or 12h.")
+    ] = None,
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """List the cluster's sweeps, newest first."""
     with qpunet.Client() as client:
-        summaries = client.list_sweeps(user=user, limit=limit)
+        summaries = client.list_sweeps(
+            user=user, limit=limit, tags=tags or (), name=name, state=states or (), since=since
+        )
     if output_format == Format.JSON:
         print_json({"sweeps": summaries})
     else:
@@ -105,11 +127,33 @@ def watch_sweep(
 def cancel_sweep(sweep_id: SweepIdArgument, output_format: FormatOption = Format.TEXT) -> None:
     """Stop a sweep and its successors. Committed batches stay readable."""
     with qpunet.Client() as client:
-        summary = client.cancel(sweep_id)
+        _print_summary(client.cancel(sweep_id), output_format)
+
+
+def prioritize_sweep(
+    sweep_id: SweepIdArgument,
+    priority: Annotated[int, typer.Argument(help="New sweeps have 0.", show_default=False)],
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Set a sweep's priority. Of one user's sweeps, the highest runs first."""
+    with qpunet.Client() as client:
+        _print_summary(client.prioritize(sweep_id, priority), output_format)
+
+
+def download_sweep(
+    sweep_id: SweepIdArgument,
+    output_directory: Annotated[
+        Path, typer.Option("--output", "-o", file_okay=False, help="No file in it is replaced.")
+    ],
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Write a sweep file and the files that it names, which submit the same sweep again."""
+    with qpunet.Client() as client:
+        path = client.download(sweep_id, output_directory)
     if output_format == Format.JSON:
-        print_json(summary)
+        print_json({"path": str(path)})
     else:
-        _print_summaries([summary])
+        print(path)
 
 
 def print_sweep_id(sweep_id: str, output_format: Format) -> None:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import datetime
 import hashlib
 import itertools
 import logging
@@ -11,14 +12,15 @@ import numbers
 import secrets
 import time
 import uuid
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from operator import itemgetter
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self
+from typing import TYPE_CHECKING, Any, Self, cast
 from urllib.parse import quote
 
 import httpx
+import msgspec
 
 from qpunet.analysis.output_files import write_secret_file
 from qpunet.analysis.results import Results
@@ -34,12 +36,14 @@ from qpunet.operations.client_file import (
 from qpunet.spec.aliases import AuditMode, Document, SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
+from qpunet.spec.units import parse_past_time
 from qpunet.support.errors import InvalidInputError
 
 if TYPE_CHECKING:
     from qpunet.analysis.solutions import Solutions
     from qpunet.client.samples import SampleBatch
     from qpunet.client.sweep import Sweep
+    from qpunet.spec.submission import Submission
 
 
 _LONG_POLL_S = 3
@@ -65,7 +69,7 @@ def _get_worker_file_path(worker_file_id: str) -> str:
 
 
 def _format_integer(name: str, value: object) -> str:
-    if not isinstance(value, numbers.Integral):
+    if not isinstance(value, numbers.Integral) or isinstance(value, bool):
         raise InvalidInputError(f"{name} = {value!r}: expected an integer")
     return f"{value:d}"
 
@@ -84,6 +88,28 @@ def _check_sweep(sweep: object) -> None:
         raise InvalidInputError(
             f"sweep = {sweep!r:.80}: expected a Sweep; use Sweep.from_file for a sweep file"
         )
+
+
+def _list_texts(name: str, value: object) -> list[str]:
+    """A string is one text, and not a sequence of characters."""
+    texts = list(value) if isinstance(value, Iterable) and not isinstance(value, str) else [value]
+    for text in texts:
+        if not isinstance(text, str) or text.encode(errors="replace").decode() != text:
+            raise InvalidInputError(f"{name} has {text!r:.80}: expected a text in UTF-8")
+    return cast(list[str], texts)
+
+
+def _build_submission(sweep: Sweep, priority: int, tags: Iterable[str]) -> Submission:
+    from qpunet.spec.submission import QueueOptions
+    from qpunet.spec.validation import parse_json
+
+    _check_sweep(sweep)
+    values = {
+        "priority": int(_format_integer("priority", priority)),
+        "tags": _list_texts("tags", tags),
+    }
+    options = parse_json(QueueOptions, msgspec.json.encode(values))
+    return sweep.submission.model_copy(update=dict(options))
 
 
 class Client:
@@ -137,46 +163,88 @@ class Client:
         """Send a request of the HTTP API with failover. Raise `QpunetError` unless it succeeds."""
         return self._connection.request(method, path, params=params, json=json)
 
-    def submit(self, sweep: Sweep, *, idempotency_key: str | None = None) -> str:
+    def submit(
+        self,
+        sweep: Sweep,
+        *,
+        idempotency_key: str | None = None,
+        priority: int = 0,
+        tags: Iterable[str] = (),
+    ) -> str:
         """Return the sweep's ID once it is durable.
 
-        Calls with one `idempotency_key` give one sweep. Without a key, each call gives a new one.
+        Args:
+            idempotency_key: calls with one key give one sweep. By default each gives a new one.
+            priority: as for `prioritize`.
+            tags: texts by which `list_sweeps` finds the sweep.
         """
-        _check_sweep(sweep)
         key = uuid.uuid4().hex if idempotency_key is None else idempotency_key
-        return str(self._post_sweep(sweep, key).json()["sweep_id"])
+        return str(
+            self._post_sweep(_build_submission(sweep, priority, tags), key).json()["sweep_id"]
+        )
 
-    def _post_sweep(self, sweep: Sweep, key: str) -> httpx.Response:
-        body = sweep.submission.model_copy(update={"idempotency_key": key}).encode_json()
+    def _post_sweep(self, submission: Submission, key: str) -> httpx.Response:
+        body = submission.model_copy(update={"idempotency_key": key}).encode_json()
         return self.request("POST", "/v1/sweeps", json=body)
 
     def _post_rerun(self, sweep_id: str, key: str | None) -> httpx.Response:
         path = f"{_get_sweep_path(sweep_id)}/rerun"
         return self.request("POST", path, json={"idempotency_key": key})
 
-    def submit_or_resume(self, sweep: Sweep, *, scope: str = "") -> str:
-        """Like `submit`, but return the user's earlier sweep with this content and `scope`.
+    def submit_or_resume(
+        self,
+        sweep: Sweep,
+        *,
+        scope: str = "",
+        priority: int | None = None,
+        tags: Iterable[str] = (),
+    ) -> str:
+        """Like `submit`, but return the user's earlier sweep with this content, `scope` and `tags`.
 
         An earlier sweep is submitted again if a part of it or of a successor is cancelled, failed
         or disputed, or has results of another version of the engine or of an optional decoder. So
         is a finished one that used a decoder plug-in, or whose decoder was not installed.
+        It keeps its priority unless `priority` is given.
         """
-        _check_sweep(sweep)
-        prefix = repr((scope, ENGINE_VERSION)).encode()
-        content = hashlib.sha256(prefix + sweep.submission.encode_json())
+        submission = _build_submission(sweep, 0 if priority is None else priority, tags)
+        content = hashlib.sha256(repr((scope, ENGINE_VERSION)).encode())
+        content.update(submission.model_copy(update={"priority": 0}).encode_json())
         keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
-        reply = self._post_sweep(sweep, next(keys))
+        reply = self._post_sweep(submission, next(keys))
         while True:
             sweep_id = str(reply.json()["sweep_id"])
-            sweeps = iterate_with_successors(sweep_id, self.get_progress)
+            sweeps = list(iterate_with_successors(sweep_id, self.get_progress))
             rows = (row for progress in sweeps for row in progress["configurations"])
             states = {part["state"] for row in rows for part in (row, row["estimate"]) if part}
             if states & {"cancelled", "failed"}:
-                reply = self._post_sweep(sweep, next(keys))
+                reply = self._post_sweep(submission, next(keys))
             elif OUTDATED_HEADER in reply.headers:
                 reply = self._post_rerun(sweep_id, next(keys))  # It keeps requested estimates.
             else:
+                if priority is not None and priority != sweeps[0]["priority"]:
+                    self.prioritize(sweep_id, priority)
                 return sweep_id
+
+    def prioritize(self, sweep_id: str, priority: int) -> Document:
+        """Set the priority of a sweep and its successors, and return its summary.
+
+        Of one user's sweeps, the highest runs first, and the oldest among equals. Other users'
+        shares do not change. Only the owner or an administrator may.
+        """
+        body = {"priority": int(_format_integer("priority", priority))}
+        return dict(
+            self.request("POST", f"{_get_sweep_path(sweep_id)}/prioritize", json=body).json()
+        )
+
+    def download(self, sweep_id: str, output_directory: str | PathLike[str]) -> Path:
+        """Write the files that submit the same sweep again, and return the sweep file's path.
+
+        If one of them already exists, it raises `InvalidInputError` and writes nothing.
+        """
+        from qpunet.client.sweep_archives import extract_sweep_archive
+
+        response = self.request("GET", f"{_get_sweep_path(sweep_id)}/files")
+        return extract_sweep_archive(response.content, Path(output_directory))
 
     def rerun(self, sweep_id: str, *, idempotency_key: str | None = None) -> str:
         """Submit a stored sweep again on the current engine, and return the new sweep's ID.
@@ -190,10 +258,30 @@ class Client:
         return self.wait_for_results(self.submit(sweep), show_progress=show_progress)
 
     def list_sweeps(
-        self, *, user: str | None = None, limit: int = 1000, is_active: bool = False
+        self,
+        *,
+        user: str | None = None,
+        limit: int = 1000,
+        is_active: bool = False,
+        tags: Iterable[str] = (),
+        name: str | None = None,
+        state: str | Iterable[str] = (),
+        since: datetime.date | str | float | None = None,
     ) -> list[Document]:
-        """Return the group's or one user's sweeps, newest first. `is_active` omits ended ones."""
-        params = {"limit": limit, "user": user or "", "active": is_active}
+        """Return the sweeps that match every filter, newest first. Letter case is ignored.
+
+        Args:
+            is_active: omit ended sweeps.
+            tags: all must match.
+            name: a part of the name.
+            state: one or several, of which any must match.
+            since: the earliest submission: a date or time, local unless it states a zone, a Unix
+                time, or a duration such as "7d".
+        """
+        params = {"limit": limit, "user": user or "", "active": is_active, "name": name or ""}
+        params |= {"tag": _list_texts("tags", tags), "state": _list_texts("state", state)}
+        if since is not None:
+            params["since"] = f"{max(parse_past_time('since', since), 0):016.6f}"
         return list(self._get_document("/v1/sweeps", params)["sweeps"])
 
     def get_progress(self, sweep_id: str) -> Document:

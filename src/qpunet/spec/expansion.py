@@ -82,6 +82,7 @@ CircuitLoader = Callable[[object, CircuitOptions, FileReader], bytes]
 """Returns the Stim text of a `Path` or a circuit object."""
 
 _CIRCUIT_KINDS = ("circuit.path", "circuit.generator")
+_PLAN_LABEL_KEYS = ("partition_name", "file_name")
 
 
 def _iterate_axes(table: object, prefix: str = "") -> Iterator[tuple[str, list[Any]]]:
@@ -190,13 +191,23 @@ class _ConfigurationBuilder:
         elif "path" in tables["circuit"]:
             raise InvalidInputError("circuit has both a path and a generator")
         partition = tables["plan"].get("partition")
+        partition_name, file_name = (tables["plan"].pop(key, None) for key in _PLAN_LABEL_KEYS)
         if isinstance(partition, str) and partition.lower().endswith(PARTITION_SUFFIXES):
             entries = self._read_partition(self._resolve_path(partition), self._read_file)
             tables["plan"] |= {"partition": entries, "partition_name": partition}
+            if partition_name is not None:
+                tables["plan"]["partition_name"] = None if partition_name == "" else partition_name
+        elif partition_name is not None:
+            raise InvalidInputError(
+                f"plan.partition_name = {format_value(partition_name)} needs a partition file"
+            )
         elif isinstance(partition, Mapping):
             tables["plan"]["partition"] = convert_partition_table(partition)
         if tables["plan"].get("file") is not None:
-            tables["plan"]["file"] = self._store_plan_file(tables["plan"]["file"])
+            file = self._store_plan_file(tables["plan"]["file"])
+            tables["plan"]["file"] = file if file_name is None else dict(file, name=file_name)
+        elif file_name is not None:
+            raise InvalidInputError(f"plan.file_name = {format_value(file_name)} needs plan.file")
         qpu_count = tables["network"].get("qpu_count")
         if isinstance(qpu_count, str) and qpu_count.strip().lower() == "auto":
             tables["network"]["qpu_count"] = self._count_required_qpus(tables)
@@ -261,6 +272,7 @@ class _ConfigurationBuilder:
         distance: Any = None,
         basis: Any = None,
         included_noise: Any = None,
+        included_alternation: Any = False,
         **values: object,
     ) -> StoredCircuit:
         if path is None:
@@ -273,6 +285,7 @@ class _ConfigurationBuilder:
                 "circuit.distance": distance,
                 "circuit.basis": basis,
                 "circuit.included_noise": included_noise,
+                "circuit.included_alternation": included_alternation,
                 "circuit": values,
             }
         )
@@ -281,12 +294,19 @@ class _ConfigurationBuilder:
                 f"circuit.included_noise = {table.included_noise} describes a file that has noise, "
                 f"so remove circuit.noise = {table.options.noise}, which adds noise"
             )
+        if table.included_alternation and table.options.alternate_rounds:
+            raise InvalidInputError(
+                "circuit.included_alternation = true describes a file whose rounds alternate, so "
+                "remove circuit.alternate_rounds = true"
+            )
         source = self._resolve_path(path) if isinstance(path, str) else path
         identity = source if isinstance(path, str) else id(source)
         if (identity, table.options) not in self._digests:
             # Strengths that differ by a rounding error give one text, and so one result.
             noise = table.options.noise and float(f"{table.options.noise:.12g}")
             options = table.options.model_copy(update={"noise": noise})
+            if table.included_noise is not None:  # `noise_model` is then a label too.
+                options = options.model_copy(update={"noise_model": "standard"})
             text = self._load_circuit(source, options, self._read_file)
             self._digests[identity, table.options] = digest = hash_circuit_text(text)
             self.circuit_texts[digest] = text
@@ -302,7 +322,8 @@ class _ConfigurationBuilder:
             distance=table.distance,
             basis=table.basis,
             noise=table.options.noise if table.included_noise is None else table.included_noise,
-            **table.options.model_dump(exclude={"dt", "noise"}),
+            noise_model=table.options.noise_model,
+            alternate_rounds=table.options.alternate_rounds or table.included_alternation,
         )
 
 
@@ -316,6 +337,7 @@ class _FileTable(FrozenModel):
     distance: Distance | None = Field(alias="circuit.distance")
     basis: Basis | None = Field(alias="circuit.basis")
     included_noise: Probability | None = Field(alias="circuit.included_noise")
+    included_alternation: bool = Field(alias="circuit.included_alternation")
 
 
 def _has_circuit_source(values: Settings) -> bool:
@@ -379,8 +401,9 @@ class SweepExpansion:
                     f"uncut_reference = {format_value(has_reference)}: expected true or false"
                 )
             axes = _flatten_axes(swept_values)
+            swept_keys = base.pop("swept_keys", _list_swept_keys(axes))
             settings = [*_expand_axes(base, axes)]
-            return self._build_submission(name, settings, _list_swept_keys(axes), has_reference)
+            return self._build_submission(name, settings, swept_keys, has_reference)
 
     def vary_key(
         self, submission: Submission, key: str, values: Iterable[tuple[int | None, object]]

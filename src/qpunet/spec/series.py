@@ -8,6 +8,9 @@ from qpunet.spec.sweep_keys import Settings, normalize_key
 from qpunet.spec.validation import format_value
 from qpunet.support.errors import InvalidInputError
 
+ANY_SERIES = "any"
+"""The value of `series` that allows every key that can vary."""
+
 SIZE_SETTINGS = {
     "circuit": "circuit.digest",
     "circuit.rounds": "circuit.rounds",
@@ -60,7 +63,7 @@ def _read_series(value: object) -> set[str]:
     keys = _list_keys(dict.fromkeys(map(normalize_key, names)))
     if not keys <= {*SIZE_SETTINGS, *CONTINUOUS_KEYS}:
         raise InvalidInputError(
-            f"series = {format_value(value)}: expected a list of keys from "
+            f"series = {format_value(value)}: expected {ANY_SERIES!r} or a list of keys from "
             f"{', '.join([*SIZE_SETTINGS, *CONTINUOUS_KEYS])}"
         )
     return keys
@@ -74,6 +77,8 @@ def declare_series(
     Args:
         distance_keys: as `list_distance_keys` returns them.
     """
+    if normalize_key(settings.get("series")) == ANY_SERIES:
+        return None
     if settings.get("series") is not None:
         keys = _read_series(settings["series"])
     elif distance_keys is None:

@@ -2,14 +2,31 @@
 
 from typing import Annotated, Literal, Self
 
-from pydantic import Field, TypeAdapter, WithJsonSchema, model_validator
+from pydantic import (
+    AfterValidator,
+    Field,
+    StringConstraints,
+    TypeAdapter,
+    WithJsonSchema,
+    model_validator,
+)
 
 from qpunet.spec.configuration import Configuration, StoredCircuit, hash_circuit_text
-from qpunet.spec.validation import FrozenModel, Label
+from qpunet.spec.validation import FrozenModel, Label, reject_control_characters
 
 MAX_CONFIGURATION_COUNT = 10_000
 MAX_SUBMISSION_BYTES = 256 << 20
+MAX_PRIORITY = 1_000_000
 
+Priority = Annotated[int, Field(ge=-MAX_PRIORITY, le=MAX_PRIORITY, strict=True)]
+Tag = Annotated[
+    str,
+    StringConstraints(strip_whitespace=True, min_length=1, max_length=100),
+    AfterValidator(reject_control_characters),
+]
+Tags = Annotated[
+    tuple[Tag, ...], Field(max_length=32), AfterValidator(lambda tags: tuple(sorted(set(tags))))
+]
 _Texts = dict[str, Annotated[bytes, WithJsonSchema({"type": "string"})]]
 
 
@@ -23,6 +40,13 @@ def _check_texts(key: str, texts: _Texts, expected_digests: set[str]) -> None:
             raise ValueError(f"{key}[{digest!r}] does not have that SHA-256 digest")
 
 
+class QueueOptions(FrozenModel):
+    """The keys of a `Submission` that no sweep file has."""
+
+    priority: Priority = 0
+    tags: Tags = ()
+
+
 class Submission(FrozenModel):
     """A sweep with everything that it refers to.
 
@@ -31,6 +55,7 @@ class Submission(FrozenModel):
         plan_files: the text of every `StoredPlanFile` likewise.
         swept_keys: the keys of the results' `parameters` that vary, slowest first.
         idempotency_key: submissions of one user with the same key are one sweep.
+        priority: of the user's sweeps, the highest runs first. A repeated key does not change it.
     """
 
     version: Literal[1] = 1
@@ -43,6 +68,8 @@ class Submission(FrozenModel):
     plan_files: _Texts = Field(default_factory=dict)
     swept_keys: Annotated[tuple[Label, ...], Field(max_length=100)] = ()
     idempotency_key: Label | None = None
+    priority: Priority = 0
+    tags: Tags = ()
 
     def get_circuit_text(self, configuration: Configuration) -> bytes | None:
         """Return the Stim text of `configuration`, or None if a generator makes it."""

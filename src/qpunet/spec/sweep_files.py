@@ -1,5 +1,6 @@
 """Reads a sweep file's TOML."""
 
+import json
 import re
 import tomllib
 from pathlib import Path
@@ -10,11 +11,12 @@ from qpunet.spec.text_files import read_text_file
 from qpunet.support.errors import InvalidInputError
 
 MAX_SWEEP_FILE_BYTES = 1 << 20
+MAX_CASES_FILE_BYTES = 64 << 20
 MAX_KEY_PART_COUNT = 16
 
 # tomllib's time and memory are quadratic in the number of parts of a dotted key.
 _KEY_PART = r"""\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*"|'[^'\n]*+')[ \t]*+"""
-_OVERLONG_KEY = re.compile(f"(?:{_KEY_PART}){{{MAX_KEY_PART_COUNT}}}")
+OVERLONG_KEY = re.compile(f"(?:{_KEY_PART}){{{MAX_KEY_PART_COUNT}}}")
 _ARRAY_HEADER = r"""^[ \t]*+\[\[[ \t]*+(?:sweep|"sweep"|'sweep')[ \t]*+\..*+"""
 _ARRAY_START = re.compile(rf"({_ARRAY_HEADER})|=[ \t]*+\[", re.I | re.M)
 _OFFSET_KEY = "__offset__"
@@ -56,10 +58,17 @@ def _quote_line(text: str, error: ValueError) -> str:
     return repr(line.strip()[:100])
 
 
+def _read_cases_file(path: Path) -> object:
+    try:
+        return json.loads(read_text_file(path, MAX_CASES_FILE_BYTES))
+    except json.JSONDecodeError as error:
+        raise InvalidInputError(f"{path}: {error}") from None
+
+
 def read_sweep_file(path: Path) -> dict[str, Any]:
     """Return the tables of the sweep file at `path`."""
     text = read_text_file(path, MAX_SWEEP_FILE_BYTES)
-    if match := _OVERLONG_KEY.search(text):
+    if match := OVERLONG_KEY.search(text):
         line_number = text.count("\n", 0, match.start()) + 1
         raise InvalidInputError(
             f"{path}, line {line_number}: a key exceeds the limit of {MAX_KEY_PART_COUNT} parts"
@@ -68,7 +77,10 @@ def read_sweep_file(path: Path) -> dict[str, Any]:
         tables = tomllib.loads(text)
         name = next((key for key in tables if normalize_key(key) == "sweep"), None)
         if name and isinstance(tables[name], dict):
-            tables[name] = _order_axes(text, name, tables[name])
+            tables[name] = axes = _order_axes(text, name, tables[name])
+            for key, value in axes.items():
+                if normalize_key(key) == "case" and str(value).lower().endswith(".json"):
+                    axes[key] = _read_cases_file(path.parent / value)
         return tables
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from None

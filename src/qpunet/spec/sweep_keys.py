@@ -39,20 +39,18 @@ _OVERRIDES: dict[str, type[FrozenModel]] = {
     "link.override": LinkOverride,
     "qpu.override": QpuOverride,
 }
-CONFIGURATION_KEYS = tuple(
-    key
-    for key in (
-        *Configuration.model_fields,
-        *(f"{table}.{key}" for table, model in _TABLES.items() for key in model.model_fields),
-        "circuit.path",
-        "circuit.name",
-        "circuit.basis",
-        "circuit.dt",
-        "circuit.included_noise",
-    )
-    if key != "plan.partition_name"
+CONFIGURATION_KEYS = (
+    *Configuration.model_fields,
+    *(f"{table}.{key}" for table, model in _TABLES.items() for key in model.model_fields),
+    "circuit.path",
+    "circuit.name",
+    "circuit.basis",
+    "circuit.dt",
+    "circuit.included_noise",
+    "circuit.included_alternation",
+    "plan.file_name",
 )
-SWEEP_WIDE_KEYS = ("name", "sweep", "uncut_reference")
+SWEEP_WIDE_KEYS = ("name", "sweep", "swept_keys", "uncut_reference")
 _UNMODELLED_EFFECTS = {
     "latency|classical|delay|signal|propagat": (
         "Classical messages take no time in the model: add a herald's round trip to "

@@ -1,6 +1,9 @@
 """Times with units, such as "200 us"."""
 
+import contextlib
 import re
+import time
+from datetime import datetime, tzinfo
 from decimal import Decimal
 
 from qpunet.support.errors import InvalidInputError
@@ -9,6 +12,7 @@ _UNIT_EXPONENTS = {"ns": -9, "us": -6, "\N{GREEK SMALL LETTER MU}s": -6, "ms": -
 _TIME = re.compile(r"([+-]?(?:\d++\.?+\d*+|\.\d++)(?:e[+-]?\d{1,3})?)\s*+([^\W\d]*)")
 
 MAX_DURATION_S = 3650 * 86_400
+_UNIX_TIME = re.compile(r"(?:0|[0-9]{9,12})(?:\.[0-9]+)?")
 _DURATION_TERM = re.compile(r"([0-9]++(?:\.[0-9]+)?) *([a-z]+) *|(.)", re.DOTALL)
 _DURATION_UNITS = {
     name: seconds
@@ -61,4 +65,25 @@ def parse_duration(name: str, value: str | float) -> float:
     raise InvalidInputError(
         f"{name} is {value!r}, expected a positive duration of at most 3650d, "
         "such as 90s, 5m, 12h or 30d"
+    )
+
+
+def parse_past_time(name: str, value: object, zone: tzinfo | None = None) -> float:
+    """Return the Unix time of the option `name`: ISO 8601, a Unix time, or a duration ago.
+
+    Args:
+        zone: of a date or time that states none. None is the local time zone.
+    """
+    text = str(value).strip()
+    if _UNIX_TIME.fullmatch(text):
+        return float(text)
+    with contextlib.suppress(ValueError, OverflowError):
+        moment = datetime.fromisoformat(text)
+        return moment.replace(tzinfo=moment.tzinfo or zone).timestamp()
+    with contextlib.suppress(InvalidInputError):
+        if text[-1:].isalpha():  # A bare number could be a year.
+            return time.time() - parse_duration(name, text)
+    raise InvalidInputError(
+        f"{name} = {value!r:.80}: expected a date such as 2027-01-31, a time such as "
+        "2027-01-31T14:00, a Unix time, or a duration such as 12h or 7d"
     )

@@ -93,7 +93,8 @@ def _reject_tiny_time(seconds: float) -> float:
     return seconds
 
 
-def _reject_control_characters(text: str) -> str:
+def reject_control_characters(text: str) -> str:
+    """Return `text`, as a field validator."""
     if CONTROL_CHARACTER.search(text):
         raise ValueError("expected no control characters")
     return text
@@ -124,7 +125,7 @@ TimeLimit = Annotated[
 Label = Annotated[
     str,
     Field(min_length=1, max_length=MAX_LABEL_LENGTH),
-    AfterValidator(_reject_control_characters),
+    AfterValidator(reject_control_characters),
 ]
 
 

@@ -80,6 +80,8 @@ class LedgerFeed:
                 self._scheduler.remove_work(work)
 
     def _update_work(self, key: ConfigurationKey) -> None:
+        if sweep := self._state.sweeps.active.get(key.sweep_id):
+            self._queue.set_priority(key.sweep_id, sweep.priority)
         work, phase = self._queue.works.get(key), self._state.get_phase(key)
         if phase == "estimate" and not self._state.active_estimates[key].target_run_count:
             phase = None  # The leader may still skip it.
@@ -114,6 +116,7 @@ class LedgerFeed:
                 runs_key = self._state.active_estimates[key].runs_key
                 has_priority = not self._state.get_estimate_runs(runs_key)
             self._queue.add_sweep(key.sweep_id, sweep.owner, request_index, has_priority)
+            self._queue.set_priority(key.sweep_id, sweep.priority)
         status = self._state.active_statuses.get(key)
         shot_count = status.requested_shots if status else MIN_RUN_COUNT * SHOTS_PER_RUN
         work = self._scheduler.add_work(key, shot_count, phase, traits)

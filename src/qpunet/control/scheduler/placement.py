@@ -373,7 +373,7 @@ class Placement:
         for sweep in user.sample_waiting_sweeps(machine.name) if background else ():
             if sweep not in sweeps and (task := self.start_family(machine, sweep)):
                 return task
-        for sweep in (*sweeps, *user.list_oldest()) if copy_ratio < _MIN_COPY_RATIO else sweeps:
+        for sweep in (*sweeps, *user.list_first()) if copy_ratio < _MIN_COPY_RATIO else sweeps:
             if task := self._join_family(machine, sweep, copy_ratio):
                 return task
         return None
@@ -396,13 +396,21 @@ class Placement:
         return None
 
     def _start_due_sweep(self, machine: Machine, held_sweep: SweepQueue) -> Task | None:
+        """A sweep that is out of turn yields even to a costly copy of an earlier one."""
         user = held_sweep.user
-        max_rank = user.get_rank(held_sweep)
-        for sweep in user.list_foreground():
-            lag = self._get_switch_lag(user.family_compile_seconds) if sweep.active else 0.0
-            if (False, user.get_rank(sweep)[1] + lag) < max_rank and (
+        is_background, _ = max_rank = user.get_rank(held_sweep)
+        sweeps = [
+            *user.list_foreground(),
+            *user.list_first(_MAX_SKIPPED_FAMILY_COUNT * is_background),
+        ]
+        copy_ratio = _MIN_COPY_RATIO if is_background else _CHEAP_COPY_RATIO
+        for sweep in dict.fromkeys(sweeps):
+            rank = user.get_rank(sweep)
+            has_lag = sweep.active and not is_background
+            lag = self._get_switch_lag(user.family_compile_seconds) if has_lag else 0.0
+            if (rank[0], rank[1] + lag) < max_rank and (
                 task := self.start_family(machine, sweep)
-                or self._join_family(machine, sweep, _CHEAP_COPY_RATIO)
+                or self._join_family(machine, sweep, copy_ratio)
             ):
                 return task
         return None

@@ -1,8 +1,8 @@
 """One user's unfinished sweeps. Every operation takes at most logarithmic time in their number.
 
-Only the few *foreground* sweeps share the user's CPU time: the oldest, the smallest if it is much
-smaller, and a few new ones that await a first result. The others use the cores that those leave
-idle, the oldest first.
+Sweeps are in the order of their priorities, and then of their requests. Only the few *foreground*
+sweeps share the user's CPU time: the first, the smallest of its priority if that is far smaller,
+and a few new ones that await a first result. The others use idle cores, in order.
 """
 
 from __future__ import annotations
@@ -25,8 +25,8 @@ MAX_PRIORITY_SWEEPS = 8
 _UNMEASURED_SHOT_SECONDS = 1e-3
 """Pessimistic, so that a started sweep counts as smaller than an equal one that has not started."""
 
-_MAX_SIZE_RATIO = 0.25
-"""A sweep passes its user's oldest below this ratio, which estimates of equal ones never reach."""
+MAX_SIZE_RATIO = 0.02
+"""Below this ratio, a sweep runs beside its user's first, which it thus hardly delays."""
 
 _UNMEASURED_COMPILE_SECONDS = 2.0
 _MAX_FAMILY_SIZE = 12
@@ -42,6 +42,7 @@ class SweepQueue:
 
     Attributes:
         sequence_number: higher for a later request.
+        priority: the user's choice. It is unrelated to the `priority_sweeps` of first results.
         waiting: the families without a machine, in the order of their turns. One that waits for
             another's search is absent until that ends.
         active: the families with a machine.
@@ -57,6 +58,7 @@ class SweepQueue:
     sweep_id: str
     user: UserQueue
     sequence_number: int
+    priority: int = 0
     audits: SweepAudits = field(default_factory=SweepAudits)
     waiting: OrderedDict[Family, None] = field(default_factory=OrderedDict)
     active: dict[Family, None] = field(default_factory=dict)
@@ -135,8 +137,13 @@ class SweepQueue:
         return self._joinable
 
 
-_get_age_key = attrgetter("sequence_number", "sweep_id")
-_get_size_key = attrgetter("size_seconds", "sequence_number", "sweep_id")
+def get_order_key(sweep: SweepQueue) -> tuple[int, int, str]:
+    """Return the sort key of a user's sweeps."""
+    return -sweep.priority, sweep.sequence_number, sweep.sweep_id
+
+
+def _get_size_key(sweep: SweepQueue) -> tuple[int, float, int, str]:
+    return -sweep.priority, sweep.size_seconds, sweep.sequence_number, sweep.sweep_id
 
 
 class UserQueue:
@@ -158,9 +165,9 @@ class UserQueue:
         self.urgent_count = self.core_count = 0
         self.next_start_time = -math.inf
         self.shot_seconds = self.family_compile_seconds = 0.0
-        self._by_age = SortedKeyList(key=_get_age_key)
+        self._in_order = SortedKeyList(key=get_order_key)
         self._by_size = SortedKeyList(key=_get_size_key)
-        self._waiting_by_age = SortedKeyList(key=_get_age_key)
+        self._waiting_in_order = SortedKeyList(key=get_order_key)
         self._stale_sweeps: set[SweepQueue] = set()
         self._foreground: dict[SweepQueue, None] = {}
         self._is_foreground_stale = False
@@ -169,22 +176,29 @@ class UserQueue:
 
     @property
     def sweep_count(self) -> int:
-        return len(self._by_age)
+        return len(self._in_order)
 
     def add_sweep(self, sweep: SweepQueue, has_priority: bool) -> None:
         """Add `sweep`. With `has_priority`, it may displace one of `priority_sweeps`."""
-        self._by_age.add(sweep)
+        self._in_order.add(sweep)
         if has_priority:
             self.priority_sweeps.append(sweep)
         self.invalidate_sweep(sweep)
 
     def remove_sweep(self, sweep: SweepQueue) -> None:
         """Undo `add_sweep`."""
-        for index in (self._by_age, self._by_size, self._waiting_by_age):
+        for index in (self._in_order, self._by_size, self._waiting_in_order):
             index.discard(sweep)
         self._stale_sweeps.discard(sweep)
         self.end_priority(sweep)
         self._is_foreground_stale = True
+
+    def reorder_sweep(self, sweep: SweepQueue, priority: int) -> None:
+        """Change `sweep.priority`."""
+        for index in (self._in_order, self._by_size, self._waiting_in_order):
+            index.discard(sweep)
+        sweep.priority = priority
+        self.add_sweep(sweep, has_priority=False)
 
     def end_priority(self, sweep: SweepQueue) -> None:
         """Remove `sweep` from `priority_sweeps`, if it is there."""
@@ -204,20 +218,22 @@ class UserQueue:
         while self._stale_sweeps:
             sweep = self._stale_sweeps.pop()
             self._by_size.discard(sweep)
-            self._waiting_by_age.discard(sweep)
+            self._waiting_in_order.discard(sweep)
             shot_seconds = min(sweep.shot_seconds or 1.0, _UNMEASURED_SHOT_SECONDS)
             sweep.size_seconds = sweep.shot_count * shot_seconds
             if sweep.work_count:
                 self._by_size.add(sweep)
             if sweep.waiting:
-                self._waiting_by_age.add(sweep)
+                self._waiting_in_order.add(sweep)
         self.priority_sweeps.sort(key=lambda sweep: (sweep.shot_count, -sweep.sequence_number))
         half = MAX_PRIORITY_SWEEPS // 2
-        others = sorted(self.priority_sweeps[half:], key=_get_age_key, reverse=True)
+        others = sorted(
+            self.priority_sweeps[half:], key=attrgetter("sequence_number"), reverse=True
+        )
         self.priority_sweeps[half:] = others[:half]
-        foreground = dict.fromkeys([*self.priority_sweeps, *self._by_age[:1]])
+        foreground = dict.fromkeys([*self.priority_sweeps, *self._in_order[:1]])
         for smallest in self._by_size[:1]:
-            if smallest.size_seconds < _MAX_SIZE_RATIO * self._by_age[0].size_seconds:
+            if smallest.size_seconds < MAX_SIZE_RATIO * self._in_order[0].size_seconds:
                 foreground[smallest] = None
         for sweep in foreground.keys() - self._foreground.keys():
             self._shares.add_member(sweep)
@@ -230,30 +246,30 @@ class UserQueue:
         self.update_indices()
         return sorted(self._foreground, key=self.get_rank)
 
-    def list_oldest(self) -> list[SweepQueue]:
-        """Return a bounded number of sweeps, the oldest first."""
-        return list(self._by_age[:_MAX_LISTED_SWEEP_COUNT])
+    def list_first(self, count: int = _MAX_LISTED_SWEEP_COUNT) -> list[SweepQueue]:
+        """Return a bounded number of sweeps, in order."""
+        return list(self._in_order[:count])
 
     def find_background_sweep(self) -> SweepQueue | None:
-        """Return the oldest sweep outside the foreground that has a waiting configuration."""
+        """Return the first sweep outside the foreground that has a waiting configuration."""
         self.update_indices()
-        sweeps = (sweep for sweep in self._waiting_by_age if sweep not in self._foreground)
+        sweeps = (sweep for sweep in self._waiting_in_order if sweep not in self._foreground)
         return next(sweeps, None)
 
     def sample_waiting_sweeps(self, machine_name: str) -> list[SweepQueue]:
         """Return the next few sweeps with a waiting configuration. Each machine sees them all."""
         self.update_indices()
         offset = self._waiting_offsets.get(machine_name, 0)
-        start = offset if offset < len(self._waiting_by_age) else 0
+        start = offset if offset < len(self._waiting_in_order) else 0
         end = self._waiting_offsets[machine_name] = start + _WAITING_SAMPLE_SIZE
-        return list(self._waiting_by_age[start:end])
+        return list(self._waiting_in_order[start:end])
 
     def get_rank(self, sweep: SweepQueue) -> tuple[bool, float]:
         """Return a sort key: of this user's sweeps, the one with the lowest is served first."""
         self.update_indices()
         if sweep in self._foreground:
             return False, self._shares.get_virtual_time(sweep)
-        return True, sweep.sequence_number
+        return True, self._in_order.bisect_left(sweep)
 
     def charge(self, sweep: SweepQueue, cpu_seconds: float) -> None:
         """Add `cpu_seconds` to the virtual time of `sweep`, if it is in the foreground."""

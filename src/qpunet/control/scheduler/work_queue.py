@@ -43,6 +43,11 @@ class WorkQueue:
         sweep.audits.is_resumed = not has_priority
         user.add_sweep(sweep, has_priority)
 
+    def set_priority(self, sweep_id: str, priority: int) -> None:
+        """Move a sweep within its user's order, if it has any work."""
+        if (sweep := self.sweeps.get(sweep_id)) and sweep.priority != priority:
+            sweep.user.reorder_sweep(sweep, priority)
+
     def add_work(
         self, key: ConfigurationKey, shot_count: int, phase: Phase, traits: WorkTraits
     ) -> Work:

@@ -156,7 +156,7 @@ def _classify_request(scope: Scope) -> _RequestKind:
         return "upload" if is_large or "transfer-encoding" in headers else "write"
     if scope["path"] == "/v1/cluster" or not scope["path"].startswith("/v1/"):
         return "status"
-    return "replay" if scope["path"].endswith(("/samples", "/plan-file")) else "read"
+    return "replay" if scope["path"].endswith(("/samples", "/plan-file", "/files")) else "read"
 
 
 def _create_retry_response(detail: str, delay_s: float) -> JsonResponse:

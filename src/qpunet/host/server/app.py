@@ -16,6 +16,7 @@ from qpunet.host.server import (
     dashboard,
     host_routes,
     models,
+    sweep_archives,
     sweep_routes,
     user_routes,
     worker_routes,
@@ -51,7 +52,8 @@ async def _reply_with_error(_: Request, error: Exception) -> Response:
 async def _reply_with_invalid_parameter(_: Request, error: Exception) -> Response:
     assert isinstance(error, RequestValidationError)
     first = error.errors()[0]
-    detail = f"{first['loc'][-1]} = {format_value(first.get('input'))}: {first['msg']}"
+    key = [part for part in first["loc"] if isinstance(part, str)][-1]
+    detail = f"{key} = {format_value(first.get('input'))}: {first['msg']}"
     return JsonResponse({"detail": detail}, status.HTTP_422_UNPROCESSABLE_CONTENT)
 
 
@@ -66,6 +68,7 @@ class _Application(FastAPI):
                     Submission,
                     sweep_routes.EstimateRequest,
                     models.RerunOptions,
+                    models.PriorityRequest,
                     models.NewAccount,
                     worker_routes.WorkerFileRequest,
                     host_routes.NewHost,
@@ -98,6 +101,7 @@ def create_app(agent: Agent) -> FastAPI:
         app.add_exception_handler(error_type, _reply_with_error)
     for module in (
         sweep_routes,
+        sweep_archives,
         analysis_routes,
         user_routes,
         worker_routes,

@@ -6,6 +6,7 @@ from pydantic import BaseModel, Field, StrictBool
 
 from qpunet.control.ledger.model import ConfigurationState
 from qpunet.host.worker_endpoint import WorkerStatus
+from qpunet.spec.submission import Priority
 from qpunet.spec.validation import FrozenModel, Label
 
 USER_NAME_PATTERN = r"^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$"
@@ -30,6 +31,12 @@ class RerunOptions(FrozenModel):
     idempotency_key: Label | None = None
 
 
+class PriorityRequest(FrozenModel):
+    """Of a user's sweeps, the one with the highest `priority` runs first."""
+
+    priority: Priority
+
+
 class SweepSummary(BaseModel):
     """A sweep's state, which is `running` until its estimates have ended too.
 
@@ -43,6 +50,8 @@ class SweepSummary(BaseModel):
     name: str
     user: str
     submitted_at: float
+    priority: int
+    tags: list[str]
     state: ConfigurationState
     configuration_count: int
     state_counts: dict[ConfigurationState, int]

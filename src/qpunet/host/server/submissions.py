@@ -132,10 +132,11 @@ def parse_submission(task: ParseTask) -> ParsedSubmission:
         specs.add_spec(_build_spec(configuration))
     key = submission.idempotency_key or ""
     entry = specs.build_entry(task.owner, key, submission.name, submission.swept_keys)
+    entry = replace(entry, priority=submission.priority, tags=submission.tags)
     return ParsedSubmission(entry, [*submission.circuits.values(), *submission.plan_files.values()])
 
 
-def _upgrade_spec(spec: ConfigurationSpec) -> ConfigurationSpec:
+def upgrade_spec(spec: ConfigurationSpec) -> ConfigurationSpec:
     """Add the keys that the release that stored `spec` lacked."""
     if len(spec.configuration_json) > _MAX_CONFIGURATION_BYTES:
         return spec
@@ -151,8 +152,9 @@ async def rebuild_submission(
     """Return the entry that the original body of the stored `sweep` gives in this release."""
     specs = _SpecList()
     async for index in iterate_cooperatively(range(sweep.configuration_count)):
-        specs.add_spec(_upgrade_spec(state.get_spec(ConfigurationKey(sweep.sweep_id, index))))
-    return specs.build_entry(owner, idempotency_key, sweep.name, sweep.swept_keys)
+        specs.add_spec(upgrade_spec(state.get_spec(ConfigurationKey(sweep.sweep_id, index))))
+    entry = specs.build_entry(owner, idempotency_key, sweep.name, sweep.swept_keys)
+    return replace(entry, tags=sweep.tags)
 
 
 async def is_stored(state: LedgerState, entry: SubmitSweep) -> bool:

@@ -2,22 +2,31 @@
 
 import asyncio
 import contextlib
+import math
 import secrets
 from collections import defaultdict
 from collections.abc import Sequence
-from typing import Annotated
+from datetime import UTC
+from typing import Annotated, get_args
 
 import msgspec
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
 from msgspec.structs import replace
 from pydantic import Field, StrictInt
 
-from qpunet.control.ledger.entries import CancelSweep, RequestEstimates, SubmitSweep
+from qpunet.control.ledger.entries import CancelSweep, RequestEstimates, SetPriority, SubmitSweep
 from qpunet.control.ledger.errors import RejectionError
 from qpunet.control.ledger.estimates import can_estimate
-from qpunet.control.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep, User
+from qpunet.control.ledger.model import (
+    ConfigurationKey,
+    ConfigurationState,
+    ConfigurationStatus,
+    StoredSweep,
+    User,
+)
 from qpunet.control.ledger.state import LedgerState, format_row_key
 from qpunet.control.ledger.submissions import check_queue_limit
+from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.ledger.upgrades import describe_other_engine, has_other_engine
 from qpunet.host import replay
 from qpunet.host.agent import Agent
@@ -40,8 +49,10 @@ from qpunet.spec.aliases import SampleKind
 from qpunet.spec.configuration import EstimateOptions
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import needs_estimate
-from qpunet.spec.submission import MAX_SUBMISSION_BYTES, Submission
-from qpunet.spec.validation import format_value, parse_json
+from qpunet.spec.states import ACTIVE_STATES
+from qpunet.spec.submission import MAX_SUBMISSION_BYTES, Submission, Tag
+from qpunet.spec.units import parse_past_time
+from qpunet.spec.validation import format_value, match_choice, parse_json
 from qpunet.support.errors import InvalidInputError, RefusalError
 
 MAX_QUEUED_PER_USER = 50_000
@@ -193,6 +204,16 @@ async def rerun_sweep(
         return await _append_sweep(agent, user, response, entry, header_key)
 
 
+def _parse_states(spellings: Sequence[str] | None) -> list[str]:
+    choices, states = get_args(ConfigurationState), []
+    for spelling in spellings or choices:
+        try:
+            states.append(match_choice(spelling, choices))
+        except ValueError as error:
+            raise InvalidInputError(f"state = {format_value(spelling)}: {error}") from None
+    return states
+
+
 @router.get("", response_model=models.SweepList)
 async def list_sweeps(
     agent: AgentDependency,
@@ -202,22 +223,31 @@ async def list_sweeps(
     active: bool = False,
     search: str = "",
     offset: Annotated[int, Query(ge=0)] = 0,
+    tag: Annotated[list[Tag] | None, Query(max_length=32)] = None,
+    name: str = "",
+    state: Annotated[list[str] | None, Query()] = None,
+    since: str = "",
 ) -> Response:
-    """List `limit` sweeps of `user`, or of everyone, newest first, after the first `offset`.
+    """List `limit` sweeps that match every filter, newest first, after the first `offset`.
 
-    `active` omits ended sweeps. `search` is a part of the name or the ID, in any letter case.
+    `active` omits ended sweeps. `name` is a part of the name, and `search` of the name or the ID.
+    A sweep must have every `tag`, and any `state`. `since` is a time in ISO 8601 (by default UTC),
+    a Unix time, or a duration such as `7d`. Letter case is ignored.
     """
-    sweeps, search = agent.host.state.sweeps, search.casefold()
-    iterate_sweeps = sweeps.iterate_newest_active if active else sweeps.iterate_newest
-    first_index, skip_count = (0, offset) if search else (offset, 0)
+    sweeps = agent.host.state.sweeps
+    owners = [owner for owner in sweeps.catalog.owners if owner.casefold() == user.casefold()]
+    query = SweepFilter(
+        owners=([user] if user in owners else owners) if user else None,
+        states=[s for s in _parse_states(state) if s in ACTIVE_STATES or not active],
+        tags=tag or (),
+        name=name,
+        search=search,
+        since=parse_past_time("since", since, UTC) if since else -math.inf,
+    )
     summaries = []
-    async for sweep in iterate_cooperatively(iterate_sweeps(user or None, first_index)):
-        if search not in sweep.name.casefold() and search not in sweep.sweep_id:
-            continue
-        if (skip_count := skip_count - 1) < 0:
+    async for sweep_id in iterate_cooperatively(sweeps.catalog.find_ids(query, offset, limit)):
+        if (sweep := sweeps.get(sweep_id)) and sweep.state in query.states:
             summaries.append(views.summarize_sweep(sweep))
-        if len(summaries) == limit:
-            break
     return JsonResponse({"sweeps": summaries})
 
 
@@ -265,6 +295,26 @@ async def cancel_sweep(
     _require_owner(user, sweep, "cancel")
     # Even for an ended sweep, so that the ledger recognizes a delayed copy of the request.
     await changes.append(CancelSweep(sweep.sweep_id, f"cancelled by {user.name}", sweep.revision))
+    return JsonResponse(views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id]))
+
+
+@router.post(
+    "/{sweep_id}/prioritize",
+    response_model=models.SweepSummary,
+    openapi_extra=describe_body(models.PriorityRequest),
+)
+async def prioritize_sweep(
+    request: Request,
+    agent: AgentDependency,
+    views: ViewsDependency,
+    user: CurrentUser,
+    sweep: SweepDependency,
+    changes: ChangesDependency,
+) -> Response:
+    """Reorder a sweep and its successors among their owner's. No other user's share changes."""
+    options = parse_json(models.PriorityRequest, await read_body(request, _MAX_OPTIONS_BYTES))
+    _require_owner(user, sweep, "prioritize")
+    await changes.append(SetPriority(sweep.sweep_id, options.priority), options.priority)
     return JsonResponse(views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id]))
 
 

@@ -83,6 +83,8 @@ class SweepViews:
             "name": sweep.name,
             "user": sweep.owner,
             "submitted_at": sweep.submitted_at,
+            "priority": sweep.priority,
+            "tags": list(sweep.tags),
             "state": sweep.state,
             "configuration_count": sweep.configuration_count,
             "state_counts": sweep.state_counts,
