@@ -20,7 +20,9 @@ def test_filters_find_sweeps(shared_cluster):
     first = client.submit(create_sweep(name="Alpha one", shots=1), tags=["Paper", MARKUP])
     client.wait_for_results(first)
     between = time.time()
-    second = client.submit(create_sweep(name="paper", shots=ENDLESS_SHOTS), tags=" paper-2 ")
+    second = client.submit(
+        create_sweep(name="paper", shots=ENDLESS_SHOTS, batch_size=None), tags=" paper-2 "
+    )
     client.cancel(second)
     assert client.get_progress(first)["tags"] == [MARKUP, "Paper"]
     for filters, expected_ids in [
@@ -85,7 +87,10 @@ def test_a_priority_changes_once_and_only_for_the_owner_or_an_administrator(shar
 
 def test_a_raised_priority_overtakes_a_running_sweep(shared_cluster):
     _, client = shared_cluster.add_user()
-    ids = [client.submit(create_sweep(shots=ENDLESS_SHOTS, seed=seed)) for seed in (71, 72)]
+    ids = [
+        client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=None, seed=seed))
+        for seed in (71, 72)
+    ]
 
     def is_waiting(sweep_id):
         return "other sweeps" in (

@@ -87,7 +87,7 @@ def test_the_calls_for_each_batch_do_not_grow_with_the_machines():
         simulation.run(5)
         with cProfile.Profile() as profile:
             simulation.run(9)
-        stats = (x for x in profile.getstats() if "qpunet/scheduler" in str(x.code))
+        stats = (x for x in profile.getstats() if "qpunet/control/scheduler" in str(x.code))
         return sum(entry.callcount for entry in stats) / machine_count
 
     assert count_calls(500) < 1.1 * count_calls(50)

@@ -82,7 +82,7 @@ def input_files(tmp_path, monkeypatch, plan_text):
         "memory_z.stim": str(CIRCUIT),
         "sub/a.stim": "H 0\nCX 0 1\nM 0 1\n",
         "sub/A.stim": "CX 0 1\nM 0 1\n",
-        "a.qasm": 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; creg c[2]; cx q[0],q[1]; measure q->c;',
+        "a.qasm": 'OPENQASM 2.0; include "qelib1.inc"; qreg q[2]; creg c[2]; measure q->c;',
         "cut.csv": "qubit,qpu\n" + "".join(f"{i},{qpu}\n" for i, qpu in enumerate(PARTITION)),
         "cases.json": json.dumps(PARTITION[::-1]),
         "plan.json": plan_text,

@@ -11,9 +11,10 @@ import msgspec
 import pytest
 from pydantic import TypeAdapter
 
-from qpunet import Client
+from qpunet import Client, Sweep
 from qpunet.operations.backup import restore_backup
 from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.spec.parameters import get_parameters
 from qpunet.spec.results import RESULTS_VERSION
 from qpunet.spec.submission import Submission
 from qpunet.support.errors import QpunetError
@@ -138,10 +139,24 @@ def assert_queue_survives(cluster, expected):
     assert get_outcomes(resumed) == compute_outcomes(submission, circuit_text)
 
 
+def assert_downloads(client, expected, directory):
+    for stored in expected["results"]:
+        sweep = Sweep.from_file(client.download(stored["sweep_id"], directory / stored["sweep_id"]))
+        assert (sweep.name, [*sweep.submission.swept_keys]) == (
+            stored["name"],
+            stored["swept_keys"],
+        )
+        for configuration, result in zip(
+            sweep.configurations, stored["configurations"], strict=True
+        ):
+            assert_includes(get_parameters(configuration), result["parameters"])
+
+
 def test_stored_data_directory_resumes(tmp_path, expected):
     write_keys(tmp_path / "cluster", expected["seeds"])
     with RunningCluster(tmp_path / "cluster") as cluster:
         assert_complete(cluster, expected)
+        assert_downloads(cluster.client, expected, tmp_path / "downloads")
         if "planned" in expected:
             assert_queue_survives(cluster, expected)
         if on_worker := expected.get("on_worker"):

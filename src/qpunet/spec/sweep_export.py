@@ -91,10 +91,12 @@ class SweepExport:
 
     def _choose_path(self, name: str | None, digest: str, suffixes: Sequence[str]) -> str:
         """Keep the user's file name if that is safe."""
-        if name and name.endswith(tuple(suffixes)) and SAFE_PATH.fullmatch(name):
-            if self._digests.setdefault(name.lower(), digest + name) == digest + name:
-                return name
-        self._digests[path := digest + suffixes[0]] = digest + path
+        identity, path = f"{digest}/{name}", digest + suffixes[0]
+        is_safe = name and name.endswith(tuple(suffixes)) and SAFE_PATH.fullmatch(name)
+        if name and is_safe and self._digests.setdefault(name.lower(), identity) == identity:
+            return name
+        while self._digests.setdefault(path, f"{digest}/{path}") != f"{digest}/{path}":
+            path = f"_{path}"  # An edited download has kept the name.
         return path
 
     def _export_circuit(self, circuit: Document) -> None:
