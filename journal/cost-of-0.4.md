@@ -18,7 +18,7 @@ With `--qpu-counts 64`, which has enough errors to compare, and alternating like
 | 70e37eb (0.3.0) | 79.0, 74.9, 67.2 | 2,088, 2,007, 1,841 | 150, 136, 139 | 6.21e-3, 3.96e-3, 1.31e-3 |
 | 9c72a72 | 79.8, 82.2, 72.1 | 2,110, 2,127, 1,962 | 174, 163, 149 | 6.12e-3, 4.19e-3, 1.29e-3 |
 
-The median is 7% slower and the worst pair 10%. 9c72a72 includes [the exact measurements](bug-queues-delay-measurements.md), but not the
+The median is 7% slower and the worst pair 10%. 9c72a72 includes [the exact measurements](bugs/timing/queues-delay-measurements.md), but not the
 last fix of preparations.
 
 | Commit | Wall time, s | CPU time, s | Rates: baseline, state, auto |

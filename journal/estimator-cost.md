@@ -69,7 +69,7 @@ grows it back: 580 trees of about 200 members in a sweep.
 | Test several moves at once | 9% of the moves in the large blossom are undone, so blocks of four would save nothing. |
 | Whole shots at the highest levels | About equal by calculation, even with the faster matcher |
 | Exclude most waits from the search for late pairs | Waits are 20 to 80% of the intensity of half of all faults under gate teleportation, so no cheap bound excludes them. |
-| A smaller allowance for skewed runs | It is 1.45 times the cost, but [coverage needs it](bug-estimate-coverage.md). |
+| A smaller allowance for skewed runs | It is 1.45 times the cost, but [coverage needs it](bugs/estimates/estimate-coverage.md). |
 
 ## A bicycle code's estimate had no run after 554 s
 

@@ -86,7 +86,7 @@ A randomized test of 150 schedules with hostnames, plug-ins, transient failures 
 ## Open
 
 - A worker that is wrong only now and then passes sampled audits, and two verified workers that get one fault during a sweep confirm each other until a host's next audit.
-  [No sample can close these](bug-workers-confirm-shared-fault.md). Both have expected failures in `tests/scheduler/test_audits.py`.
+  [No sample can close these](bugs/audits/workers-confirm-shared-fault.md). Both have expected failures in `tests/scheduler/test_audits.py`.
 
 Later entries close the other gaps of this design: [an excluded worker's committed results](audit-repetition.md), and
 [the cost of audits](audit-cost.md), which also changes the windows and the spread of trust. Two workers that differ now wait 10 minutes for a third machine, not for ever.

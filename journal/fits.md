@@ -67,7 +67,7 @@ three distances would otherwise hardly ever have one.
 Two distances have no residual, so their scatter is an assumption. The first guess was 0.2. Rotated surface codes at
 distances 3 to 9, in both bases, at fidelities 0.9 and 0.95, on 2, 4 and the fewest 14-qubit QPUs, then measured 0.18 to
 1.49, with a median of 0.40 (engine 2, `plan.effort = 0.2`, 100,000 shots). The table above assumes that median, which
-undercovers where the scatter is larger: see [bug-two-distance-coverage.md](bug-two-distance-coverage.md).
+undercovers where the scatter is larger: see [bugs/estimates/two-distance-coverage.md](bugs/estimates/two-distance-coverage.md).
 
 ## Time
 

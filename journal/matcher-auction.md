@@ -115,7 +115,7 @@ Readout wrote one word to each of 512 shots, and so fetched every line of the sy
 
 ## The port to 0.5
 
-The matcher had one fix after 70e37eb, the [contraction of edges of weight 0](bug-matching-zero-weights.md), which is kept. The tables become
+The matcher had one fix after 70e37eb, the [contraction of edges of weight 0](bugs/decoders/matching-zero-weights.md), which is kept. The tables become
 version 2. Every start builds them from the decoder model, whose format is unchanged.
 
 The machine was an AMD EPYC with AVX2 only, **busy** with a load of 33 to 38 on 32 vCPUs. Release 0.4.0 planned three cuts and sampled 16,384 shots of each.

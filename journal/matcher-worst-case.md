@@ -29,7 +29,7 @@ Each vertex searches to twice its own radius. Two inputs still make that quadrat
 |---|---|
 | Stop searches at other defects | Not built. It is exact if inner radii stop at 0, which needs an event for every inner vertex on the hot path. |
 | One search for a whole blossom | Not built. Its result is void after an expansion, so each child would need a new one. |
-| Contract edges of weight 0 | [Built later](bug-matching-zero-weights.md). It does nothing for weight 1. |
+| Contract edges of weight 0 | [Built later](bugs/decoders/matching-zero-weights.md). It does nothing for weight 1. |
 | No limit | 0.73x PyMatching on 400-round columns at p = 0.48 and 0.10x on the expander, with unbounded memory. |
 | **Budgets, then PyMatching for that shot** | Built. Time is at most linear in nodes and defects plus PyMatching's, for searches and candidates, and memory is bounded. |
 

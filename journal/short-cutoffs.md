@@ -2,7 +2,7 @@
 
 **Problem.** Two hops can swap only while both hold a pair. A hop that started again whenever its pair expired kept its phase for as long
 as nothing failed, so two reliable hops could alternate indefinitely, and the better link was refused.
-[An earlier fix](bug-swap-restart-phase.md) gave such routes a fixed period. It needed three thresholds, and was undone because a fast hop
+[An earlier fix](bugs/timing/swap-restart-phase.md) gave such routes a fixed period. It needed three thresholds, and was undone because a fast hop
 attempted only once in a period, and so missed the late pairs of a slow one.
 
 **Rule.** A route has a due time: when its latest started hop would finish if nothing failed. A hop starts no pair that could expire before

@@ -45,4 +45,4 @@ Beside the 1,000-round sweep on a cluster of 2 cores, another user's small jobs 
 cancellation freed the nodes.
 
 A time limit would make counts depend on the machine, and an approximate answer would not be exact matching.
-The cause was [edges of weight 0](bug-matching-zero-weights.md).
+The cause was [edges of weight 0](bugs/decoders/matching-zero-weights.md).
