@@ -3,7 +3,8 @@
 Here a layer is a maximal run of gates on distinct qubits, with the Pauli channels that follow them.
 It has no wait, and either only single-qubit gates or none.
 
-A search on the sorted circuit was rejected: see journal/bugs/planning/plan-depends-on-gate-order.md.
+A search on the sorted circuit was rejected. See
+journal/bugs/planning/plan-depends-on-gate-order.md.
 """
 
 import dataclasses

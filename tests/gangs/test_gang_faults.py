@@ -67,6 +67,7 @@ def test_all_nodes_of_a_paused_host_are_found_together(program, tmp_path):
             start_pool(tmp_path, counts=(1, 1, 1)) as pool,
             start_pool(tmp_path, host="host-1", counts=(10, 1, 1)) as paused_pool,
         ):
+            await wait_until(lambda: len(pool._directory.list_local_nodes()) == 15)
             await pool.run_batch(program, 0, 9001)
             pids = [process.pid for process in paused_pool.list_processes()]
             for pid in pids:

@@ -7,8 +7,7 @@ import pytest
 
 from qpunet.control.ledger.entries import EndConfiguration
 from qpunet.operations import backup as backup_module
-from qpunet.operations.administration import back_up_cluster
-from qpunet.operations.backup import restore_backup
+from qpunet.operations.backup import back_up_cluster, restore_backup
 from qpunet.support.errors import InvalidInputError, UnavailableError
 from qpunet.support.network.compression import compute_digest
 from qpunet.support.network.rpc import RpcEndpoint

@@ -7,8 +7,7 @@ from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.records import Record, RecordId
 from qpunet.control.ledger.state import LedgerState
 from qpunet.control.ledger.transitions import apply_record
-from qpunet.operations.administration import back_up_cluster
-from qpunet.operations.backup import restore_backup
+from qpunet.operations.backup import back_up_cluster, restore_backup
 from qpunet.support.errors import UnavailableError
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch

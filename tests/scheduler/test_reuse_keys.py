@@ -36,10 +36,13 @@ def test_keys_follow_the_installation(tmp_path):
     ignore_caches = shutil.ignore_patterns("__pycache__")
     shutil.copytree(Path(qpunet.__file__).parent, tmp_path / "qpunet", ignore=ignore_caches)
     keys = compute_keys()
-    append_text("qpunet/cli/__init__.py")
+    for name in ("cli/__init__", "host/agent", "compute/worker/connection", "support/logs"):
+        append_text(f"qpunet/{name}.py")
     assert compute_keys() == keys
     for change in [
         ("qpunet/spec/__init__.py",),
+        ("qpunet/support/arrays.py",),
+        ("qpunet/compute/nodes/qpu_task.py",),
         ("qpunet/simulation/decoding/__init__.py",),
         ("ldpc-99.dist-info/METADATA", "Name: ldpc\nVersion: 99\n"),
     ]:

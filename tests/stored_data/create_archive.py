@@ -25,7 +25,7 @@ import stim
 from faults.deployment import kill_processes, list_process_tree
 from qpunet.control.ledger.database import Database
 from qpunet.control.ledger.replica import DATABASE_NAME
-from qpunet.operations.administration import back_up_cluster
+from qpunet.operations.backup import back_up_cluster
 from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
 from tests.support.workers import RunningWorker
 

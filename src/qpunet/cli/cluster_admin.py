@@ -82,9 +82,9 @@ def back_up_cluster(
     output_format: FormatOption = Format.TEXT,
 ) -> None:
     """Copy every sweep, result and account, while the cluster runs."""
-    from qpunet.operations import administration
+    from qpunet.operations import backup
 
-    request = administration.back_up_cluster(data_directory, output)
+    request = backup.back_up_cluster(data_directory, output)
     _run_and_print_position(request, f"wrote {output}", output_format)
 
 

@@ -10,7 +10,7 @@ import itertools
 import sys
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from qpunet.analysis.bases import combine_bases, combine_pair, find_obstacle
 from qpunet.analysis.formatting import format_parameter, format_rate
@@ -35,13 +35,23 @@ from qpunet.spec.sweep_keys import CONFIGURATION_KEYS, check_key, normalize_key
 from qpunet.support.errors import InvalidInputError, QpunetError
 
 if TYPE_CHECKING:
-    from qpunet.client.cluster_client import Client
+    from qpunet.analysis.results import Results
     from qpunet.client.sweep import Sweep
 
 _MAX_STEP_COUNT = 16
 _MAX_ERRORS = 2000
 _CHECK_SHOTS = 20_000
 """Where shots cannot show the target, they only bound high rates and check the estimates."""
+
+
+class SweepRunner(Protocol):
+    """The methods of `Client` that a search needs."""
+
+    def submit_or_resume(self, sweep: Sweep, *, scope: str) -> str: ...
+
+    def estimate(self, sweep_id: str, *, precision: float) -> Document: ...
+
+    def wait_for_results(self, sweep_id: str, *, show_progress: bool) -> Results: ...
 
 
 class _Probe(NamedTuple):
@@ -235,7 +245,7 @@ class Solver:
         return sweep
 
     def _measure_probes(
-        self, client: Client, probes: list[_Probe], show_progress: bool, scope: str = ""
+        self, client: SweepRunner, probes: list[_Probe], show_progress: bool, scope: str = ""
     ) -> None:
         groups = {
             client.submit_or_resume(
@@ -263,7 +273,7 @@ class Solver:
                 probe_results = [next(remaining) for _ in probe.problem.indices]
                 probe.problem.add_results(probe, probe_results, sweep_id)
 
-    def solve(self, client: Client, *, show_progress: bool) -> Solutions:
+    def solve(self, client: SweepRunner, *, show_progress: bool) -> Solutions:
         """Run the search on the cluster of `client`."""
         for probes in itertools.islice(iter(self._list_probes, []), _MAX_STEP_COUNT):
             self._measure_probes(client, probes, show_progress)
@@ -281,7 +291,9 @@ class Solver:
         )
 
 
-def _wait_for_own_results(client: Client, sweep_id: str, show_progress: bool) -> list[Document]:
+def _wait_for_own_results(
+    client: SweepRunner, sweep_id: str, show_progress: bool
+) -> list[Document]:
     """Return the sweep's final configurations, or none if a successor has completed some."""
     results = client.wait_for_results(sweep_id, show_progress=show_progress)
     if results.sweep_id == sweep_id and not results.get("successor_ids"):

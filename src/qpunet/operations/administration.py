@@ -10,9 +10,7 @@ from pathlib import Path
 from qpunet.control.ledger.model import Position
 from qpunet.control.replication.protocol import messages
 from qpunet.control.replication.protocol.messages import MemberAction, MemberChange, ReplicaReport
-from qpunet.operations.backup import write_backup
 from qpunet.operations.hosts import is_host_running
-from qpunet.operations.machine import DataDirectory
 from qpunet.support.errors import InvalidInputError, QpunetError, UnavailableError
 from qpunet.support.network.identity import (
     HostIdentity,
@@ -26,7 +24,7 @@ _POLL_TIMEOUT_S = 2.0
 _POLL_INTERVAL_S = 0.5
 _REVOCATION_TIMEOUT_S = 10.0
 _SEED_TIMEOUT_S = 10.0
-_REQUEST_TIMEOUT_S = 60.0
+REQUEST_TIMEOUT_S = 60.0
 _CHANGE_ATTEMPT_COUNT = 4
 """The leader also rejects a change if a running host misses a single round of heartbeats."""
 
@@ -35,7 +33,7 @@ async def _poll_hosts(
     identities: list[HostIdentity], endpoints: dict[str, RpcEndpoint]
 ) -> list[ReplicaReport]:
     """Return the reports of the hosts that answer. While none does, wait for any that runs."""
-    data_directory, deadline = identities[0].data_directory, time.monotonic() + _REQUEST_TIMEOUT_S
+    data_directory, deadline = identities[0].data_directory, time.monotonic() + REQUEST_TIMEOUT_S
     while time.monotonic() < deadline:
         # Each host is called with its own certificate, which it accepts even if that is revoked.
         polls = await asyncio.gather(
@@ -54,12 +52,12 @@ async def _poll_hosts(
             )
         await asyncio.sleep(_POLL_INTERVAL_S)
     raise UnavailableError(
-        f"the hosts of {data_directory} run, but none answered within {_REQUEST_TIMEOUT_S:g} s"
+        f"the hosts of {data_directory} run, but none answered within {REQUEST_TIMEOUT_S:g} s"
     )
 
 
 @asynccontextmanager
-async def _connect_endpoint(data_directory: Path) -> AsyncIterator[tuple[RpcEndpoint, Member]]:
+async def connect_endpoint(data_directory: Path) -> AsyncIterator[tuple[RpcEndpoint, Member]]:
     """Yield an endpoint, and the running host of `data_directory` that is furthest ahead."""
     identities = list_identities(data_directory)
     if not identities:
@@ -76,8 +74,8 @@ async def _connect_endpoint(data_directory: Path) -> AsyncIterator[tuple[RpcEndp
 
 async def recover_cluster(data_directory: Path) -> Position:
     """Resume service from a majority of intact hosts. A working cluster is left as it is."""
-    async with _connect_endpoint(data_directory) as (rpc, host):
-        return await rpc.call(host, messages.RECOVER, None, _REQUEST_TIMEOUT_S)
+    async with connect_endpoint(data_directory) as (rpc, host):
+        return await rpc.call(host, messages.RECOVER, None, REQUEST_TIMEOUT_S)
 
 
 async def _is_revoked(identity: HostIdentity, members: Iterable[Member]) -> bool:
@@ -95,7 +93,7 @@ async def _request_change(
 ) -> None:
     change = MemberChange(action, member, secrets.token_hex(16))
     for _ in range(_CHANGE_ATTEMPT_COUNT):
-        outcome = await rpc.call(host, messages.CHANGE_MEMBER, change, _REQUEST_TIMEOUT_S)
+        outcome = await rpc.call(host, messages.CHANGE_MEMBER, change, REQUEST_TIMEOUT_S)
         if outcome.status != "rejected":
             return
     raise QpunetError(f"cannot {action} host {member.name}: {outcome.reason}")
@@ -103,8 +101,8 @@ async def _request_change(
 
 async def list_members(data_directory: Path) -> dict[str, Member]:
     """Return the members, as the running host that is furthest ahead knows them."""
-    async with _connect_endpoint(data_directory) as (rpc, host):
-        return await rpc.call(host, messages.LIST_MEMBERS, None, _REQUEST_TIMEOUT_S)
+    async with connect_endpoint(data_directory) as (rpc, host):
+        return await rpc.call(host, messages.LIST_MEMBERS, None, REQUEST_TIMEOUT_S)
 
 
 async def has_never_joined(identity: HostIdentity) -> bool:
@@ -129,8 +127,8 @@ async def change_member(data_directory: Path, action: MemberAction, host_name: s
 
     The removal of a host of `data_directory` also succeeds if it has been removed before.
     """
-    async with _connect_endpoint(data_directory) as (rpc, host):
-        members = await rpc.call(host, messages.LIST_MEMBERS, None, _REQUEST_TIMEOUT_S)
+    async with connect_endpoint(data_directory) as (rpc, host):
+        members = await rpc.call(host, messages.LIST_MEMBERS, None, REQUEST_TIMEOUT_S)
         identity = {i.name: i for i in list_identities(data_directory)}.get(host_name)
         if action == "remove" and identity:
             if host_name not in members and await _is_revoked(identity, members.values()):
@@ -146,16 +144,3 @@ async def change_member(data_directory: Path, action: MemberAction, host_name: s
             raise InvalidInputError(
                 f"host {host_name!r} is not a member; the members are {', '.join(sorted(members))}"
             )
-
-
-async def back_up_cluster(data_directory: Path, target: Path) -> Position:
-    """Write everything that was acknowledged before the call to the new directory `target`."""
-    deleted_directories = [DataDirectory(data_directory).cache_directory]
-    for identity in list_identities(data_directory):
-        deleted_directories += [identity.state_directory, identity.identity_directory]
-    for path in deleted_directories:
-        if target.resolve().is_relative_to(path.resolve()):
-            raise InvalidInputError(f"--output is {target}, but qpunet deletes files in {path}")
-    async with _connect_endpoint(data_directory) as (rpc, host):
-        await rpc.call(host, messages.SYNCHRONIZE, None, _REQUEST_TIMEOUT_S)
-        return await write_backup(rpc, host, target)

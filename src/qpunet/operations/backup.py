@@ -17,6 +17,7 @@ from qpunet.control.ledger.state import LedgerState
 from qpunet.control.replication.file_transfer import download_blob, download_snapshot
 from qpunet.control.replication.protocol import messages
 from qpunet.control.replication.replica_copy import create_directory_atomically
+from qpunet.operations.administration import REQUEST_TIMEOUT_S, connect_endpoint
 from qpunet.operations.administrator_files import move_credentials_aside
 from qpunet.operations.bootstrap import (
     get_bootstrap_directory,
@@ -94,6 +95,19 @@ async def _retain_blobs(rpc: RpcEndpoint, host: Member) -> NoReturn:
         with suppress(UnavailableError):
             await rpc.call(host, messages.RETAIN_BLOBS, None, _RETENTION_TIMEOUT_S)
         await asyncio.sleep(_RETENTION_INTERVAL_S)
+
+
+async def back_up_cluster(data_directory: Path, target: Path) -> Position:
+    """Write everything that was acknowledged before the call to the new directory `target`."""
+    deleted_directories = [DataDirectory(data_directory).cache_directory]
+    for identity in list_identities(data_directory):
+        deleted_directories += [identity.state_directory, identity.identity_directory]
+    for path in deleted_directories:
+        if target.resolve().is_relative_to(path.resolve()):
+            raise InvalidInputError(f"--output is {target}, but qpunet deletes files in {path}")
+    async with connect_endpoint(data_directory) as (rpc, host):
+        await rpc.call(host, messages.SYNCHRONIZE, None, REQUEST_TIMEOUT_S)
+        return await write_backup(rpc, host, target)
 
 
 async def write_backup(rpc: RpcEndpoint, source: Member, target: Path) -> Position:

@@ -5,8 +5,19 @@ import hashlib
 from importlib import metadata
 from pathlib import Path
 
-SERVICE_PACKAGES = frozenset({"analysis", "cli", "client", "control", "operations"})
-"""The packages that compute no plan or result. All others are hashed, new ones included."""
+RESULT_SOURCES = (
+    "spec",
+    "simulation",
+    "compute/nodes",
+    "compute/gangs",
+    "compute/worker/subprocess_operations.py",
+    "support/arrays.py",
+    "support/buffers.py",
+)
+"""The packages and modules that can change a plan or a result."""
+
+WORKER_SOURCES = ("spec", "simulation", "compute", "support")
+"""Everything that a worker runs, and that it must therefore share with its hosts."""
 
 RESULT_LIBRARIES = (
     "chromobius",
@@ -25,11 +36,11 @@ RESULT_LIBRARIES = (
 
 
 @functools.cache
-def hash_source_code() -> str:
-    """Return the digest of the modules outside `SERVICE_PACKAGES`."""
+def hash_source_code(sources: tuple[str, ...] = RESULT_SOURCES) -> str:
+    """Return the digest of the packages and modules `sources`."""
     digest, root = hashlib.sha256(), Path(__file__).parent.parent
-    for path in sorted(root.rglob("*.py")):
-        if path.relative_to(root).parts[0] not in SERVICE_PACKAGES:
+    for source in map(root.joinpath, sources):
+        for path in sorted(source.rglob("*.py")) if source.is_dir() else [source]:
             digest.update(path.read_bytes())
     return digest.hexdigest()
 

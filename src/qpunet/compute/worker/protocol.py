@@ -10,7 +10,7 @@ from importlib.metadata import version
 
 import msgspec
 
-from qpunet.spec.code_digest import get_library_versions, hash_source_code
+from qpunet.spec.code_digest import WORKER_SOURCES, get_library_versions, hash_source_code
 from qpunet.support.leases.reports import ExecutorInfo
 
 UPGRADE_PROTOCOL = "qpunet-worker"
@@ -31,7 +31,7 @@ MAX_MESSAGE_BYTES = 64 << 20
 
 def collect_versions() -> dict[str, str]:
     """Return the versions that must be equal on a worker and its host, where both have them."""
-    own = {"qpunet": version("qpunet"), "qpunet source": hash_source_code()[:16]}
+    own = {"qpunet": version("qpunet"), "qpunet source": hash_source_code(WORKER_SOURCES)[:16]}
     return own | get_library_versions()
 
 
