@@ -12,7 +12,12 @@ if TYPE_CHECKING:
     from qpunet.client.cluster_client import Client
     from qpunet.client.local_cluster import LocalCluster
     from qpunet.client.sweep import Sweep
-    from qpunet.support.errors import InvalidInputError, QpunetError, RefusalError
+    from qpunet.support.errors import (
+        InvalidInputError,
+        QpunetError,
+        RefusalError,
+        SweepDeletedError,
+    )
 
 __all__ = [
     "Client",
@@ -23,6 +28,7 @@ __all__ = [
     "Results",
     "Solutions",
     "Sweep",
+    "SweepDeletedError",
 ]
 
 _MODULE_NAMES = {
@@ -34,6 +40,7 @@ _MODULE_NAMES = {
     "Results": "analysis.results",
     "Solutions": "analysis.solutions",
     "Sweep": "client.sweep",
+    "SweepDeletedError": "support.errors",
 }
 
 

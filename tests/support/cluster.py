@@ -35,7 +35,9 @@ def run_command(*arguments, client_file=None):
     """Run `qpunet` in a new process, and return the completed process with its text output."""
     command = [sys.executable, "-m", "qpunet", *map(str, arguments)]
     environment = os.environ | {"QPUNET_CONFIG": str(client_file or "")}
-    return subprocess.run(command, capture_output=True, text=True, env=environment, check=False)
+    return subprocess.run(
+        command, input="", capture_output=True, text=True, env=environment, check=False
+    )
 
 
 def create_sweep(**keys):

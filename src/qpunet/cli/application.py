@@ -17,6 +17,7 @@ import typer
 
 from qpunet.cli import (
     cluster,
+    delete_command,
     estimate_command,
     file_commands,
     result_commands,
@@ -53,6 +54,7 @@ app.command("prioritize", context_settings={"ignore_unknown_options": True})(  #
     sweep_commands.prioritize_sweep
 )
 app.command("download")(sweep_commands.download_sweep)
+app.command("delete")(delete_command.delete_sweeps)
 app.command("rerun")(sweep_commands.rerun_sweep)
 app.command("samples")(sweep_commands.download_samples)
 app.command("report")(result_commands.write_report)

@@ -310,11 +310,19 @@ def _print_status(status: dict[str, Any]) -> None:
         print()
         header = ("workers", "busy", "cores each", "memory limit", "optional decoders")
         print_rich(build_table(header, list(map(_format_worker_group, groups))))
-    columns = ("cpu_seconds", "running_batches", "queued_configurations")
-    users = [[u["user"], *(f"{u[column]:,.0f}" for column in columns)] for u in status["users"]]
+    columns = ("cpu_seconds", "running_batches", "queued_configurations", "stored_sweep_count")
+    users = [
+        [
+            make_printable(user["user"]),
+            *(f"{user.get(column, 0):,.0f}" for column in columns),
+            f"{user.get('stored_bytes', 0) / 2**20:,.1f} MiB",
+        ]
+        for user in status["users"]
+    ]
     if users:
         print()
-        print_rich(build_table(("user", "CPU seconds", "running batches", "queued"), users))
+        names = ("user", "CPU seconds", "running batches", "queued", "stored sweeps", "storage")
+        print_rich(build_table(names, users))
     for host in status["hosts"]:
         if host["reason"]:
             print_message(f"{host['host']}: {host['reason']}")

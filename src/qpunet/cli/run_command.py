@@ -32,7 +32,12 @@ from qpunet.cli.run_records import RunRecords, lock_output
 from qpunet.spec.aliases import Document
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
-from qpunet.support.errors import InvalidInputError, QpunetError, UnavailableError
+from qpunet.support.errors import (
+    InvalidInputError,
+    QpunetError,
+    SweepDeletedError,
+    UnavailableError,
+)
 from qpunet.support.paths import PLAN_CACHE_VARIABLE, get_plan_cache_directory
 
 _MAX_LIST_WIDTH = 100
@@ -64,16 +69,24 @@ def connect_or_start(data_directory: Path, options: dict[str, Any]) -> Iterator[
             yield client
 
 
+def _has_ended(client: qpunet.Client, sweep_id: str) -> bool:
+    from qpunet.client.successors import iterate_with_successors
+
+    try:
+        sweeps = iterate_with_successors(sweep_id, client.get_progress)
+        return all(progress["state"] in FINAL_STATES for progress in sweeps)
+    except SweepDeletedError:
+        return True
+
+
 def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: str) -> None:
     """Cancel the sweep file's interrupted versions, and name the directory's other sweeps."""
-    from qpunet.client.successors import iterate_with_successors
     from qpunet.operations.client_file import find_client_file
 
     other_ids = set()
     for other_id in set(records.list_sweep_ids()) - {sweep_id}:
         with contextlib.suppress(QpunetError):  # It may be another cluster's, or another user's.
-            sweeps = iterate_with_successors(other_id, client.get_progress)
-            if all(progress["state"] in FINAL_STATES for progress in sweeps):
+            if _has_ended(client, other_id):
                 records.delete_record(other_id)
             elif records.is_interrupted_version(other_id):
                 client.cancel(other_id)

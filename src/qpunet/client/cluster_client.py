@@ -37,7 +37,7 @@ from qpunet.spec.aliases import AuditMode, Document, SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
 from qpunet.spec.units import parse_past_time
-from qpunet.support.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError, SweepDeletedError
 
 if TYPE_CHECKING:
     from qpunet.analysis.solutions import Solutions
@@ -203,24 +203,30 @@ class Client:
 
         An earlier sweep is submitted again if a part of it or of a successor is cancelled, failed
         or disputed, or has results of another version of the engine or of an optional decoder. So
-        is a finished one that used a decoder plug-in, or whose decoder was not installed.
-        It keeps its priority unless `priority` is given.
+        is a deleted one, and a finished one that used a decoder plug-in or whose decoder was not
+        installed. It keeps its priority unless `priority` is given.
         """
         submission = _build_submission(sweep, 0 if priority is None else priority, tags)
         content = hashlib.sha256(repr((scope, ENGINE_VERSION)).encode())
         content.update(submission.model_copy(update={"priority": 0}).encode_json())
         keys = (f"{content.hexdigest()}-{attempt}" for attempt in itertools.count())
-        reply = self._post_sweep(submission, next(keys))
+        outdated_id = None
         while True:
-            sweep_id = str(reply.json()["sweep_id"])
-            sweeps = list(iterate_with_successors(sweep_id, self.get_progress))
-            rows = (row for progress in sweeps for row in progress["configurations"])
-            states = {part["state"] for row in rows for part in (row, row["estimate"]) if part}
-            if states & {"cancelled", "failed"}:
-                reply = self._post_sweep(submission, next(keys))
-            elif OUTDATED_HEADER in reply.headers:
-                reply = self._post_rerun(sweep_id, next(keys))  # It keeps requested estimates.
-            else:
+            source_id, outdated_id = outdated_id, None
+            with contextlib.suppress(SweepDeletedError):
+                if source_id:
+                    reply = self._post_rerun(source_id, next(keys))  # It keeps requested estimates.
+                else:
+                    reply = self._post_sweep(submission, next(keys))
+                sweep_id = str(reply.json()["sweep_id"])
+                sweeps = list(iterate_with_successors(sweep_id, self.get_progress))
+                rows = (row for progress in sweeps for row in progress["configurations"])
+                states = {part["state"] for row in rows for part in (row, row["estimate"]) if part}
+                if states & {"cancelled", "failed"}:
+                    continue
+                if OUTDATED_HEADER in reply.headers:
+                    outdated_id = sweep_id
+                    continue
                 if priority is not None and priority != sweeps[0]["priority"]:
                     self.prioritize(sweep_id, priority)
                 return sweep_id
@@ -347,6 +353,13 @@ class Client:
     def cancel(self, sweep_id: str) -> Document:
         """Stop the sweep and its successors, and return its summary. Results stay readable."""
         return dict(self.request("POST", f"{_get_sweep_path(sweep_id)}/cancel").json())
+
+    def delete(self, sweep_id: str) -> Document:
+        """Delete an ended sweep permanently, and return `sweep_id` and `freed_bytes`.
+
+        Only its owner or an administrator may. Later reads raise `SweepDeletedError`.
+        """
+        return dict(self.request("DELETE", _get_sweep_path(sweep_id)).json())
 
     def estimate(self, sweep_id: str, *, precision: float = 1.3) -> Document:
         """Add estimates where the sampled interval reaches beyond the factor `precision`.

@@ -23,7 +23,7 @@ from qpunet.operations.client_file import (
     POSITION_HEADER,
     ClientSettings,
 )
-from qpunet.support.errors import InvalidInputError, QpunetError
+from qpunet.support.errors import InvalidInputError, QpunetError, SweepDeletedError
 
 _RESPONSE_TIMEOUTS_S = (2.0, 5.0, 15.0)
 """By pass over the hosts; the last repeats. A paused host accepts connections and never replies,
@@ -75,6 +75,8 @@ def _get_error_message(response: httpx.Response) -> str:
 def _raise_for_status(response: httpx.Response) -> None:
     if response.status_code in _INVALID_INPUT_STATUSES:
         raise InvalidInputError(_get_error_message(response))
+    if response.status_code == HTTPStatus.GONE:
+        raise SweepDeletedError(_get_error_message(response))
     if not response.is_success:
         raise QpunetError(_get_error_message(response))
 

@@ -19,3 +19,7 @@ class UnavailableError(QpunetError):
 
 class StorageFullError(UnavailableError):
     """Too few hosts have free disk space."""
+
+
+class SweepDeletedError(QpunetError):
+    """The sweep has been deleted. The HTTP status is 410."""

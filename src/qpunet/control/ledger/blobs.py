@@ -44,6 +44,7 @@ class BlobStore:
         self._track_write = track_write
         self._checksums = cachetools.LRUCache[str, int](_CHECKSUM_CACHE_SIZE)
         """Of recently verified files."""
+        self._sizes: dict[str, int] = {}
         self._pin_counts: Counter[str] = Counter()
         self._unreadable_digests: set[str] = set()
         """Absent blobs whose files stay: the error may pass, and there may be no other copy."""
@@ -70,6 +71,13 @@ class BlobStore:
         if not re.fullmatch("[0-9a-f]{64}", digest):
             raise ValueError(f"blob digest {digest!r} is not 64 hexadecimal digits")
         return self._directory / f"{digest}.zst"
+
+    def get_size(self, digest: str) -> int:
+        """Return the bytes of a blob's file, or 0 if it is absent."""
+        if digest in self and digest not in self._sizes:
+            with suppress(OSError):
+                self._sizes[digest] = self.get_path(digest).stat().st_size
+        return self._sizes.get(digest, 0)
 
     def retain(self, digest: str) -> bool:
         """Restart a blob's retention time, and return whether the blob is present."""
@@ -198,5 +206,6 @@ class BlobStore:
 
     def _delete_blob(self, digest: str) -> None:
         del self._use_times[digest]
+        self._sizes.pop(digest, None)
         with suppress(OSError):  # A repair replaces the file, and the next start finds any other.
             self.get_path(digest).unlink()

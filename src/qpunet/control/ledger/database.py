@@ -2,6 +2,7 @@
 
 import os
 import sqlite3
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -136,6 +137,17 @@ def _read_metadata(connection: sqlite3.Connection) -> Metadata:
     return msgspec.json.decode(stored, type=Metadata)
 
 
+def _sum_sweep_bytes(
+    connection: sqlite3.Connection, condition: str, parameters: Sequence[object] = ()
+) -> Counter[str]:
+    """Return, by sweep ID, the size of the rows that satisfy `condition`."""
+    statement = (
+        "SELECT substr(key, 1, 16), sum(length(value) + 2 * length(key)) FROM rows "
+        f"WHERE {condition} AND substr(key, 17, 1) = '/' GROUP BY 1"
+    )
+    return Counter(dict(connection.execute(statement, parameters)))
+
+
 def _check_integrity(connection: sqlite3.Connection) -> None:
     (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
     if verdict != "ok":
@@ -188,6 +200,7 @@ class Database:
             self._prepare_schema()
             self._inodes = _get_inodes(path)
             self._checksums = _verify_contents(self._reader, self._writer)
+            self._sweep_bytes = _sum_sweep_bytes(self._reader, "1")
             self.metadata = _read_metadata(self._reader)
             cleanup.pop_all()
 
@@ -269,6 +282,21 @@ class Database:
                 raise CorruptReplicaError(f"rows of {table_name} are missing")
             return list(values.items())
 
+    def has_row(self, table_name: str, key: str) -> bool:
+        """Return whether the checkpoint has a row. No thread may be writing that row."""
+        return self._checksums.get_checksum(table_name, key) is not None
+
+    def list_keys(self, table_name: str, prefix: str) -> list[str]:
+        """Return the keys of a table of the checkpoint that start with `prefix`."""
+        statement = "SELECT key FROM rows WHERE table_name = ? AND key >= ? AND key < ?"
+        with self._translate_errors():
+            rows = self._reader.execute(statement, (table_name, prefix, prefix + "\U0010ffff"))
+            return [key for (key,) in rows]
+
+    def sum_sweep_bytes(self, sweep_ids: Iterable[str]) -> int:
+        """Return the size of the checkpoint's rows whose keys start with one of `sweep_ids`."""
+        return sum(map(self._sweep_bytes.__getitem__, sweep_ids))
+
     def read_record(self, index: int) -> Record | None:
         """Return the record at `index`, or None if the log does not hold it."""
         with self._translate_errors():
@@ -299,15 +327,19 @@ class Database:
             rows = [(record.position.index, record.encode()) for record in records]
             self._writer.executemany("INSERT INTO log VALUES (?, ?)", rows)
 
-    def _write_rows(self, table_name: str, rows: Mapping[str, bytes | None]) -> list[_RowChange]:
-        """Replace or delete `rows`.
+    def _write_rows(
+        self, table_name: str, rows: Mapping[str, bytes | None], byte_changes: Counter[str]
+    ) -> list[_RowChange]:
+        """Replace or delete `rows`, and add the changes of sweeps' sizes to `byte_changes`.
 
         Each statement covers all rows, because a thread competes for the GIL after each step.
         """
         old_checksums = {key: self._checksums.get_checksum(table_name, key) for key in rows}
         key_list = ",".join("?" * len(rows))
-        statement = f"DELETE FROM rows WHERE table_name = ? AND key IN ({key_list})"
-        deleted_count = self._writer.execute(statement, (table_name, *rows)).rowcount
+        condition, parameters = f"table_name = ? AND key IN ({key_list})", (table_name, *rows)
+        byte_changes.subtract(_sum_sweep_bytes(self._writer, condition, parameters))
+        statement = f"DELETE FROM rows WHERE {condition}"
+        deleted_count = self._writer.execute(statement, parameters).rowcount
         if deleted_count != sum(checksum is not None for checksum in old_checksums.values()):
             raise CorruptReplicaError(f"the index of {table_name} does not match its rows")
         new_rows = [
@@ -318,6 +350,7 @@ class Database:
         if new_rows:
             placeholders = ",".join(["(?, ?, ?, ?)"] * len(new_rows))
             self._writer.execute(f"INSERT INTO rows VALUES {placeholders}", [*chain(*new_rows)])
+            byte_changes.update(_sum_sweep_bytes(self._writer, condition, parameters))
         new_checksums = {row[1]: row[2] for row in new_rows}
         return [_RowChange(table_name, k, old_checksums[k], new_checksums.get(k)) for k in rows]
 
@@ -335,17 +368,27 @@ class Database:
     def _commit_checkpoint(
         self, groups: Iterable[RowGroup], metadata: Metadata, trim_index: int
     ) -> None:
-        row_checksum = metadata.row_checksum
+        row_checksum, byte_changes = metadata.row_checksum, Counter[str]()
         with self._run_transaction():
-            changes = [change for group in groups for change in self._write_rows(*group)]
+            changes = [
+                change for group in groups for change in self._write_rows(*group, byte_changes)
+            ]
             for change in changes:
                 row_checksum ^= (change.old_checksum or 0) ^ (change.new_checksum or 0)
             metadata = replace(metadata, row_checksum=row_checksum, format_version=FORMAT_VERSION)
-            changes += self._write_rows(_METADATA_TABLE, {"": msgspec.json.encode(metadata)})
+            metadata_row = {"": msgspec.json.encode(metadata)}
+            changes += self._write_rows(_METADATA_TABLE, metadata_row, byte_changes)
             self._writer.execute("DELETE FROM log WHERE record_index < ?", (trim_index,))
         for change in changes:
             self._checksums.set_checksum(change.table_name, change.key, change.new_checksum)
+        for sweep_id, byte_count in byte_changes.items():
+            self._sweep_bytes[sweep_id] += byte_count
+            if not self._sweep_bytes[sweep_id]:
+                del self._sweep_bytes[sweep_id]
         self.metadata = metadata
+        if byte_changes.total() < 0:  # The file shrinks only when the write-ahead log is copied.
+            with suppress(StorageFullError), self._translate_errors():
+                self._writer.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
 
     def empty_write_ahead_log(self) -> None:
         """Make the main file complete by itself. `close` does so too, but reports no failure."""

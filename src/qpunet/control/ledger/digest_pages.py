@@ -4,10 +4,8 @@ from collections.abc import Iterable
 
 import xxhash
 
+from qpunet.control.ledger.model import DIGEST_PAGE_SIZE
 from qpunet.control.ledger.tables import RowCache, RowSource, Table
-
-DIGEST_PAGE_SIZE = 256
-"""Batch digests are stored in rows of this many, so that a commit rewrites a bounded amount."""
 
 _PAGES_PER_WRITE = 8
 """After a restart, each write hashes this many earlier pages, so that no read has to hash all."""
@@ -29,7 +27,7 @@ class DigestPageTable(Table[dict[int, str]]):
         row_key, _, page_index = key.rpartition("/")
         if row_key in self._prefixes and int(page_index) < self._prefixes[row_key][0]:
             self.release_hash(row_key)
-        if int(page_index) > 0:
+        if value is not None and int(page_index) > 0:
             self._extend_prefix(row_key, _PAGES_PER_WRITE)
 
     def list_digests(self, row_key: str, page_index: int) -> list[tuple[int, str]]:

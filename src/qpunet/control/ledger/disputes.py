@@ -1,5 +1,7 @@
 """Flags the committed results that a repetition contradicts. Their counts and figures stay."""
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from qpunet.control.ledger import estimates, reuse, sampling, unaudited
@@ -15,7 +17,7 @@ from qpunet.control.ledger.entries import (
 )
 from qpunet.control.ledger.errors import MismatchError
 from qpunet.control.ledger.holders import list_holders
-from qpunet.control.ledger.model import ConfigurationKey, UnauditedResults
+from qpunet.control.ledger.model import ConfigurationKey, ConfigurationStatus, UnauditedResults
 from qpunet.control.ledger.state import LedgerState, format_row_key
 from qpunet.control.ledger.statuses import require_current_plan, require_status, update_status
 from qpunet.spec.states import DisputeCause
@@ -69,6 +71,8 @@ def end_repetition(state: LedgerState, entry: EndRepetition) -> Outcome:
     """Apply `entry`."""
     if (results := unaudited.get_results(state, entry.worker_id, entry.number)) is None:
         return DUPLICATE
+    if results.key.sweep_id in state.purges.rows:  # The purge records them for any other holder.
+        return DUPLICATE
     unaudited.remove_results(state, entry.worker_id, entry.number)
     indices, cause = entry.wrong_indices, DisputeCause.FAULTY_WORKER
     if indices is None:
@@ -90,16 +94,26 @@ def _dispute_copies(
     for key in [source.key, *list_holders(state, reuse_key)]:
         status = require_status(state, key)
         is_source = (key, status.discard_count) == (source.key, results.discard_count)
-        may_have_copies = status.reused_shots or (status.is_active and status.later_batches)
-        # Equal reuse keys imply equal batch sizes, and the source may have another plan by now.
-        get_shot_count = replace(source, batch_size=status.batch_size).get_shot_count
-        if (
-            is_source or (may_have_copies and reuse_key and state.get_reuse_key(key) == reuse_key)
-        ) and any(
-            state.get_recorded_digest(key, i) and status.get_shot_count(i) == get_shot_count(i)
-            for i in indices
-        ):
+        is_copy = status.may_have_copies and reuse_key and state.get_reuse_key(key) == reuse_key
+        if (is_source or is_copy) and list_equal_batches(state, source, status, indices):
             dispute_configuration(state, key, cause)
+
+
+def list_equal_batches(
+    state: LedgerState,
+    source: ConfigurationStatus,
+    holder: ConfigurationStatus,
+    indices: Iterable[int],
+) -> list[int]:
+    """Return those of `indices` at which `holder` has a batch of the length that `source` ran."""
+    # Equal reuse keys imply equal batch sizes, and the source may have another plan by now.
+    get_shot_count = replace(source, batch_size=holder.batch_size).get_shot_count
+    return [
+        i
+        for i in indices
+        if state.get_recorded_digest(holder.key, i)
+        and holder.get_shot_count(i) == get_shot_count(i)
+    ]
 
 
 def _dispute_batch(state: LedgerState, repetition: DisputeBatch, cause: DisputeCause) -> None:

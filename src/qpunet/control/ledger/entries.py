@@ -113,6 +113,21 @@ class SetPriority(RequestEntry, frozen=True):
     priority: int
 
 
+class DeleteSweep(RequestEntry, frozen=True):
+    """Deletes an ended sweep for good. See `qpunet.control.ledger.deletion`.
+
+    Attributes:
+        owner: the entry is rejected for any other user's sweep. None is for administrators.
+    """
+
+    sweep_id: str
+    owner: str | None = None
+
+
+class PurgeSweeps(_Entry, frozen=True):
+    """Removes a bounded number of the rows of deleted sweeps. The leader appends it."""
+
+
 class CommitPlan(_Entry, frozen=True):
     """Fixes a configuration's plan. The first one wins: read it back before running a batch.
 
@@ -413,6 +428,8 @@ Entry = (
     SubmitSweep
     | CancelSweep
     | SetPriority
+    | DeleteSweep
+    | PurgeSweeps
     | CommitPlan
     | DiscardPlan
     | SupersedePlan
@@ -452,5 +469,9 @@ APPLIED = Outcome("applied")
 DUPLICATE = Outcome("duplicate")
 UNKNOWN_CALLER = "the token is unknown or revoked"
 """A reason for which a `CallerEntry` is rejected."""
+DELETED_SWEEP = "the sweep has been deleted"
+"""A reason for which a `SubmitSweep` or a `RequestEntry` is rejected."""
+NOT_OWNER = "the sweep belongs to another user"
+"""A reason for which `DeleteSweep` is rejected."""
 UNKNOWN_USER = "the user does not exist"
 """A reason for which `RevokeUser` is rejected."""

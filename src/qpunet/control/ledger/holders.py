@@ -5,6 +5,7 @@ A *results key* is a `Plan.reuse_key` or an `EstimateStatus.runs_key`. Its holde
 """
 
 import itertools
+from collections.abc import Set
 
 from qpunet.control.ledger.model import ConfigurationKey
 from qpunet.control.ledger.state import LedgerState
@@ -22,7 +23,27 @@ def register_holder(state: LedgerState, results_key: str | None, key: Configurat
 
 
 def list_holders(state: LedgerState, results_key: str | None) -> list[ConfigurationKey]:
-    """Return the configurations that have had `results_key`. Some may have another one by now."""
+    """Return the configurations that have had `results_key`, except those of deleted sweeps."""
+    return [key for key in _read_pages(state, results_key) if key.sweep_id not in state.purges.rows]
+
+
+def list_runs_keys(state: LedgerState, reuse_key: str | None) -> set[str]:
+    """Return the runs keys with holders that extend `reuse_key`: one for each estimator version."""
+    page_keys = state.holder_pages.list_keys(f"{reuse_key}/") if reuse_key else ()
+    return {page_key.rpartition("/")[0] for page_key in page_keys} - {reuse_key}
+
+
+def remove_holders(state: LedgerState, results_key: str, keys: Set[ConfigurationKey]) -> bool:
+    """Remove `keys` from the holders of `results_key`, and return whether any remains."""
+    previous_keys = _read_pages(state, results_key)
+    remaining_keys = tuple(key for key in previous_keys if key not in keys)
+    for page_index, start in enumerate(range(0, len(previous_keys), _PAGE_LENGTH)):
+        page = remaining_keys[start : start + _PAGE_LENGTH]
+        state.holder_pages[f"{results_key}/{page_index}"] = page or None
+    return bool(remaining_keys)
+
+
+def _read_pages(state: LedgerState, results_key: str | None) -> list[ConfigurationKey]:
     page_indices = itertools.count() if results_key else ()
     pages = (state.holder_pages.get(f"{results_key}/{index}") or () for index in page_indices)
     return [key for page in itertools.takewhile(bool, pages) for key in page]

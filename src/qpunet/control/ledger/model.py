@@ -17,6 +17,9 @@ from qpunet.support.errors import InvalidInputError
 ConfigurationState = Literal[
     "queued", "running", "completed", "refused", "failed", "cancelled", "superseded"
 ]
+DIGEST_PAGE_SIZE = 256
+"""Batch digests are stored in rows of this many, so that a commit rewrites a bounded amount."""
+
 SKIPPED = "skipped"
 """The state of a conditional estimate that was not needed. Results show no estimate."""
 
@@ -137,6 +140,20 @@ class StoredSweep(msgspec.Struct, frozen=True):
         return get_sweep_state(self.state_counts, has_active_estimate=is_estimating)
 
 
+class Purge(msgspec.Struct, frozen=True):
+    """A deleted sweep that still has rows.
+
+    Attributes:
+        next_index: the configurations below this index have been removed.
+        blob_digests: the circuits and plan files of those, which the last step releases.
+    """
+
+    owner: str
+    configuration_count: int
+    next_index: int = 0
+    blob_digests: list[str] = []
+
+
 class BatchFormat(NamedTuple):
     """The values of a `Plan` that every commit of a batch needs."""
 
@@ -190,6 +207,11 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
         """The number of batches that cover `requested_shots`, or 0 before there is a plan."""
         return -(-self.requested_shots // self.batch_size) if self.batch_size else 0
 
+    @property
+    def may_have_copies(self) -> bool:
+        """Whether some of its batches, counted or held, may be another configuration's."""
+        return bool(self.reused_shots or (self.is_active and self.later_batches))
+
     def get_shot_count(self, batch_index: int) -> int:
         """Return the number of shots in batch `batch_index`."""
         return min(self.batch_size, self.requested_shots - batch_index * self.batch_size)
@@ -198,6 +220,12 @@ class ConfigurationStatus(msgspec.Struct, frozen=True):
         """Return whether the prefix, which has `error_count` errors, is the final one."""
         has_max_errors = self.max_errors is not None and error_count >= self.max_errors
         return self.prefix_length > 0 and (self.prefix_length == self.batch_count or has_max_errors)
+
+    def list_digest_pages(self) -> list[int]:
+        """Return the indices of the pages that may hold this configuration's digests."""
+        page_indices = {index // DIGEST_PAGE_SIZE for index in self.later_batches}
+        page_indices.update(range(-(-self.prefix_length // DIGEST_PAGE_SIZE)))
+        return sorted(page_indices)
 
     def has_batch(self, batch_index: int) -> bool:
         """Return whether batch `batch_index` is committed or held."""

@@ -10,11 +10,12 @@ A configuration copies what it reuses into its own rows, so it never depends on 
     shared_counts    the indices of the first and the last page, and the sum of the sizes
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from qpunet.control.ledger import holders
 from qpunet.control.ledger.batch_groups import find_defect
 from qpunet.control.ledger.model import (
     ConfigurationKey,
@@ -69,6 +70,40 @@ def withdraw_plan(state: LedgerState, key: ConfigurationKey, plan: Plan) -> None
     """Stop offering the plan of the configuration `key`."""
     if plan.input_digest and state.plan_sources.get(plan.input_digest) == key:
         del state.plan_sources[plan.input_digest]
+
+
+def release_holders(state: LedgerState, results_key: str, keys: Set[ConfigurationKey]) -> list[str]:
+    """Stop offering the results of `keys`. The last holder takes all that is shared with it.
+
+    Returns the argument for `delete_shared_batches`.
+    """
+    if holders.remove_holders(state, results_key, keys):
+        if sources := state.reuse_sources.get(results_key):
+            prefixes = {n: key for n, key in sources.prefixes.items() if key not in keys}
+            state.reuse_sources[results_key] = replace(sources, prefixes=prefixes)
+        return []
+    if state.estimate_runs.has_row(results_key):
+        del state.estimate_runs[results_key]
+        # The leader may have judged a new estimate by these runs, and must do so again.
+        state.changed_keys.update(state.estimate_groups.get("", ()))
+    if not state.reuse_sources.has_row(results_key):
+        return []
+    del state.reuse_sources[results_key]
+    return state.shared_batches.list_keys(f"{results_key}/")
+
+
+def delete_shared_batches(state: LedgerState, row_keys: Iterable[str]) -> None:
+    """Delete rows of `shared_batches`, and remove them from the queue for eviction."""
+    remaining_keys = set(filter(state.shared_batches.has_row, row_keys))
+    for row_key in remaining_keys:
+        del state.shared_batches[row_key]
+    counts, pages = state.shared_counts, state.shared_pages
+    for page_key in sorted(pages.list_keys(), key=int, reverse=True) if remaining_keys else ():
+        if found_keys := remaining_keys.intersection(page := pages[page_key]):
+            counts["bytes"] -= sum(page[row_key] for row_key in found_keys)
+            pages[page_key] = {x: size for x, size in page.items() if x not in found_keys} or None
+            if not (remaining_keys := remaining_keys - found_keys):
+                return
 
 
 def mark_disputed(state: LedgerState, reuse_key: str | None) -> None:
@@ -135,6 +170,8 @@ def queue_eviction(state: LedgerState, row_key: str, totals: Totals) -> None:
     pages[str(last)] = page = (pages.get(str(last)) or {}) | {row_key: size_bytes}
     last += len(page) == _PAGE_LENGTH
     total_bytes += size_bytes
+    while first < last and not pages.has_row(str(first)):  # A deletion has emptied it.
+        first += 1
     if total_bytes > MAX_SHARED_BYTES and first < last:
         for evicted_key, evicted_bytes in pages[str(first)].items():
             del state.shared_batches[evicted_key]
@@ -195,7 +232,7 @@ def find_prefix(
     """Return the longest stored prefix of which a fresh run of `status` would count every batch."""
     sources = get_sources(state, reuse_key) or ReuseSources()
     for length, key in sorted(sources.prefixes.items(), reverse=True):
-        if length * status.batch_size > status.requested_shots:
+        if length * status.batch_size > status.requested_shots or key.sweep_id in state.purges.rows:
             continue
         totals = state.prefix_totals.get(format_row_key(key)) or state.get_packed_totals(key)
         source_limit = state.statuses[format_row_key(key)].max_errors

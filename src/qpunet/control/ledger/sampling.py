@@ -132,6 +132,8 @@ def discard_plan(
     reuse.withdraw_plan(state, key, plan)
     if status.is_active and not status.committed_shots:
         del state.plans[format_row_key(key)]
+        if plan.reuse_key and key in holders.list_holders(state, plan.reuse_key):
+            reuse.delete_shared_batches(state, reuse.release_holders(state, plan.reuse_key, {key}))
         state.batch_formats.pop(key, None)
         add_blob_references(state, plan.model_blob_digest, -1)
         status = drop_held_batches(state, status)

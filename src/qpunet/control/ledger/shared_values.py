@@ -1,4 +1,4 @@
-"""Stores a long list once, however many configurations have it.
+"""Stores a long list once for each sweep, however many configurations have it.
 
 In the stored JSON of a configuration, such a list is its digest between two NUL characters, which
 no JSON text contains.
@@ -28,6 +28,11 @@ def extract_shared_values(object_json: str, values: dict[str, str]) -> str:
             text = _SEPARATOR + digest + _SEPARATOR
         members.append(f"{msgspec.json.encode(key).decode()}:{text}")
     return "{" + ",".join(members) + "}"
+
+
+def list_shared_digests(stored_json: str) -> list[str]:
+    """Return the digests in a result of `extract_shared_values`."""
+    return stored_json.split(_SEPARATOR)[1::2]
 
 
 def insert_shared_values(stored_json: str, get_value: Callable[[str], str]) -> str:

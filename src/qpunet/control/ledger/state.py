@@ -1,13 +1,15 @@
 """The ledger's state, and the queries on it. Only `transitions` changes it."""
 
+from collections.abc import Iterable
+from functools import partial
 from typing import Any
 
 from msgspec.structs import replace
 
 from qpunet.control.ledger.caches import BoundedCache
-from qpunet.control.ledger.digest_pages import DIGEST_PAGE_SIZE as DIGEST_PAGE_SIZE
 from qpunet.control.ledger.digest_pages import DigestPageTable
-from qpunet.control.ledger.entries import Outcome
+from qpunet.control.ledger.entries import Outcome, SubmitSweep
+from qpunet.control.ledger.model import DIGEST_PAGE_SIZE as DIGEST_PAGE_SIZE
 from qpunet.control.ledger.model import (
     BatchFormat,
     Certificate,
@@ -18,6 +20,7 @@ from qpunet.control.ledger.model import (
     Phase,
     Plan,
     Position,
+    Purge,
     ReuseSources,
     StoredSweep,
     Totals,
@@ -28,7 +31,7 @@ from qpunet.control.ledger.model import (
 from qpunet.control.ledger.plan_details import insert_details
 from qpunet.control.ledger.shared_values import insert_shared_values
 from qpunet.control.ledger.sweep_table import SweepTable
-from qpunet.control.ledger.tables import ResidentTable, RowCache, RowSource, Table
+from qpunet.control.ledger.tables import ResidentTable, RowCache, RowSource, Table, Value
 from qpunet.control.ledger.worker_credentials import WorkerCredential
 from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.estimates import RunResult
@@ -61,7 +64,13 @@ class LedgerState:
         epoch_labels: by epoch, the number that clients see in its stead: see `LabelEpoch`.
         versions: under `engine`, that of the last `SetEngineVersion`. Under `ledger`, the format
             of the rows, from format 9 on.
-        request_outcomes: by `RequestEntry.request_id`. No row expires, as no delay is bounded.
+        request_outcomes: by `format_request_key`. No row expires, as no delay is bounded.
+        deleted_sweeps, purges: see `qpunet.control.ledger.deletion`.
+        counters: under `deleted_shots`, the committed shots of all deleted sweeps.
+        shared_values: by sweep ID, `/` and digest. See `qpunet.control.ledger.shared_values`.
+        user_files: by blob digest, `/` and user, the number of sweeps that were submitted with it.
+        configuration_tables: those with a row under a configuration's `format_row_key`.
+        sweep_tables: those in which the key of each of a sweep's rows starts with its ID and `/`.
         batch_formats: caches `get_batch_format` for running configurations.
         changed_keys: the configurations that changed since the owner last cleared this set.
     """
@@ -69,7 +78,11 @@ class LedgerState:
     def __init__(self, source: RowSource, position: Position) -> None:
         self.source, self.position = source, position
         cache: RowCache = BoundedCache("table_rows")
-        self.sweeps = SweepTable(source, cache)
+        self.deleted_sweeps = Table("deleted_sweeps", int, source)
+        self.purges = ResidentTable("purges", Purge, source)
+        self.counters = ResidentTable("counters", int, source)
+        self.user_files = ResidentTable("user_files", int, source)
+        self.sweeps = SweepTable(source, cache, self.deleted_sweeps)
         self.users = ResidentTable("users", User, source)
         self.worker_credentials = ResidentTable("worker_credentials", WorkerCredential, source)
         self.hosts = ResidentTable("hosts", Member, source)
@@ -99,9 +112,28 @@ class LedgerState:
         self.entry_parts = Table("entry_parts", bytes, source)
         self.open_entries = ResidentTable("open_entries", tuple[int, int], source)
         self.unaudited_results = Table("unaudited_results", UnauditedResults, source, cache)
-        self.unaudited_counts = Table("unaudited_counts", int, source, cache)
+        self.unaudited_counts = Table("unaudited_counts", tuple[int, int], source, cache)
+        self.unaudited_pages = Table("unaudited_pages", tuple[tuple[str, int], ...], source, cache)
         self.suspect_workers = ResidentTable("suspect_workers", int, source)
         self.tables: list[Table[Any]] = [t for t in vars(self).values() if isinstance(t, Table)]
+        self.configuration_tables: list[Table[Any]] = [
+            self.specs,
+            self.statuses,
+            self.plans,
+            self.totals,
+            self.prefix_totals,
+            self.estimates,
+        ]
+        self.sweep_tables = [
+            *self.configuration_tables,
+            self.digest_pages,
+            self.held_results,
+            self.plan_details,
+            self.shared_values,
+            self.request_outcomes,
+            self.estimate_runs,
+            self.holder_pages,
+        ]
         self.batch_formats: dict[ConfigurationKey, BatchFormat] = {}
         self.changed_keys: set[ConfigurationKey] = set()
         self.active_statuses: dict[ConfigurationKey, ConfigurationStatus] = {}
@@ -154,8 +186,37 @@ class LedgerState:
         """Return whether an entry with `request_id` has been applied."""
         return self.request_outcomes.get(request_id) is not None
 
+    def format_request_key(self, request_id: str, sweep_id: str | None) -> str:
+        """Return a key in `request_outcomes`. A sweep's deletion removes those of its requests."""
+        is_released = self.request_outcomes.has_row(request_id)
+        return request_id if is_released or sweep_id is None else f"{sweep_id}/{request_id}"
+
+    def store_inputs(self, sweep_id: str, entry: SubmitSweep) -> None:
+        """Store the shared values of the new sweep `sweep_id`, and count its files."""
+        for digest, text in (entry.shared_values or {}).items():
+            self.shared_values[f"{sweep_id}/{digest}"] = text
+        self.count_user_files(entry.owner, entry.blob_digests, 1)
+
+    def count_user_files(self, user: str, digests: Iterable[str], change: int) -> None:
+        """Add `change` to the rows of `digests` in `user_files`."""
+        for key in (f"{digest}/{user}" for digest in digests):
+            self.user_files[key] = (self.user_files.get(key) or 0) + change or None
+
+    def get_shared_value(self, sweep_id: str, digest: str) -> str:
+        """Return a value that a sweep's configurations share. Format 8 keys it by digest alone."""
+        return self.shared_values.get(f"{sweep_id}/{digest}") or self.shared_values[digest]
+
+    def _get_row(self, table: Table[Value], key: ConfigurationKey) -> Value | None:
+        """The rows of a deleted sweep are absent, even before they have been purged."""
+        return None if key.sweep_id in self.purges.rows else table.get(format_row_key(key))
+
+    def _get_existing_row(self, table: Table[Value], key: ConfigurationKey) -> Value:
+        if (value := self._get_row(table, key)) is None:
+            self.sweeps.require_not_deleted(key.sweep_id)
+        return value or table[format_row_key(key)]
+
     def get_sweep(self, sweep_id: str) -> StoredSweep | None:
-        """Return a sweep, or None if `sweep_id` is unknown."""
+        """Return a sweep, or None if `sweep_id` is unknown or deleted."""
         return self.sweeps.get(sweep_id)
 
     def list_sweeps(self) -> list[StoredSweep]:
@@ -164,20 +225,22 @@ class LedgerState:
 
     def get_status(self, key: ConfigurationKey) -> ConfigurationStatus | None:
         """Return a configuration's progress, or None if `key` is unknown."""
-        return self.active_statuses.get(key) or self.statuses.get(format_row_key(key))
+        return self.active_statuses.get(key) or self._get_row(self.statuses, key)
 
-    def _get_existing_status(self, key: ConfigurationKey) -> ConfigurationStatus:
-        return self.active_statuses.get(key) or self.statuses[format_row_key(key)]
+    def get_existing_status(self, key: ConfigurationKey) -> ConfigurationStatus:
+        """Return a configuration's progress. Raise `SweepDeletedError` if it no longer exists."""
+        return self.active_statuses.get(key) or self._get_existing_row(self.statuses, key)
 
     def list_statuses(self, sweep_id: str) -> list[ConfigurationStatus]:
         """Return the progress of each configuration of an existing sweep, in index order."""
         indices = range(self.sweeps[sweep_id].configuration_count)
-        return [self._get_existing_status(ConfigurationKey(sweep_id, i)) for i in indices]
+        return [self.get_existing_status(ConfigurationKey(sweep_id, i)) for i in indices]
 
     def get_spec(self, key: ConfigurationKey) -> ConfigurationSpec:
         """Return an existing configuration as it was submitted."""
-        spec = self.specs[format_row_key(key)]
-        text = insert_shared_values(spec.configuration_json, self.shared_values.__getitem__)
+        spec = self._get_existing_row(self.specs, key)
+        get_value = partial(self.get_shared_value, key.sweep_id)
+        text = insert_shared_values(spec.configuration_json, get_value)
         return replace(spec, configuration_json=text)
 
     def get_plan(self, key: ConfigurationKey) -> Plan | None:
@@ -187,7 +250,7 @@ class LedgerState:
 
     def get_stored_plan(self, key: ConfigurationKey) -> Plan | None:
         """Like `get_plan`, but it may lack the large parts: see `plan_details`."""
-        return self.plans.get(format_row_key(key))
+        return self._get_row(self.plans, key)
 
     def get_batch_format(self, key: ConfigurationKey) -> BatchFormat | None:
         """Return the part of `get_plan` that each commit needs. Plans outgrow their cache."""
@@ -239,21 +302,18 @@ class LedgerState:
 
     def list_digest_pages(self, key: ConfigurationKey) -> list[int]:
         """Return the indices of the pages that may hold an existing configuration's digests."""
-        status = self._get_existing_status(key)
-        page_indices = {index // DIGEST_PAGE_SIZE for index in status.later_batches}
-        page_indices.update(range(-(-status.prefix_length // DIGEST_PAGE_SIZE)))
-        return sorted(page_indices)
+        return self.get_existing_status(key).list_digest_pages()
 
     def get_outcome_digest(self, key: ConfigurationKey) -> str:
         """Return the hash of an existing configuration's committed shot digests."""
-        final_digest = self._get_existing_status(key).outcome_digest
+        final_digest = self.get_existing_status(key).outcome_digest
         return final_digest or self.digest_pages.compute_outcome_digest(
             format_row_key(key), self.list_digest_pages(key)
         )
 
     def get_estimate(self, key: ConfigurationKey) -> EstimateStatus | None:
         """Return a configuration's estimate, or None if none was requested."""
-        return self.active_estimates.get(key) or self.estimates.get(format_row_key(key))
+        return self.active_estimates.get(key) or self._get_row(self.estimates, key)
 
     def get_estimate_runs(self, runs_key: str) -> dict[int, RunResult]:
         """Return the committed runs of `EstimateStatus.runs_key`, by run index."""

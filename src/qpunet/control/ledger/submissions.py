@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from qpunet.control.ledger import estimates
 from qpunet.control.ledger.entries import (
     APPLIED,
+    DELETED_SWEEP,
     DUPLICATE,
     CancelSweep,
     Outcome,
@@ -36,6 +37,8 @@ def check_queue_limit(state: LedgerState, entry: SubmitSweep) -> None:
 def submit_sweep(state: LedgerState, entry: SubmitSweep) -> Outcome:
     """Apply `entry`."""
     sweep_id = entry.sweep_id
+    if state.deleted_sweeps.has_row(sweep_id):
+        raise RejectionError(DELETED_SWEEP)
     if existing := state.get_sweep(sweep_id):
         if existing.fingerprint == entry.fingerprint:
             return DUPLICATE
@@ -54,8 +57,7 @@ def add_sweep(
     state: LedgerState, sweep_id: str, entry: SubmitSweep, predecessor_id: str | None = None
 ) -> None:
     """Store the contents of `entry` as the new sweep `sweep_id`."""
-    for digest, text in (entry.shared_values or {}).items():
-        state.shared_values[digest] = text
+    state.store_inputs(sweep_id, entry)
     revision = state.position.index
     state.sweeps[sweep_id] = StoredSweep(
         sweep_id=sweep_id,

@@ -86,6 +86,17 @@ class SweepCatalog:
         del self._ids[row * _ID_LENGTH : (row + 1) * _ID_LENGTH], self._submission_indices[row]
         del self._times[row], self._states[row], self._owner_numbers[row], self._labels[row]
 
+    def group_ids_by_owner(self) -> dict[str, list[str]]:
+        """Return the IDs of the sweeps of each owner who has any."""
+        ids, numbers = (
+            np.frombuffer(bytes(self._ids), f"S{_ID_LENGTH}"),
+            np.array(self._owner_numbers),
+        )
+        groups = ((owner, ids[numbers == number]) for owner, number in self._owners.items())
+        return {
+            owner: list(map(bytes.decode, group.tolist())) for owner, group in groups if len(group)
+        }
+
     def find_ids(self, query: SweepFilter, offset: int = 0, limit: int | None = None) -> list[str]:
         """Return up to `limit` IDs of matching sweeps, newest first, after the first `offset`."""
         is_match = np.asarray(self._times) >= query.since

@@ -8,10 +8,11 @@ from sortedcontainers import SortedList
 from qpunet.control.ledger.model import StoredSweep
 from qpunet.control.ledger.sweep_catalog import SweepCatalog, SweepFilter
 from qpunet.control.ledger.tables import RowCache, RowSource, Table
+from qpunet.support.errors import SweepDeletedError
 
 
 class SweepTable(Table[StoredSweep]):
-    """Sweeps by ID, with an index in order of submission. A sweep is never deleted.
+    """Sweeps by ID, with an index in order of submission.
 
     Attributes:
         active: the sweeps with a queued or running configuration or estimate.
@@ -19,8 +20,9 @@ class SweepTable(Table[StoredSweep]):
         state_counts, committed_shots: the sums over all sweeps.
     """
 
-    def __init__(self, source: RowSource, cache: RowCache) -> None:
+    def __init__(self, source: RowSource, cache: RowCache, deleted_sweeps: Table[int]) -> None:
         super().__init__("sweeps", StoredSweep, source, cache, expansion=2)
+        self._deleted_sweeps = deleted_sweeps
         self.active: dict[str, StoredSweep] = {}
         self.state_counts: Counter[str] = Counter()
         self.committed_shots = 0
@@ -35,9 +37,21 @@ class SweepTable(Table[StoredSweep]):
     def get(self, key: str) -> StoredSweep | None:
         return self.active.get(key) or super().get(key)
 
+    def __getitem__(self, key: str) -> StoredSweep:
+        if (sweep := self.get(key)) is None:
+            self.require_not_deleted(key)
+        return sweep or super().__getitem__(key)
+
+    def require_not_deleted(self, sweep_id: str) -> None:
+        """Raise `SweepDeletedError` if the sweep `sweep_id` has been deleted."""
+        if self._deleted_sweeps.has_row(sweep_id):
+            raise SweepDeletedError(f"sweep {sweep_id} has been deleted")
+
     def __setitem__(self, key: str, value: StoredSweep | None) -> None:
-        assert value is not None
-        self._update_indices(value, self.get(key))
+        if value is None:
+            self._remove_ended_sweep(self[key])
+        else:
+            self._update_indices(value, self.get(key))
         super().__setitem__(key, value)
 
     def iterate_newest(self, owner: str | None = None, offset: int = 0) -> Iterator[StoredSweep]:
@@ -61,6 +75,11 @@ class SweepTable(Table[StoredSweep]):
         keys = self._active_keys[sweep.owner]
         older_count = keys.bisect_left(_get_order_key(sweep))
         return older_count, len(keys) - older_count - 1
+
+    def _remove_ended_sweep(self, sweep: StoredSweep) -> None:
+        self.catalog.remove(sweep)
+        self.state_counts.subtract(sweep.state_counts)
+        self.committed_shots -= sweep.committed_shots
 
     def _update_indices(self, sweep: StoredSweep, previous: StoredSweep | None) -> None:
         if previous is None or previous.state_counts is not sweep.state_counts:

@@ -65,6 +65,12 @@ class RowSource(Protocol):
 
     def read_rows(self, table_name: str) -> Iterable[tuple[str, bytes]]: ...
 
+    def has_row(self, table_name: str, key: str) -> bool: ...
+
+    def list_keys(self, table_name: str, prefix: str) -> Iterable[str]: ...
+
+    def sum_sweep_bytes(self, sweep_ids: Iterable[str]) -> int: ...
+
 
 class Table(Generic[Value]):
     """A mapping from strings to immutable values.
@@ -112,6 +118,18 @@ class Table(Generic[Value]):
             if self._cache:
                 self._cache.put((self.name, key), value, size_bytes)
         return value
+
+    def has_row(self, key: str) -> bool:
+        """Return whether `key` has a value, without reading it."""
+        if key in self.changes:
+            return self.changes[key] is not None
+        return self._source.has_row(self.name, key)
+
+    def list_keys(self, prefix: str = "") -> list[str]:
+        """Return the keys that start with `prefix`, in order."""
+        keys = {key for key in self._source.list_keys(self.name, prefix) if key not in self.changes}
+        keys.update(k for k, v in self.changes.items() if k.startswith(prefix) and v is not None)
+        return sorted(keys)
 
     def __getitem__(self, key: str) -> Value:
         value = self.get(key)

@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from qpunet.control.ledger import (
+    deletion,
     disputes,
     entry_parts,
     estimates,
@@ -18,6 +19,7 @@ from qpunet.control.ledger import (
 )
 from qpunet.control.ledger.entries import (
     APPLIED,
+    DELETED_SWEEP,
     DUPLICATE,
     UNKNOWN_CALLER,
     UNKNOWN_USER,
@@ -29,6 +31,7 @@ from qpunet.control.ledger.entries import (
     CommitEstimateRun,
     CommitPlan,
     CommitResults,
+    DeleteSweep,
     DiscardPlan,
     DisputeBatch,
     EndConfiguration,
@@ -39,6 +42,7 @@ from qpunet.control.ledger.entries import (
     LabelEpoch,
     Outcome,
     PublishEstimate,
+    PurgeSweeps,
     RegisterCertificate,
     RequestEntry,
     RequestEstimates,
@@ -94,21 +98,28 @@ def _apply_released_entries(state: ReleasedState, entries: Sequence[_AnyEntry]) 
 
 
 def _apply_once(state: LedgerState, entry: _AnyEntry) -> Outcome:
+    """A copy of an applied request keeps its outcome, even if it revoked its caller."""
+    request_key = None
+    if isinstance(entry, RequestEntry):
+        if (sweep_id := _get_sweep_id(entry)) and state.deleted_sweeps.has_row(sweep_id):
+            return Outcome("rejected", DELETED_SWEEP)
+        request_key = entry.request_id and state.format_request_key(entry.request_id, sweep_id)
+    if request_key and (recorded := state.request_outcomes.get(request_key)):
+        return recorded if recorded.status == "rejected" else DUPLICATE
     if isinstance(entry, CallerEntry) and _is_unauthorized(state, entry):
         return Outcome("rejected", UNKNOWN_CALLER)
-    if not isinstance(entry, RequestEntry) or entry.request_id is None:
-        return _apply_entry(state, entry)
-    if recorded := state.request_outcomes.get(entry.request_id):
-        return recorded if recorded.status == "rejected" else DUPLICATE
-    outcome = state.request_outcomes[entry.request_id] = _apply_entry(state, entry)
+    outcome = _apply_entry(state, entry)
+    if request_key:
+        state.request_outcomes[request_key] = outcome
     return outcome
 
 
+def _get_sweep_id(entry: RequestEntry) -> str | None:
+    return getattr(getattr(entry, "key", entry), "sweep_id", None)
+
+
 def _is_unauthorized(state: LedgerState, entry: CallerEntry) -> bool:
-    """A copy of an applied request keeps its outcome, even if it revoked its caller."""
     if entry.caller_token_hash is msgspec.UNSET:
-        return False
-    if isinstance(entry, RequestEntry) and entry.request_id and state.has_request(entry.request_id):
         return False
     caller = state.users.get(entry.caller_token_hash)
     return caller is None or caller.is_revoked or caller.is_disabled
@@ -159,6 +170,10 @@ def _dispatch_entry(state: LedgerState, entry: Entry) -> Outcome:
             return _cancel_sweep(state, entry)
         case SetPriority():
             return submissions.set_priority(state, entry)
+        case DeleteSweep():
+            return deletion.delete_sweep(state, entry)
+        case PurgeSweeps():
+            return deletion.purge_sweeps(state)
         case EndConfiguration():
             return _end_configuration(state, entry)
         case AddUser():
@@ -224,7 +239,7 @@ def _cancel_sweep(state: LedgerState, entry: CancelSweep) -> Outcome:
             finish_configuration(state, status.key, "cancelled", entry.reason)
         else:
             estimates.stop_estimate(state, status.key, "cancelled", entry.reason)
-    successor_ids = state.sweeps[entry.sweep_id].successor_ids
+    successor_ids = filter(state.get_sweep, state.sweeps[entry.sweep_id].successor_ids)
     outcomes = [_cancel_sweep(state, replace(entry, sweep_id=other)) for other in successor_ids]
     return APPLIED if statuses or APPLIED in outcomes else DUPLICATE
 

@@ -1,7 +1,8 @@
 """The committed results that no audit repeated, by worker. Those of a suspect worker are repeated.
 
 unaudited_results   by worker ID, `/` and a sequence number, until their repetition has ended
-unaudited_counts    by worker ID, its next sequence number
+unaudited_counts    by worker ID, its next sequence number and the number of its stored results
+unaudited_pages     by a configuration's row key and a page index, the worker IDs and numbers
 suspect_workers     by worker ID, the first sequence number whose repetition has not ended
 """
 
@@ -9,15 +10,18 @@ from msgspec.structs import replace
 
 from qpunet.control.ledger.entries import APPLIED, DUPLICATE, Outcome
 from qpunet.control.ledger.model import UnauditedResults
-from qpunet.control.ledger.state import LedgerState
+from qpunet.control.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
 
 
 def record_results(state: LedgerState, results: UnauditedResults) -> None:
     """Store `results`, which have just been committed."""
-    number = state.unaudited_counts.get(results.worker_id) or 0
+    number, stored_count = state.unaudited_counts.get(results.worker_id) or (0, 0)
     reuse_key = state.get_reuse_key(results.key)
     state.unaudited_results[f"{results.worker_id}/{number}"] = replace(results, reuse_key=reuse_key)
-    state.unaudited_counts[results.worker_id] = number + 1
+    state.unaudited_counts[results.worker_id] = number + 1, stored_count + 1
+    page_key = format_row_key(results.key, min(results.fingerprints) // DIGEST_PAGE_SIZE)
+    page = state.unaudited_pages.get(page_key) or ()
+    state.unaudited_pages[page_key] = (*page, (results.worker_id, number))
 
 
 def get_results(state: LedgerState, worker_id: str, number: int) -> UnauditedResults | None:
@@ -35,12 +39,38 @@ def suspect_worker(state: LedgerState, worker_id: str) -> Outcome:
 
 def list_due_numbers(state: LedgerState, worker_id: str) -> range:
     """Return the sequence numbers that a suspect worker's remaining results may have."""
-    return range(state.suspect_workers[worker_id], state.unaudited_counts.get(worker_id) or 0)
+    next_number, _ = state.unaudited_counts.get(worker_id) or (0, 0)
+    return range(state.suspect_workers[worker_id], next_number)
+
+
+def list_pages(state: LedgerState, sweep_id: str) -> dict[int, list[str]]:
+    """Return a sweep's keys in `unaudited_pages`, by configuration index."""
+    pages: dict[int, list[str]] = {}
+    for page_key in state.unaudited_pages.list_keys(f"{sweep_id}/"):
+        pages.setdefault(int(page_key.split("/")[1]), []).append(page_key)
+    return pages
+
+
+def remove_page(state: LedgerState, page_key: str) -> list[UnauditedResults]:
+    """Delete a row of `unaudited_pages` and its stored results, and return those."""
+    removed = []
+    for worker_id, number in state.unaudited_pages[page_key]:
+        if results := get_results(state, worker_id, number):
+            remove_results(state, worker_id, number)
+            removed.append(results)
+    del state.unaudited_pages[page_key]
+    return removed
 
 
 def remove_results(state: LedgerState, worker_id: str, number: int) -> None:
-    """Record the end of a repetition."""
+    """Delete stored results. With its last ones, a worker that is not suspect is forgotten."""
     del state.unaudited_results[f"{worker_id}/{number}"]
+    next_number, stored_count = state.unaudited_counts[worker_id]
+    state.unaudited_counts[worker_id] = next_number, stored_count - 1
+    if worker_id not in state.suspect_workers.rows:
+        if stored_count == 1:
+            del state.unaudited_counts[worker_id]
+        return
     numbers = list_due_numbers(state, worker_id)
     remaining = (x for x in numbers if get_results(state, worker_id, x))
     state.suspect_workers[worker_id] = next(remaining, numbers.stop)

@@ -22,7 +22,7 @@ from qpunet.control.ledger.entries import (
 from qpunet.control.ledger.model import ConfigurationKey, ConfigurationSpec, Plan
 from qpunet.control.ledger.reuse import withdraw_plan
 from qpunet.control.ledger.sampling import discard_plan, finish_configuration
-from qpunet.control.ledger.shared_values import extract_shared_values
+from qpunet.control.ledger.shared_values import extract_shared_values, list_shared_digests
 from qpunet.control.ledger.state import LedgerState, format_row_key
 from qpunet.control.ledger.statuses import require_status, update_status
 from qpunet.control.ledger.submissions import add_sweep
@@ -109,15 +109,18 @@ def _supersede_in_sweep(
 def _add_successor(state: LedgerState, keys: list[ConfigurationKey]) -> str:
     """Return the ID of a new sweep of `keys`. No submission can take it, whatever its key."""
     sweep = state.sweeps[keys[0].sweep_id]
+    shared_values: dict[str, str] = {}
     identity = f"successor {len(sweep.successor_ids)} of {sweep.sweep_id}"
     successor_id = hashlib.sha256(identity.encode()).hexdigest()[:16]
+    specs = [_build_successor_spec(state, key, shared_values) for key in keys]
     submission = SubmitSweep(
         sweep.owner,
         identity,
         sweep.name,
-        [_build_successor_spec(state, key) for key in keys],
+        specs,
         sweep.swept_keys,
         sweep.submitted_at,
+        shared_values,
         priority=sweep.priority,
         tags=sweep.tags,
         requested_precisions={
@@ -132,18 +135,23 @@ def _add_successor(state: LedgerState, keys: list[ConfigurationKey]) -> str:
     return successor_id
 
 
-def _build_successor_spec(state: LedgerState, key: ConfigurationKey) -> ConfigurationSpec:
-    """The estimate of a cancelled configuration does not revive its cancelled shots."""
+def _build_successor_spec(
+    state: LedgerState, key: ConfigurationKey, shared_values: dict[str, str]
+) -> ConfigurationSpec:
+    """Return the successor's configuration, and add what it refers to to `shared_values`.
+
+    The estimate of a cancelled configuration does not revive its cancelled shots.
+    """
     status = require_status(state, key)
     if status.state != "cancelled":
-        return state.specs[format_row_key(key)]
+        spec = state.specs[format_row_key(key)]
+        for digest in list_shared_digests(spec.configuration_json):
+            shared_values[digest] = state.get_shared_value(key.sweep_id, digest)
+        return spec
     spec, shot_count = state.get_spec(key), status.committed_shots or status.get_shot_count(0)
     settings = msgspec.json.decode(spec.configuration_json, type=dict[str, msgspec.Raw])
     settings_json = msgspec.json.encode({**settings, "shots": shot_count}).decode()
-    shared_values: dict[str, str] = {}
     stored_json = extract_shared_values(settings_json, shared_values)
-    for digest, text in shared_values.items():
-        state.shared_values[digest] = text
     return replace(spec, configuration_json=stored_json, shots=shot_count)
 
 

@@ -28,6 +28,7 @@ from qpunet.control.ledger.entry_parts import (
 )
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.state import LedgerState
+from qpunet.control.ledger.user_storage import UserStorage, measure_user_storage
 from qpunet.control.replication.driver import Driver, Subscriber
 from qpunet.control.replication.enrollment import Enrollment
 from qpunet.control.replication.etcd.binary import DEGRADED
@@ -43,7 +44,7 @@ from qpunet.control.replication.protocol.messages import (
     MemberChange,
 )
 from qpunet.control.replication.revocation import Revocations
-from qpunet.control.replication.storage import StorageSettings
+from qpunet.control.replication.storage import DiskReserve, StorageSettings
 from qpunet.control.replication.storage_maintenance import StorageMaintenance
 from qpunet.support.durable_files import create_private_directory
 from qpunet.support.errors import StorageFullError, UnavailableError
@@ -86,6 +87,7 @@ class LedgerHost:
         self._host_state = driver.machine.host
         self._election = driver.machine.election
         self._changed = driver.changed
+        self._reserve = DiskReserve(identity.ledger_directory, driver.disk)
         self._part_lock = asyncio.Lock()
         self.confirmation_count = 0
         """The confirmations that `synchronize` has started."""
@@ -94,6 +96,7 @@ class LedgerHost:
         self.register(messages.APPEND, self._serve_append)
         self.register(messages.CHANGE_MEMBER, self.change_member)
         self.register(messages.SYNCHRONIZE, lambda _: self._confirm_with_leader())
+        self.register(messages.RELEASE_RESERVE, self._reserve.serve_release)
         self.register(messages.RECOVER, lambda _: self.recover())
 
     async def start(self) -> None:
@@ -103,10 +106,13 @@ class LedgerHost:
         driver.rpc.handle_disconnection = lambda: driver.tasks.start_once(
             "probe leader", self._probe_leader
         )
+        maintenance = StorageMaintenance(driver, self._settings)
         for loop in (
             self._revocations.store_serials,
             lambda: self._revocations.register_certificate(self.append),
-            StorageMaintenance(driver, self._settings).run_periodically,
+            maintenance.run_periodically,
+            lambda: maintenance.purge_deleted_sweeps(self.append),
+            self._reserve.maintain_space,
             driver.blobs.scrub,
             driver.disk.probe_periodically,
             lambda: monitor_leader(driver),
@@ -164,6 +170,20 @@ class LedgerHost:
     def sent_bytes(self) -> Mapping[str, int]:
         """The bytes that this host has sent to other hosts, by method name."""
         return self._driver.rpc.sent_bytes
+
+    def measure_user_storage(self) -> dict[str, UserStorage]:
+        """Return, by user, how much of this host's disk the stored sweeps take."""
+        return measure_user_storage(self.state, self._driver.blobs)
+
+    def release_reserves(self) -> None:
+        """Ask every member whose disk is full to free its `DiskReserve`. It needs no quorum."""
+
+        async def ask_member(name: str) -> None:
+            with suppress(UnavailableError):
+                await self.call(name, messages.RELEASE_RESERVE, None)
+
+        for name in self.state.members:
+            self._driver.tasks.start_once(f"reserve {name}", partial(ask_member, name))
 
     def get_status(self) -> HostStatus:
         """Return this host's view, without asking any other host."""

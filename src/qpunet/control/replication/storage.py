@@ -7,9 +7,10 @@ import shutil
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import IO
 
 from qpunet.control.replication.protocol.messages import DiskState
 
@@ -22,6 +23,10 @@ _STALLED_WRITE_S = 4.0
 """If all disks stall together, each has been probed and found slow before one is stalled."""
 
 _MAX_WRITE_S = 30.0
+_RESERVE_BYTES = 32 << 20
+"""Enough for a deletion's record, and for the checkpoints of a few steps of its purge."""
+
+_RESERVE_PAUSE_S = 60.0
 
 
 @dataclass(frozen=True)
@@ -123,3 +128,38 @@ class DiskMonitor:
         while True:
             await asyncio.sleep(_PROBE_INTERVAL_S)
             await self.probe()
+
+
+class DiskReserve:
+    """Space in `directory` that only a deletion gets, since a full disk could not record one.
+
+    It is an unlinked file, so it ends with the process and appears in no copy of the directory.
+    """
+
+    def __init__(self, directory: Path, disk: DiskMonitor) -> None:
+        self._directory = directory
+        self._disk = disk
+        self._is_needed = asyncio.Event()
+
+    async def serve_release(self, _: None) -> None:
+        """Free the reserve if the disk is short of space."""
+        if not self._disk.has_space:
+            self._is_needed.set()
+
+    async def maintain_space(self) -> None:
+        """Hold the reserve, and allocate it again some time after a release, until cancelled."""
+        while True:
+            self._is_needed.clear()
+            with suppress(OSError), await asyncio.to_thread(self._allocate_file):
+                await self._is_needed.wait()
+            await asyncio.sleep(_RESERVE_PAUSE_S)
+            while self._is_needed.is_set() and not self._disk.has_space:  # Deletions continue.
+                self._is_needed.clear()
+                await asyncio.sleep(_RESERVE_PAUSE_S)
+
+    def _allocate_file(self) -> IO[bytes]:
+        with ExitStack() as cleanup:
+            file = cleanup.enter_context(tempfile.TemporaryFile(dir=self._directory))
+            os.posix_fallocate(file.fileno(), 0, _RESERVE_BYTES)
+            cleanup.pop_all()
+        return file

@@ -2,8 +2,12 @@
 
 import asyncio
 import logging
+import math
 import time
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
 
+from qpunet.control.ledger.entries import Entry, PurgeSweeps
 from qpunet.control.replication.driver import Driver
 from qpunet.control.replication.protocol import events
 from qpunet.control.replication.storage import StorageSettings
@@ -14,6 +18,9 @@ _CHECKPOINT_ROWS_PER_S = 100
 _MAX_BUFFERED_ROW_COUNT = 4000
 _ROWS_PER_CONFIGURATION = 3
 _MAX_CHECKPOINT_INTERVAL_S = 15.0
+_PURGE_INTERVAL_S = 0.05
+_FULL_DISK_PURGE_INTERVAL_S = 1.5 * _INTERVAL_S
+"""Each host then stores one step at a time, which its `DiskReserve` has space for."""
 
 _logger = logging.getLogger(__name__)
 
@@ -35,7 +42,8 @@ class StorageMaintenance:
         )
         age_s = time.monotonic() - self._checkpoint_time
         return (
-            row_count <= _CHECKPOINT_ROWS_PER_S * age_s
+            bool(state.purges.changes)  # Several steps at once may not fit a full disk.
+            or row_count <= _CHECKPOINT_ROWS_PER_S * age_s
             or row_count - repeated_count >= _MAX_BUFFERED_ROW_COUNT
             or age_s >= _MAX_CHECKPOINT_INTERVAL_S
         )
@@ -54,6 +62,20 @@ class StorageMaintenance:
             self._checkpoint_time = time.monotonic()
         if replica.is_intact:  # Otherwise the blobs may be all that remains of a corrupt ledger.
             driver.blobs.collect_garbage(replica.referenced_blobs, self._settings.blob_retention_s)
+
+    async def purge_deleted_sweeps(self, append: Callable[[Entry], Awaitable[object]]) -> None:
+        """While this host leads, have all hosts remove the rows of deleted sweeps."""
+        driver, election = self._driver, self._driver.machine.election
+        while True:
+            await driver.changed.wait_until(
+                lambda: bool(driver.replica.state.purges.rows and election.leader)
+            )
+            with suppress(UnavailableError):
+                await append(PurgeSweeps())
+                await driver.replica.write_checkpoint()
+            reports = election.leader.replicator.list_reports(math.inf) if election.leader else {}
+            has_space = all(report.has_space for report in reports.values())
+            await asyncio.sleep(_PURGE_INTERVAL_S if has_space else _FULL_DISK_PURGE_INTERVAL_S)
 
     async def run_periodically(self) -> None:
         """Checkpoint, trim, repair and collect garbage, until cancelled."""

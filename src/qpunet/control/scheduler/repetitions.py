@@ -4,7 +4,6 @@ from qpunet.control.ledger import unaudited
 from qpunet.control.ledger.entries import EndRepetition
 from qpunet.control.ledger.model import UnauditedResults
 from qpunet.control.ledger.state import LedgerState
-from qpunet.control.ledger.statuses import require_status
 from qpunet.control.scheduler.audits import AuditTable
 from qpunet.control.scheduler.failures import Restriction
 from qpunet.control.scheduler.protocol import SHOTS_PER_RUN, Fingerprint
@@ -39,7 +38,9 @@ class Repetitions:
     def advance(self, now: float) -> list[EndRepetition]:
         """Start further repetitions, and return the decisions that the ledger still lacks."""
         state = self._state
-        self._windows = {x: y for x, y in self._windows.items() if unaudited.get_results(state, *x)}
+        for record_id in [x for x in self._windows if not unaudited.get_results(state, *x)]:
+            if window := self._windows.pop(record_id):  # It is open if its sweep was deleted.
+                self._audits.remove_work(window.work)
         for worker_id in state.suspect_workers.rows:
             if worker_id not in self._next_numbers:
                 self._audits.windows.audit_all_results(worker_id, None)
@@ -59,10 +60,10 @@ class Repetitions:
         ]
 
     def _open_window(self, results: UnauditedResults, now: float) -> Window | None:
-        key, status = results.key, require_status(self._state, results.key)
-        plan = self._state.get_plan(key)
+        key = results.key
+        status, plan = self._state.get_status(key), self._state.get_plan(key)
         if (
-            plan is None
+            not (status and plan)
             or (plan.engine_version, status.discard_count)
             != (ENGINE_VERSION, results.discard_count)
             or results.runs_key not in (None, format_runs_key(key, plan))

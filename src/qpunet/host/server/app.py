@@ -14,6 +14,7 @@ from qpunet.host.server import (
     analysis_routes,
     cluster_routes,
     dashboard,
+    deletion_routes,
     host_routes,
     models,
     sweep_archives,
@@ -27,12 +28,19 @@ from qpunet.host.server.replay_slots import ReplaySlots
 from qpunet.host.server.views import SweepViews
 from qpunet.spec.submission import Submission
 from qpunet.spec.validation import format_value
-from qpunet.support.errors import InvalidInputError, QpunetError, StorageFullError, UnavailableError
+from qpunet.support.errors import (
+    InvalidInputError,
+    QpunetError,
+    StorageFullError,
+    SweepDeletedError,
+    UnavailableError,
+)
 
 _STATUS_CODES: dict[type[Exception], int] = {
     StorageFullError: status.HTTP_507_INSUFFICIENT_STORAGE,
     UnavailableError: status.HTTP_503_SERVICE_UNAVAILABLE,
     InvalidInputError: status.HTTP_422_UNPROCESSABLE_CONTENT,
+    SweepDeletedError: status.HTTP_410_GONE,
     ClientDisconnect: status.HTTP_400_BAD_REQUEST,
     QpunetError: status.HTTP_409_CONFLICT,
 }
@@ -102,6 +110,7 @@ def create_app(agent: Agent) -> FastAPI:
     for module in (
         sweep_routes,
         sweep_archives,
+        deletion_routes,
         analysis_routes,
         user_routes,
         worker_routes,

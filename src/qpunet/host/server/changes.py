@@ -10,11 +10,18 @@ import msgspec
 from fastapi import Depends, Header, Request
 from starlette.requests import ClientDisconnect
 
-from qpunet.control.ledger.entries import UNKNOWN_CALLER, Outcome, RequestEntry
+from qpunet.control.ledger.entries import (
+    DELETED_SWEEP,
+    UNKNOWN_CALLER,
+    DeleteSweep,
+    Outcome,
+    RequestEntry,
+)
 from qpunet.control.ledger.model import User
 from qpunet.control.replication.host import LedgerHost
 from qpunet.host.server.context import AgentDependency, CurrentUser, reject_token
 from qpunet.operations.client_file import IDEMPOTENCY_HEADER
+from qpunet.support.errors import SweepDeletedError
 
 IdempotencyHeader = Annotated[
     str,
@@ -55,7 +62,10 @@ class RequestChanges:
         elif self._request.state.connection.transport.is_closing():
             raise ClientDisconnect  # Without a key, only this shows that the client has moved on.
         entry = msgspec.structs.replace(entry, caller_token_hash=self._token_hash)
-        return require_valid_caller(await self._host.append(entry))
+        outcome = require_valid_caller(await self._host.append(entry))
+        if outcome.reason == DELETED_SWEEP and not isinstance(entry, DeleteSweep):
+            raise SweepDeletedError(DELETED_SWEEP)
+        return outcome
 
 
 async def _create_changes(

@@ -101,7 +101,10 @@ def _group_workers(workers: list[WorkerStatus]) -> list[models.WorkerGroup]:
 
 
 def _list_user_shares(agent: Agent, scheduler: SchedulerStatus) -> list[models.UserShare]:
-    queued_counts = agent.host.state.sweeps.queued_counts
+    queued_counts, storage = (
+        agent.host.state.sweeps.queued_counts,
+        agent.host.measure_user_storage(),
+    )
     return [
         models.UserShare(
             user=name,
@@ -109,8 +112,10 @@ def _list_user_shares(agent: Agent, scheduler: SchedulerStatus) -> list[models.U
             recent_cpu_seconds=scheduler.recent_cpu_seconds.get(name, 0.0),
             running_batches=scheduler.leased_batch_counts.get(name, 0),
             queued_configurations=queued_counts[name],
+            stored_sweep_count=storage[name].sweep_count,
+            stored_bytes=storage[name].size_bytes,
         )
-        for name in sorted(queued_counts.keys() | scheduler.cpu_seconds.keys())
+        for name in sorted(storage.keys() | scheduler.cpu_seconds.keys())
     ]
 
 

@@ -46,7 +46,7 @@ async def _get_token(credentials: _Credentials) -> str:
     return credentials.credentials
 
 
-_Token = Annotated[str, Depends(_get_token)]
+TokenDependency = Annotated[str, Depends(_get_token)]
 
 
 def _identify_user(request: Request, agent: Agent, token: str) -> User:
@@ -62,7 +62,10 @@ def _identify_user(request: Request, agent: Agent, token: str) -> User:
 
 
 async def _authenticate_user(
-    request: Request, agent: AgentDependency, token: _Token, position: _PositionHeader = "0.0"
+    request: Request,
+    agent: AgentDependency,
+    token: TokenDependency,
+    position: _PositionHeader = "0.0",
 ) -> AsyncIterator[User]:
     """Catch up with the ledger first, so that neither the token nor the reply is stale.
 
@@ -84,13 +87,15 @@ async def _authenticate_user(
 
 
 async def _authenticate_without_position(
-    request: Request, agent: AgentDependency, token: _Token
+    request: Request, agent: AgentDependency, token: TokenDependency
 ) -> User:
     await agent.host.synchronize()
     return _identify_user(request, agent, token)
 
 
-async def _authorize_status(request: Request, agent: AgentDependency, token: _Token) -> None:
+async def _authorize_status(
+    request: Request, agent: AgentDependency, token: TokenDependency
+) -> None:
     """The data directory's token is not in the ledger, so its check needs no quorum."""
     expected = agent.status_token.encode()
     if expected and secrets.compare_digest(expected, token.encode()):

@@ -17,7 +17,7 @@ from qpunet.spec.aliases import Document
 from qpunet.spec.estimates import build_empty_estimate
 from qpunet.spec.plan_summary import PlanSummary
 from qpunet.spec.results import CommittedTotals, build_configuration_result
-from qpunet.support.errors import UnavailableError
+from qpunet.support.errors import SweepDeletedError, UnavailableError
 
 _PREFETCH_DUTY_CYCLE = 0.03
 _MAX_PREFETCH_COUNT = 1000
@@ -129,7 +129,7 @@ class ResultCache:
             while any(self._completed_keys.values()):
                 is_detailed = not self._completed_keys[False]
                 started_at, state = time.thread_time(), self._host.state
-                with suppress(UnavailableError):
+                with suppress(UnavailableError, SweepDeletedError):
                     row = read_row(state, self._completed_keys[is_detailed].popleft())
                     self.encode_result(row, read_totals(state, row.status), is_detailed)
                 await asyncio.sleep((time.thread_time() - started_at) / _PREFETCH_DUTY_CYCLE)

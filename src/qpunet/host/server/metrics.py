@@ -38,7 +38,9 @@ class Metrics(Collector):
             ("worker_cores", "Of this host's workers.", sum(w.cores for w in status.workers)),
         ]:
             yield GaugeMetricFamily(f"qpunet_{name}", description, value)
-        shot_count = host.state.sweeps.committed_shots
+        shot_count = host.state.sweeps.committed_shots + (
+            host.state.counters.get("deleted_shots") or 0
+        )
         yield CounterMetricFamily("qpunet_committed_shots", "In the whole cluster.", shot_count)
         configurations = GaugeMetricFamily(
             "qpunet_configurations", "In the whole cluster.", labels=["state"]

@@ -198,10 +198,18 @@ class WorkerGroup(BaseModel):
     decoders: list[str]
 
 
+class DeleteReply(BaseModel):
+    """`freed_bytes` is about what each host frees, apart from files. It is 0 for a repetition."""
+
+    sweep_id: str
+    freed_bytes: int
+
+
 class UserShare(BaseModel):
     """A user's load. `cpu_seconds` counts from the last change of leader.
 
-    `recent_cpu_seconds` decays with a time constant of one minute.
+    `recent_cpu_seconds` decays with a time constant of one minute. `stored_bytes` is what the
+    user's sweeps and their files take on each host.
     """
 
     user: str
@@ -209,6 +217,8 @@ class UserShare(BaseModel):
     recent_cpu_seconds: float
     running_batches: int
     queued_configurations: int
+    stored_sweep_count: int
+    stored_bytes: int
 
 
 class ClusterStatus(BaseModel):

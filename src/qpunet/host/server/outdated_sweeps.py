@@ -4,7 +4,6 @@ import asyncio
 
 from qpunet.control.ledger.model import ConfigurationKey, StoredSweep
 from qpunet.control.ledger.state import LedgerState
-from qpunet.control.ledger.statuses import require_status
 from qpunet.control.ledger.upgrades import has_other_engine
 from qpunet.control.scheduler.traits import get_decoder_name
 from qpunet.host.server.cooperation import iterate_cooperatively
@@ -19,7 +18,7 @@ async def is_outdated(state: LedgerState, sweep: StoredSweep) -> bool:
     A plug-in's dependencies and data may change unnoticed, so only an unfinished sweep is current.
     A disputed result answers nothing, and a successor answers for the work that it runs again.
     """
-    if sweep.disputed_count:
+    if sweep.disputed_count or not all(map(state.get_sweep, sweep.successor_ids)):
         return True
     successors = [state.sweeps[successor_id] for successor_id in sweep.successor_ids]
     for successor in successors:
@@ -32,7 +31,7 @@ async def is_outdated(state: LedgerState, sweep: StoredSweep) -> bool:
     )
     async for index in iterate_cooperatively(range(sweep.configuration_count)):
         key = ConfigurationKey(sweep.sweep_id, index)
-        status, estimate = require_status(state, key), state.get_estimate(key)
+        status, estimate = state.get_existing_status(key), state.get_estimate(key)
         if status.successor:
             continue
         if has_other_engine(state, key, ENGINE_VERSION) or (estimate and estimate.dispute):

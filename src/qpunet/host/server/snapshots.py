@@ -36,8 +36,7 @@ def describe_validity(status: ConfigurationStatus) -> Document:
 
 def read_row(state: LedgerState, key: ConfigurationKey) -> ConfigurationRow:
     """Return the current row of an existing configuration."""
-    status, estimate = state.get_status(key), None
-    assert status is not None
+    status, estimate = state.get_existing_status(key), None
     if not status.is_active or key in state.active_estimates:
         estimate = state.get_estimate(key)
     error_count = state.get_packed_totals(key).tally.errors if status.committed_shots else 0
@@ -82,6 +81,7 @@ class SnapshotReader:
         return row
 
     def _update_rows(self, keys: set[ConfigurationKey] | None) -> None:
+        state = self._host.state
         if keys is None:
             self._rows.clear()
         for key in keys or ():
@@ -90,5 +90,5 @@ class SnapshotReader:
             for key in list(rows) if keys is None else rows.keys() & keys:
                 del rows[key]
         for key in keys or ():
-            if format_row_key(key) in self._host.state.totals.changes:
+            if format_row_key(key) in state.totals.changes and state.get_status(key):
                 self._read_row(key)

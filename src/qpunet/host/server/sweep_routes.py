@@ -5,7 +5,7 @@ import contextlib
 import math
 import secrets
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from datetime import UTC
 from typing import Annotated, get_args
 
@@ -78,11 +78,25 @@ router = APIRouter(prefix="/v1/sweeps", tags=["sweeps"], dependencies=[require_u
 
 async def get_sweep(agent: AgentDependency, sweep_id: str) -> StoredSweep:
     if (sweep := agent.host.state.get_sweep(sweep_id)) is None:
+        agent.host.state.sweeps.require_not_deleted(sweep_id)
         raise HTTPException(status.HTTP_404_NOT_FOUND, f"no sweep has ID {format_value(sweep_id)}")
     return sweep
 
 
-SweepDependency = Annotated[StoredSweep, Depends(get_sweep)]
+async def _read_sweep(
+    request: Request, agent: AgentDependency, sweep_id: str
+) -> AsyncIterator[StoredSweep]:
+    """A deletion during the request may have removed some of the rows that it has read."""
+    try:
+        yield await get_sweep(agent, sweep_id)
+    except Exception:
+        agent.host.state.sweeps.require_not_deleted(sweep_id)
+        raise
+    if request.method == "GET":
+        agent.host.state.sweeps.require_not_deleted(sweep_id)
+
+
+SweepDependency = Annotated[StoredSweep, Depends(_read_sweep, scope="function")]
 
 
 async def _get_configuration(
@@ -100,7 +114,7 @@ async def _get_configuration(
 _Configuration = Annotated[ConfigurationStatus, Depends(_get_configuration)]
 
 
-def _require_owner(user: User, sweep: StoredSweep, action: str) -> None:
+def require_owner(user: User, sweep: StoredSweep, action: str) -> None:
     if sweep.owner != user.name and not user.is_administrator:
         raise HTTPException(
             status.HTTP_403_FORBIDDEN,
@@ -138,6 +152,7 @@ async def _append_sweep(
         caller_token_hash=user.token_hash,
     )
     state = agent.host.state
+    state.sweeps.require_not_deleted(entry.sweep_id)
     if await is_stored(state, entry):
         if await is_outdated(state, state.sweeps[entry.sweep_id]):
             response.headers[OUTDATED_HEADER] = "1"
@@ -150,6 +165,7 @@ async def _append_sweep(
     timeout = _APPEND_TIMEOUT_S + sum(map(len, blobs)) / _APPEND_BYTES_PER_SECOND
     outcome = require_valid_caller(await agent.host.append(entry, blobs, timeout=timeout))
     if outcome.status == "rejected":
+        agent.host.state.sweeps.require_not_deleted(entry.sweep_id)
         raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
     return models.SubmitReply(sweep_id=entry.sweep_id)
 
@@ -200,6 +216,7 @@ async def rerun_sweep(
     async with _get_submission_lock(request, user):
         entry = await rebuild_submission(agent.host.state, sweep, user.name, key)
         precisions = await _read_requested_precisions(agent.host.state, sweep)
+        agent.host.state.sweeps.require_not_deleted(sweep.sweep_id)
         entry = replace(entry, requested_precisions=precisions)
         return await _append_sweep(agent, user, response, entry, header_key)
 
@@ -292,7 +309,7 @@ async def cancel_sweep(
     changes: ChangesDependency,
 ) -> Response:
     """Cancel the unfinished work of a sweep and its successors. Committed results stay readable."""
-    _require_owner(user, sweep, "cancel")
+    require_owner(user, sweep, "cancel")
     # Even for an ended sweep, so that the ledger recognizes a delayed copy of the request.
     await changes.append(CancelSweep(sweep.sweep_id, f"cancelled by {user.name}", sweep.revision))
     return JsonResponse(views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id]))
@@ -313,7 +330,7 @@ async def prioritize_sweep(
 ) -> Response:
     """Reorder a sweep and its successors among their owner's. No other user's share changes."""
     options = parse_json(models.PriorityRequest, await read_body(request, _MAX_OPTIONS_BYTES))
-    _require_owner(user, sweep, "prioritize")
+    require_owner(user, sweep, "prioritize")
     await changes.append(SetPriority(sweep.sweep_id, options.priority), options.priority)
     return JsonResponse(views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id]))
 
@@ -325,10 +342,14 @@ class EstimateRequest(EstimateOptions):
 
 
 def _find_latest_status(state: LedgerState, key: ConfigurationKey) -> ConfigurationStatus:
-    """Return the status of the last successor of `key`, or its own if it has none."""
-    found = state.get_status(key)
-    assert found is not None
-    return _find_latest_status(state, found.successor) if found.successor else found
+    """Return the status of the last stored successor of `key`, or its own if it has none."""
+    found = state.get_existing_status(key)
+    successor = found.successor
+    return (
+        _find_latest_status(state, successor)
+        if successor and state.get_status(successor)
+        else found
+    )
 
 
 @router.post(
@@ -351,7 +372,7 @@ async def request_estimates(
     """
     body = await read_body(request, _MAX_ESTIMATE_REQUEST_BYTES)
     options = await asyncio.to_thread(parse_json, EstimateRequest, body or b"{}")
-    _require_owner(user, sweep, "estimate")
+    require_owner(user, sweep, "estimate")
     precision, count = options.precision, sweep.configuration_count
     if invalid := [index for index in options.indices or () if not 0 <= index < count]:
         raise InvalidInputError(f"indices has {invalid[0]}: expected 0 to {count - 1}")

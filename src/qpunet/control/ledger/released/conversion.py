@@ -1,10 +1,12 @@
 """Converts a released state to format 9, before the first record of that format."""
 
 from qpunet.control.ledger.disputes import dispute_configuration
+from qpunet.control.ledger.entries import SubmitSweep
 from qpunet.control.ledger.model import ConfigurationKey, ConfigurationStatus
 from qpunet.control.ledger.released.replacements import cancel_replacement, has_refuted_reason
 from qpunet.control.ledger.released.state import ReleasedState
-from qpunet.control.ledger.state import format_row_key
+from qpunet.control.ledger.shared_values import list_shared_digests
+from qpunet.control.ledger.state import LedgerState, format_row_key
 from qpunet.control.ledger.upgrades import get_unfinished_plans, supersede_plans
 from qpunet.spec.states import DisputeCause, SupersessionCause
 
@@ -24,6 +26,20 @@ def convert_state(state: ReleasedState) -> None:
     supersede_plans(state, get_unfinished_plans(state), SupersessionCause.ENGINE_CHANGED)
     for key, cause in causes.items():
         dispute_configuration(state, key, cause)
+    _assign_inputs(state)
+
+
+def _assign_inputs(state: ReleasedState) -> None:
+    """Give each sweep its own shared values, and count each user's files."""
+    former_digests = state.shared_values.list_keys()
+    for sweep in state.list_sweeps() if former_digests or state.blob_references.rows else ():
+        specs = [state.specs[f"{sweep.sweep_id}/{i}"] for i in range(sweep.configuration_count)]
+        digests = {x for spec in specs for x in list_shared_digests(spec.configuration_json)}
+        values = {digest: state.shared_values[digest] for digest in digests}
+        entry = SubmitSweep(sweep.owner, "", "", specs, shared_values=values)
+        LedgerState.store_inputs(state, sweep.sweep_id, entry)
+    for digest in former_digests:
+        del state.shared_values[digest]
 
 
 def _find_dispute_cause(state: ReleasedState, status: ConfigurationStatus) -> DisputeCause | None:

@@ -3,6 +3,7 @@
 from typing import Any, cast
 
 from qpunet.control.ledger import model
+from qpunet.control.ledger.entries import SubmitSweep
 from qpunet.control.ledger.model import ConfigurationKey, Phase
 from qpunet.control.ledger.released.model import (
     Audit,
@@ -69,6 +70,13 @@ class ReleasedState(LedgerState):
         self.plans.set_value_type(model.Plan)
         self.shared_batches.set_value_type(BatchSums)
         self.held_results.set_value_type(BatchSums)
+
+    def format_request_key(self, request_id: str, sweep_id: str | None) -> str:
+        return request_id
+
+    def store_inputs(self, sweep_id: str, entry: SubmitSweep) -> None:
+        for digest, text in (entry.shared_values or {}).items():
+            self.shared_values[digest] = text
 
     def _get_held_digest(self, key: ConfigurationKey, batch_index: int) -> str | None:
         held = self.held_results.get(format_row_key(key, batch_index))

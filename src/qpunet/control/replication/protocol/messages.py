@@ -249,6 +249,7 @@ LEADER_CHANGE_MEMBER = Method("ledger.leader_change_member", MemberChange, Outco
 
 # Served by every host, for the operator's commands and for joining hosts.
 CHANGE_MEMBER = Method("ledger.change_member", MemberChange, Outcome)
+RELEASE_RESERVE = Method("ledger.release_reserve", NoneType, NoneType)
 RETAIN_BLOBS = Method("ledger.retain_blobs", NoneType, NoneType)
 SYNCHRONIZE = Method("ledger.synchronize", NoneType, Position)
 RECOVER = Method("ledger.recover", NoneType, Position)

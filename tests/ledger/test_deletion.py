@@ -1,0 +1,220 @@
+"""A deletion removes all of a sweep's rows, changes no other sweep, and is never undone."""
+
+import random
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from qpunet.control.ledger import deletion, entries, unaudited
+from qpunet.control.ledger.database import Database
+from qpunet.control.ledger.entries import DeleteSweep, PurgeSweeps
+from qpunet.control.ledger.model import ConfigurationSpec, UnauditedResults
+from qpunet.control.ledger.shared_values import extract_shared_values
+from qpunet.spec.states import DisputeCause
+from qpunet.support.errors import SweepDeletedError
+from tests.ledger.test_finality import draw_entry, list_statuses, read_result
+from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
+from tests.support.ledger_state import Ledger
+
+BOUNDED_TABLES = {"versions", "counters", "shared_counts"}
+
+
+def read_rows(ledger):
+    """Return the keys and values of the tables that have any, after a restart."""
+    ledger.reload()
+    tables = {t.name: {key: t[key] for key in t.list_keys()} for t in ledger.state.tables}
+    return {name: rows for name, rows in tables.items() if rows}
+
+
+def delete_and_purge(ledger, sweep_id):
+    assert ledger.apply(DeleteSweep(sweep_id, request_id=sweep_id)).status == "applied"
+    while ledger.apply(PurgeSweeps()).status == "applied":
+        pass
+
+
+def create_worker_batch(key, index, worker_id="worker"):
+    results = UnauditedResults(worker_id, key, 0, {index: ("digest", "")})
+    return replace(create_batch(None, index), key=key, unaudited=results)
+
+
+def run_configuration(ledger, name, shots=300, worker_id="worker"):
+    """Complete a configuration. A worker computes the batches that it cannot reuse."""
+    key = ledger.start_configuration(name, reuse_key="shared", shots=shots)
+    for index in range(ledger.state.get_status(key).prefix_length, shots // 100):
+        ledger.apply(create_worker_batch(key, index, worker_id))
+    assert ledger.state.get_status(key).state == "completed"
+    return key
+
+
+def add_inputs(generator, entry):
+    """Give a submission a circuit and a long list that other sweeps have too."""
+    values = {}
+    text = extract_shared_values(f'{{"list":{[generator.randrange(2)] * 600}}}', values)
+    specs = [
+        replace(spec, configuration_json=text, circuit_digest=generator.choice("ab") * 64)
+        for spec in entry.configurations
+    ]
+    return replace(entry, configurations=specs, shared_values=values)
+
+
+def draw_entry_with_deletions(generator, state):
+    if generator.random() < 0.06:
+        return PurgeSweeps()
+    if len(sweeps := state.list_sweeps()) > 3 and generator.random() < 0.08:
+        return DeleteSweep(generator.choice(sweeps).sweep_id)
+    match entry := draw_entry(generator, state):
+        case entries.SubmitSweep():
+            return add_inputs(generator, entry)
+        case entries.RequestEntry():
+            return replace(entry, request_id=str(state.position.index))
+        case entries.CommitResults([batch]):
+            fingerprints = dict.fromkeys(batch.sums.indices, ("digest", ""))
+            count = state.get_status(batch.key).discard_count
+            results = UnauditedResults(generator.choice("xyz"), batch.key, count, fingerprints)
+            return replace(batch, unaudited=results)
+        case entries.CommitEstimateRun() | entries.PublishEstimate():
+            return replace(entry, runs_key=f"{entry.runs_key.rstrip('+')}/1")
+    return entry
+
+
+def read_sweeps(state):
+    return {
+        status.key: (
+            state.sweeps[status.key.sweep_id],
+            state.get_spec(status.key),
+            state.get_plan(status.key),
+            *read_result(state, status.key),
+        )
+        for status in list_statuses(state)
+    }
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_random_deletions_change_no_other_sweep_and_leave_no_row(
+    ledger, tmp_path, monkeypatch, seed
+):
+    monkeypatch.setattr(deletion, "_ROWS_PER_STEP", 5)
+    generator, history, deleted_ids = random.Random(seed), [], set()
+    for _ in range(900):
+        is_repeated = history and generator.random() < 0.15
+        state = ledger.state
+        entry = (
+            generator.choice(history)
+            if is_repeated
+            else draw_entry_with_deletions(generator, state)
+        )
+        previous = read_sweeps(state) if isinstance(entry, DeleteSweep | PurgeSweeps) else None
+        history.append(entry)
+        if ledger.apply(entry).status == "applied" and isinstance(entry, DeleteSweep):
+            deleted_ids.add(entry.sweep_id)
+        if previous:
+            expected = {k: v for k, v in previous.items() if k.sweep_id not in deleted_ids}
+            assert read_sweeps(state) == expected
+        assert not any(map(state.get_sweep, deleted_ids))
+        if generator.random() < 0.03:
+            ledger.reload()
+    assert len(deleted_ids) > 10
+    with closing(Database(tmp_path / "other.sqlite")) as database:
+        other = Ledger(database)  # Its checkpoint lags by all records.
+        for entry in history:
+            other.apply(entry)
+        assert read_rows(other) == read_rows(ledger)
+    for sweep in ledger.state.list_sweeps():
+        ledger.apply(entries.CancelSweep(sweep.sweep_id))
+        delete_and_purge(ledger, sweep.sweep_id)
+    rows = read_rows(ledger)
+    assert rows.keys() == {"deleted_sweeps", *BOUNDED_TABLES}
+    assert rows["shared_counts"]["bytes"] == 0
+    assert ledger.database.sum_sweep_bytes(rows["deleted_sweeps"]) == 0
+
+
+def test_cycles_of_submission_and_deletion_leave_the_file_size_constant(ledger):
+    kept_key, sizes = run_configuration(ledger, "kept"), []
+    for cycle in range(12):
+        sweep = create_sweep(str(cycle), shots=310 + cycle, configuration_count=40, circuit=b"H 0")
+        ledger.apply(sweep)
+        for index in range(40):
+            key, reuse_key = get_key(sweep, index), f"{cycle}-{index}" if index else "shared"
+            plan = random.Random(reuse_key).randbytes(4000)
+            ledger.apply(create_plan(key, serialized_plan=plan, reuse_key=reuse_key))
+            for batch_index in range(3):
+                ledger.apply(create_worker_batch(key, batch_index, f"worker-{cycle}"))
+            ledger.apply(create_batch(key, 3, shot_count=10 + cycle))
+        ledger.reload()
+        assert ledger.database.sum_sweep_bytes([sweep.sweep_id]) > 40 * 4000
+        delete_and_purge(ledger, sweep.sweep_id)
+        row_count = sum(map(len, read_rows(ledger).values()))
+        sizes.append((row_count - cycle, ledger.database.path.stat().st_size))
+    assert len({row_count for row_count, _ in sizes}) == 1
+    assert max(size for _, size in sizes) < 64 << 10
+    assert ledger.state.get_status(kept_key).committed_shots == 300
+
+
+def test_a_deleted_sweep_is_absent_before_its_rows_are_purged(ledger):
+    key = run_configuration(ledger, "first")
+    ledger.apply(DeleteSweep(key.sweep_id))
+    state = ledger.state
+    assert (state.get_status(key), state.get_plan(key), state.list_sweeps()) == (None, None, [])
+    for read in (state.get_spec, state.get_batch_digests, lambda _: state.sweeps[key.sweep_id]):
+        with pytest.raises(SweepDeletedError, match=key.sweep_id):
+            read(key)
+    assert ledger.apply(create_sweep("first", shots=300)).reason == entries.DELETED_SWEEP
+
+
+def test_a_delayed_copy_of_a_rejected_deletion_deletes_nothing(ledger):
+    sweep = create_sweep("sweep")
+    copies = [DeleteSweep(sweep.sweep_id, request_id=name) for name in ("unknown", "queued")]
+    assert "does not exist" in ledger.apply(copies[0]).reason
+    ledger.apply(sweep)
+    assert "is queued" in ledger.apply(copies[1]).reason
+    ledger.apply(entries.CancelSweep(sweep.sweep_id))
+    assert [ledger.apply(copy).status for copy in copies] == ["rejected"] * 2
+    assert ledger.apply(DeleteSweep(sweep.sweep_id, "bob")).reason == entries.NOT_OWNER
+    assert ledger.apply(DeleteSweep(sweep.sweep_id, "alice")).status == "applied"
+
+
+def test_a_sweep_with_a_running_estimate_is_not_deleted(ledger):
+    key = run_configuration(ledger, "sweep")
+    ledger.apply(entries.RequestEstimates(key.sweep_id, [0], 1.5, ledger.state.position.index))
+    assert "is running" in ledger.apply(DeleteSweep(key.sweep_id)).reason
+
+
+def test_a_remaining_holder_offers_the_results_of_a_deleted_source(ledger):
+    first, second = (run_configuration(ledger, name) for name in ("first", "second"))
+    delete_and_purge(ledger, first.sweep_id)
+    assert ledger.state.reuse_sources["shared"].prefixes == {3: second}
+    third = run_configuration(ledger, "third")
+    delete_and_purge(ledger, third.sweep_id)
+    assert ledger.state.plan_sources["shared"] == second
+    delete_and_purge(ledger, second.sweep_id)
+    assert ledger.state.get_status(run_configuration(ledger, "fourth")).reused_shots == 0
+
+
+def test_a_faulty_worker_still_disputes_the_copies_of_a_deleted_sweep(ledger):
+    source = run_configuration(ledger, "source")
+    copy = run_configuration(ledger, "copy", shots=200)
+    ledger.apply(entries.SuspectWorker("worker"))
+    ledger.apply(DeleteSweep(source.sweep_id))
+    assert ledger.apply(entries.EndRepetition("worker", 1, (1,))).status == "duplicate"
+    ledger.apply(PurgeSweeps())
+    state = ledger.state
+    numbers = unaudited.list_due_numbers(state, "worker")
+    records = [unaudited.get_results(state, "worker", number) for number in numbers]
+    assert [(x.key, *x.fingerprints) for x in records] == [(copy, 0), (copy, 1)]
+    # No sweep could have batch 2 repeated, so it is no longer offered.
+    later = run_configuration(ledger, "later", worker_id="other")
+    assert state.get_status(later).reused_shots == 200
+    ledger.apply(entries.EndRepetition("worker", numbers[1], (1,)))
+    assert {state.get_status(key).dispute for key in (copy, later)} == {DisputeCause.FAULTY_WORKER}
+
+
+def test_one_step_of_a_purge_changes_a_bounded_number_of_rows(ledger):
+    sweep = replace(create_sweep("large"), configurations=[ConfigurationSpec("{}", 1)] * 2000)
+    for entry in (sweep, entries.CancelSweep(sweep.sweep_id), DeleteSweep(sweep.sweep_id)):
+        ledger.apply(entry)
+    while ledger.state.purges.rows:
+        ledger.reload()
+        ledger.apply(PurgeSweeps())
+        assert 0 < sum(len(table.changes) for table in ledger.state.tables) < 1010
+    assert not ledger.state.specs.list_keys()
