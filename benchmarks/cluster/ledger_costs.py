@@ -30,11 +30,11 @@ from qpunet.control.ledger.state import LedgerState
 from qpunet.control.ledger.tables import Checkpoint
 from qpunet.control.ledger.transitions import apply_record
 from qpunet.control.scheduler.fingerprints import compute_result_fingerprint
-from qpunet.control.scheduler.result_checks import build_checked_sums, list_expected_lengths
+from qpunet.control.scheduler.result_checks import check_batch, list_expected_lengths
 from qpunet.control.scheduler.status import SchedulerStatus
 from qpunet.host.server.views import SweepViews
 from qpunet.spec.batch_sums import BatchSums
-from qpunet.support.leases.reports import BatchFinished
+from qpunet.support.leases.reports import BatchFinished, BatchPacked
 
 _BATCH_COUNT, _FAMILY_SIZE = 64, 10
 _ENTRY_DECODER = msgspec.json.Decoder[Any](Entry)
@@ -95,11 +95,12 @@ class MeasuredHost:
 def sum_reports(host: MeasuredHost, workload: Workload, indices: range) -> BatchSums:
     """Take in the reports of one member of a worker's lease."""
     key, lengths = ConfigurationKey("", 0), list_expected_lengths(workload.plan)
-    reports = [BatchFinished(0, key, i, perturb_result(workload.result)) for i in indices]
+    reports = [BatchFinished(0, key, i, perturb_result(workload.result)).pack() for i in indices]
     messages, parts = list(map(msgspec.msgpack.encode, reports)), []
     with host.measure_step("batch from a worker", len(indices)):
-        for report in map(msgspec.msgpack.Decoder(BatchFinished).decode, messages):
-            parts.append(build_checked_sums(workload.plan, report.index, report.result, lengths))
+        for report in map(msgspec.msgpack.Decoder(BatchPacked).decode, messages):
+            check_batch(workload.plan, report.result, lengths)
+            parts.append(BatchSums.from_packed(report.index, report.result))
             compute_result_fingerprint(report.result)
         return functools.reduce(BatchSums.merge, parts)
 

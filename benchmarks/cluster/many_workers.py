@@ -39,6 +39,7 @@ from tests.support.cluster import run_command
 
 _PROCESS_COUNT = 10
 _PAUSE_S = 15.0
+_BATCH_SIZE = 16_384
 _HOST_FAULTS = [f"{x}-{role}" for x in ("kill", "pause") for role in ("leader", "follower")]
 
 
@@ -122,6 +123,7 @@ class Measurement:
         worker_cores, host_cores, agent_cores, shot_rate = rates
         election_count = max(len(traffic.epochs) - epoch_count, 0)
         shares = worker_cores / self.core_count
+        batch_rate = worker_cores[KINDS.index("sampling")] / self._shot_seconds / _BATCH_SIZE
         commit_times = [at for at, _ in traffic.commits if at > started_at]
         pause_s = max(np.diff([started_at, *commit_times, time.monotonic()]))
         latencies = ", ".join(
@@ -134,7 +136,8 @@ class Measurement:
             f"committed shots {shot_rate * self._shot_seconds / self.core_count:.1%} "
             f"({shot_rate / 1e6:.1f} M/s), hosts' audits {host_cores.sum():.1f} cores\n"
             f"  commit pause {pause_s:.1f} s, elections {election_count}, "
-            f"agents {agent_cores.round(2).tolist()} cores and "
+            f"agents {agent_cores.round(2).tolist()} cores "
+            f"({1e3 * np.nansum(agent_cores) / max(batch_rate, 1):.2f} ms a sampled batch) and "
             f"{[x.memory_info().rss >> 20 for x in agents if x.is_running()]} MiB, "
             f"{dict(traffic.state_counts)}\n  median and p99 seconds: {latencies}",
             flush=True,

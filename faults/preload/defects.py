@@ -85,10 +85,10 @@ def _plant_partial_commit() -> None:
 
     def create_sums(original: Any, index: int, result: Any) -> Any:
         if index == 1:
-            result = replace(result, qpu_records=result.qpu_records[:-1])
+            result = replace(result, record_digests=result.record_digests.rpartition(",")[0])
         return original(index, result)
 
-    _wrap_function(BatchSums, "from_result", create_sums)
+    _wrap_function(BatchSums, "from_packed", create_sums)
 
 
 def _plant_wrong_reuse() -> None:
@@ -154,13 +154,14 @@ def _plant_repeated_batch() -> None:
     from msgspec.structs import replace
 
     from qpunet.control.scheduler.session import Session
-    from qpunet.support.leases.reports import BatchFinished
+    from qpunet.support.leases.reports import BatchPacked
 
     def multiply_errors(report: Any, factor: int) -> Any:
-        if not isinstance(report, BatchFinished):
+        if not isinstance(report, BatchPacked):
             return report
-        tally = replace(report.result.tally, errors=factor * report.result.tally.errors)
-        return replace(report, result=replace(report.result, tally=tally))
+        totals = report.result.totals
+        totals = replace(totals, tally=replace(totals.tally, errors=factor * totals.tally.errors))
+        return replace(report, result=replace(report.result, totals=totals))
 
     def send_reports(original: Any, session: Any, reports: Any) -> None:
         original(session, [multiply_errors(report, reports.count(report)) for report in reports])

@@ -12,9 +12,10 @@ from qpunet.control.ledger.errors import RejectionError
 from qpunet.control.ledger.reuse import find_batch
 from qpunet.control.scheduler.estimate_publisher import build_judgement
 from qpunet.control.scheduler.ledger_feed import LedgerFeed
-from qpunet.control.scheduler.result_checks import build_checked_sums, check_run, check_worker_plan
+from qpunet.control.scheduler.result_checks import check_batch, check_run, check_worker_plan
 from qpunet.control.scheduler.scheduler import Scheduler
 from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.spec.batch_sums import PackedResult
 from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
 from qpunet.spec.estimates import RunResult
 from tests.support.cluster import create_sweep as create_cluster_sweep
@@ -57,9 +58,16 @@ def start_configuration(ledger, name="sweep"):
 )
 def test_a_malformed_batch_is_rejected(fields, message):
     plan, result = create_plan(None).plan, create_result(None, 0)
-    build_checked_sums(plan, 0, result, (0,) * 8)
+    check_batch(plan, PackedResult.from_result(result), (0,) * 8)
     with pytest.raises(RejectionError, match=message):
-        build_checked_sums(plan, 0, replace(result, **fields), (0,) * 8)
+        check_batch(plan, PackedResult.from_result(replace(result, **fields)), (0,) * 8)
+
+
+def test_a_batch_with_counters_beside_its_packed_ones_is_rejected():
+    result = PackedResult.from_result(create_result(None, 0))
+    totals = replace(result.totals, link_statistics=LinkStatistics(qpu_stall_time=[1]))
+    with pytest.raises(RejectionError, match="both packed and unpacked"):
+        check_batch(create_plan(None).plan, replace(result, totals=totals), (0,) * 8)
 
 
 @pytest.mark.parametrize("rate", [-1.0, math.nan, math.inf])

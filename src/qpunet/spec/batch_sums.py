@@ -5,7 +5,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
-from qpunet.spec.batches import BatchResult, LinkStatistics, Tally
+from qpunet.spec.batches import BatchResult, LinkStatistics, Tally, combine_digests
 from qpunet.spec.counters import PackedCounters, pack_counters
 
 
@@ -66,6 +66,26 @@ class Totals(msgspec.Struct, frozen=True):
         return replace(self, costs=dict.fromkeys(self.costs, 0))
 
 
+class PackedResult(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A `BatchResult` that a host can check, hash and sum without a loop over its QPUs or links.
+
+    Attributes:
+        record_digests: those of the QPUs' records, joined by commas.
+        record_shot_counts: the distinct `shot_count`s of those records.
+    """
+
+    record_digests: str
+    record_shot_counts: tuple[int, ...]
+    totals: Totals
+
+    @classmethod
+    def from_result(cls, result: BatchResult) -> "PackedResult":
+        """Return the packed form of `result`."""
+        digests = ",".join([record.digest for record in result.qpu_records])
+        shot_counts = tuple(sorted({record.shot_count for record in result.qpu_records}))
+        return cls(digests, shot_counts, Totals.from_result(result).pack())
+
+
 class BatchOutcome(NamedTuple):
     """What is kept of each batch. `shot_digest` covers the record of every QPU."""
 
@@ -90,10 +110,15 @@ class BatchSums(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @classmethod
     def from_result(cls, batch_index: int, result: BatchResult) -> "BatchSums":
         """Return the packed sums of one batch."""
-        batch = BatchOutcome(
-            batch_index, result.shot_count, result.tally.errors, result.shot_digest
+        return cls.from_packed(batch_index, PackedResult.from_result(result))
+
+    @classmethod
+    def from_packed(cls, batch_index: int, result: PackedResult) -> "BatchSums":
+        """Return the sums of one batch."""
+        totals, digest = result.totals, combine_digests([result.record_digests])
+        return cls(
+            (BatchOutcome(batch_index, totals.shot_count, totals.tally.errors, digest),), totals
         )
-        return cls((batch,), Totals.from_result(result).pack())
 
     @property
     def indices(self) -> list[int]:

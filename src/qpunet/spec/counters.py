@@ -5,6 +5,7 @@ As lists, its several hundred integers cost more than all other work.
 
 import struct
 from itertools import chain, islice
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -21,6 +22,10 @@ _STATISTICS_FIELDS = (
     "link_expired_count",
 )
 _TALLY_FIELDS = ("observable_errors", "qpu_detection_events", "measurement_counts")
+_get_statistics_lists, _get_tally_lists = (
+    attrgetter(*_STATISTICS_FIELDS),
+    attrgetter(*_TALLY_FIELDS),
+)
 _DTYPE = np.dtype("<u8")
 
 
@@ -67,8 +72,7 @@ class PackedCounters(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 def list_counters(statistics: LinkStatistics, tally: Tally) -> list[list[int]]:
     """Return the lists of `statistics` and `tally` in their stored order."""
-    lists = [getattr(statistics, name) for name in _STATISTICS_FIELDS]
-    return lists + [getattr(tally, name) for name in _TALLY_FIELDS]
+    return [*_get_statistics_lists(statistics), *_get_tally_lists(tally)]
 
 
 def pack_counters(

@@ -68,7 +68,7 @@ class RemoteChannel:
 
     def send_reports(self, reports: Sequence[Report]) -> None:
         """A message costs the host more than a result, so results wait for the lease's end."""
-        self._reports += reports
+        self._reports += [x.pack() if isinstance(x, BatchFinished) else x for x in reports]
         if not all(isinstance(report, BatchFinished | Progress) for report in reports):
             self._flush_reports()
         elif self._flush_timer is None:

@@ -6,6 +6,7 @@ import zstandard
 from msgspec.structs import replace
 
 from qpunet.control.scheduler.protocol import Fingerprint
+from qpunet.spec.batch_sums import PackedResult
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.decoder_options import DECODER_NAMES
 from qpunet.spec.estimates import RunResult
@@ -34,27 +35,40 @@ def _hash_values(*values: object) -> str:
     return xxhash.xxh3_128_hexdigest(msgspec.json.encode(values, order="deterministic"))
 
 
-def _hash_result(result: BatchResult | RunResult) -> str:
+def _hash_result(result: PackedResult | RunResult) -> str:
     if isinstance(result, RunResult):
         return _hash_values(result)
-    outcome_counts = sorted(result.tally.outcome_counts.items())
-    tally = replace(result.tally, outcome_counts={})
-    return _hash_values(replace(result, tally=tally, costs={}), outcome_counts)
+    totals = result.totals
+    tally, outcome_counts = totals.tally, sorted(totals.tally.outcome_counts.items())
+    if outcome_counts:
+        tally = replace(tally, outcome_counts={})
+    return _hash_values(
+        xxhash.xxh3_128_hexdigest(result.record_digests.encode()),
+        result.record_shot_counts,
+        replace(totals, tally=tally, costs={}, counters=None),
+        totals.counters
+        and (totals.counters.lengths, xxhash.xxh3_128_hexdigest(totals.counters.data)),
+        outcome_counts,
+    )
 
 
 def compute_result_fingerprint(
-    result: BatchResult | RunResult, has_plugin: bool = False
+    result: BatchResult | PackedResult | RunResult, has_plugin: bool = False
 ) -> Fingerprint:
     """Cover everything but the measured costs.
 
     With `has_plugin` the decoder may be random without declaring it, so its counts blame no worker.
     """
+    if isinstance(result, BatchResult):
+        result = PackedResult.from_result(result)
     if not has_plugin:
         return Fingerprint(_hash_result(result))
     if isinstance(result, RunResult):
         return Fingerprint("", _hash_result(result))
-    tally = replace(result.tally, errors=0, discards=0, observable_errors=[])
-    return Fingerprint(_hash_result(replace(result, tally=tally)), _hash_result(result))
+    totals = result.totals.unpack()
+    tally = replace(totals.tally, errors=0, discards=0, observable_errors=[])
+    undecoded = replace(result, totals=replace(totals, tally=tally))
+    return Fingerprint(_hash_result(undecoded), _hash_result(result))
 
 
 def has_portable_model(plan: Plan) -> bool:

@@ -9,8 +9,8 @@ import zstandard
 
 from qpunet.control.ledger.errors import RejectionError
 from qpunet.control.scheduler.traits import predict_shot_seconds
-from qpunet.spec.batch_sums import BatchSums
-from qpunet.spec.batches import COST_NAMES, BatchResult
+from qpunet.spec.batch_sums import PackedResult
+from qpunet.spec.batches import COST_NAMES
 from qpunet.spec.configuration import MAX_BATCH_SIZE
 from qpunet.spec.counters import list_counters
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -100,34 +100,36 @@ def get_frame_bytes(plan: Plan) -> int:
     return size
 
 
-def build_checked_sums(
-    plan: Plan, batch_index: int, result: BatchResult, expected_lengths: tuple[int, ...]
-) -> BatchSums:
-    """Return the sums of a batch of `plan`, if it has every QPU's record and plausible counts."""
-    records, tally, shot_count = result.qpu_records, result.tally, result.shot_count
-    _require_range("the QPU record count", len(records), plan.qpu_count, plan.qpu_count)
-    for record in records:
-        if not 0 < len(record.digest) <= _MAX_DIGEST_LENGTH or record.shot_count != shot_count:
-            raise RejectionError(f"{record!r:.200} lacks a digest of {shot_count} shots")
+def check_batch(plan: Plan, result: PackedResult, expected_lengths: tuple[int, ...]) -> None:
+    """Check that a batch of `plan` has every QPU's record and plausible counts."""
+    digests, totals = result.record_digests, result.totals
+    statistics, tally, shot_count = totals.link_statistics, totals.tally, totals.shot_count
+    record_count = digests.count(",") + 1 if result.record_shot_counts else 0
+    _require_range("the QPU record count", record_count, plan.qpu_count, plan.qpu_count)
+    if (
+        result.record_shot_counts != (shot_count,)
+        or ",," in f",{digests},"
+        or len(digests) >= (_MAX_DIGEST_LENGTH + 1) * record_count
+    ):
+        raise RejectionError(f"a QPU record lacks a digest of {shot_count} shots")
     _require_range("tally.errors", tally.errors, 0, shot_count - max(tally.discards, 0))
     _require_range("tally.impossible_shots", tally.impossible_shots, 0, shot_count)
     _require_range("the outcome count", sum(tally.outcome_counts.values()), 0, shot_count)
-    sums = BatchSums.from_result(batch_index, result)
-    statistics, counters = result.link_statistics, sums.totals.counters
-    values = [tally.discards, *result.costs.values(), *tally.outcome_counts.values()]
-    values += [*tally.outcome_counts, *[record.correction_bit_count for record in records]]
-    _require_range("the highest cost", max(result.costs.values(), default=0), -math.inf, _MAX_COST)
-    outcome_bit_count = max(tally.outcome_counts, default=0).bit_length()
-    lists = [] if counters else list_counters(statistics, tally)
+    _require_range("the highest cost", max(totals.costs.values(), default=0), -math.inf, _MAX_COST)
+    lists = list_counters(statistics, tally)
+    values = [tally.discards, totals.correction_bit_count, *totals.costs.values()]
+    values += [*tally.outcome_counts, *tally.outcome_counts.values(), *itertools.chain(*lists)]
     values += [value for value in msgspec.structs.astuple(statistics) if isinstance(value, int)]
-    _require_range("the lowest count", min(itertools.chain(values, *lists)), 0, math.inf)
-    lengths = counters.lengths if counters else tuple(map(len, lists))
+    _require_range("the lowest count", min(values), 0, math.inf)
+    lengths = totals.counters.lengths if totals.counters else tuple(map(len, lists))
     if lengths not in (expected_lengths, (*expected_lengths[:-1], 0)):
         raise RejectionError(f"the lists have lengths {lengths}, expected {expected_lengths}")
+    if totals.counters and any(lists):
+        raise RejectionError("the batch has both packed and unpacked counters")
+    outcome_bit_count = max(tally.outcome_counts, default=0).bit_length()
     _require_range("the length of an outcome", outcome_bit_count, 0, expected_lengths[-1])
-    if result.costs.keys() - COST_NAMES:
+    if totals.costs.keys() - COST_NAMES:
         raise RejectionError("costs has an unknown key")
-    return sums
 
 
 def check_run(result: RunResult) -> None:

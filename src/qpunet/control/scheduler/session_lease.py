@@ -46,7 +46,7 @@ from qpunet.control.scheduler.protocol import (
     ShotCost,
 )
 from qpunet.control.scheduler.result_checks import (
-    build_checked_sums,
+    check_batch,
     check_plan,
     check_run,
     check_worker_plan,
@@ -116,6 +116,10 @@ class _Member:
     shot_count: int = 0
     link_ns: int = 0
     other_ns: int = 0
+    has_plugin: bool = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.has_plugin = get_decoder_name(self.source.configuration_json).startswith(PLUGIN_PREFIX)
 
 
 class SessionLease:
@@ -193,7 +197,9 @@ class SessionLease:
             self._handle_end()
         elif member := self._members.get(key):
             try:
-                self._handle_result(member, report)
+                self._handle_result(
+                    member, report.pack() if isinstance(report, reports.BatchFinished) else report
+                )
             except RejectionError as error:
                 self.cancel_member(key)
                 self._report_failure(key, f"the host rejected a result: {error}")
@@ -368,7 +374,7 @@ class SessionLease:
 
     def _handle_result(self, member: _Member, report: reports.Report) -> None:
         key, is_plan = member.source.key, self.assignment.kind == "plan"
-        if isinstance(report, reports.BatchFinished | reports.RunFinished):
+        if isinstance(report, reports.BatchPacked | reports.RunFinished):
             self._add_result(member, report)
             if member.indices:
                 return
@@ -390,14 +396,14 @@ class SessionLease:
             self._gateway.report_lease(self)
 
     def _add_result(
-        self, member: _Member, report: reports.BatchFinished | reports.RunFinished
+        self, member: _Member, report: reports.BatchPacked | reports.RunFinished
     ) -> None:
         if member.programs is None or report.index not in member.indices:
             raise RejectionError(f"index {report.index} is not leased")
         key, plan = report.key, member.programs.plan
         member.indices.remove(report.index)
         entry: ResultEntry
-        if isinstance(report, reports.BatchFinished) != (self.assignment.phase == "sample"):
+        if isinstance(report, reports.BatchPacked) != (self.assignment.phase == "sample"):
             raise RejectionError(f"{type(report).__name__} does not belong to this lease")
         if isinstance(report, reports.RunFinished):
             check_run(report.result)
@@ -411,8 +417,8 @@ class SessionLease:
             self._pending_count += 1
             self._gateway.committer.add_result(entry, self._handle_commit)
             return
-        has_plugin = get_decoder_name(member.source.configuration_json).startswith(PLUGIN_PREFIX)
-        member.fingerprints[report.index] = compute_result_fingerprint(report.result, has_plugin)
+        fingerprint = compute_result_fingerprint(report.result, member.has_plugin)
+        member.fingerprints[report.index] = fingerprint
         member.reported_at = self.session.reported_at
         if not self.assignment.is_audit:
             state, entries = self._gateway.host.state, member.entries
@@ -425,14 +431,15 @@ class SessionLease:
             lease_id, count = self.assignment.lease_id, member.discard_count
             self.session.queue_event(AuditFinished(lease_id, key, count, member.fingerprints))
 
-    def _build_batch_entry(self, plan: Plan, report: reports.BatchFinished) -> CommitBatches:
+    def _build_batch_entry(self, plan: Plan, report: reports.BatchPacked) -> CommitBatches:
         """An audit's batch is only compared, so it needs no check."""
         gateway, key = self._gateway, report.key
+        entry = CommitBatches(
+            key, plan.program_digest, BatchSums.from_packed(report.index, report.result)
+        )
         if self.assignment.is_audit:
-            sums = BatchSums.from_result(report.index, report.result)
-            return CommitBatches(key, plan.program_digest, sums)
-        sums = build_checked_sums(plan, report.index, report.result, gateway.get_list_lengths(key))
-        entry = CommitBatches(key, plan.program_digest, sums)
+            return entry
+        check_batch(plan, report.result, gateway.get_list_lengths(key))
         require_valid_batches(gateway.host.state, entry)
         size = estimate_result_bytes(entry)
         return replace(entry, is_shared=gateway.committer.take_shared_bytes(size))

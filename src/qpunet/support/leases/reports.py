@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from qpunet.spec.batch_sums import PackedResult
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.plans import ConfigurationKey, Phase, Plan
@@ -74,7 +75,7 @@ class Released(_Report, frozen=True):
     key: ConfigurationKey
 
 
-class Progress(_Report, frozen=True):
+class Progress(_Report, frozen=True, gc=False):
     """Sent about once a second for each member of a running lease, and before `LeaseEnded`.
 
     Attributes:
@@ -112,6 +113,20 @@ class BatchFinished(_Report, frozen=True):
     key: ConfigurationKey
     index: int
     result: BatchResult
+
+    def pack(self) -> "BatchPacked":
+        """Return the form that a host works with."""
+        result = PackedResult.from_result(self.result)
+        return BatchPacked(self.lease_id, self.key, self.index, result)
+
+
+class BatchPacked(_Report, frozen=True, gc=False):
+    """What a worker sends for a `BatchFinished`. Packing takes longer than all of a host's work."""
+
+    lease_id: int
+    key: ConfigurationKey
+    index: int
+    result: PackedResult
 
 
 class RunFinished(_Report, frozen=True):
@@ -155,6 +170,7 @@ Report = (
     | SearchFinished
     | PlanFound
     | BatchFinished
+    | BatchPacked
     | RunFinished
     | MemberFailed
     | LeaseEnded
