@@ -19,22 +19,19 @@ from qpunet.support.processes.interpreter import exit_without_teardown, freeze_i
 from qpunet.support.processes.linux import exit_with_parent
 from qpunet.support.processes.supervisor import start_task_server_early
 
-_GC_THRESHOLDS = 30_000, 2, 50
-"""A full collection blocks the event loop for 0.1 s or more when 1,000 workers are connected."""
+_GC_THRESHOLDS = 5000, 3, 500
+"""With 1,000 workers, a collection takes 2 us an object, and a full one over half a second."""
 
-_IMPORT_SWITCH_INTERVAL_S = 2e-4
+_SWITCH_INTERVAL_S = 2e-4
+"""While a thread computes, the event loop waits this long for the GIL after each system call."""
 
 _logger = logging.getLogger("qpunet.host.main")
 
 
 def _import_in_background(*module_names: str) -> None:
-    """Import in this thread, and yield the GIL to the event loop quickly meanwhile."""
-    interval_s = sys.getswitchinterval()
-    sys.setswitchinterval(_IMPORT_SWITCH_INTERVAL_S)
     with freeze_imports():
         for module_name in module_names:
             importlib.import_module(module_name)
-    sys.setswitchinterval(interval_s)
 
 
 async def _run_agent(directory: DataDirectory, name: str) -> None:
@@ -69,6 +66,7 @@ def main() -> None:
     exit_with_parent(int(sys.argv[3]))
     configure_logging()
     gc.set_threshold(*_GC_THRESHOLDS)
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     try:
         uvloop.run(_run_agent(directory, name))
     except* Exception as errors:

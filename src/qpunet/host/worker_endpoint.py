@@ -279,7 +279,7 @@ class WorkerEndpoint:
         self.event_counts["connected"] += 1
         _logger.info("a worker connected", extra=fields)
         try:
-            stream.timeout_s = SESSION_TIMEOUT_S
+            stream.timeout_s = None  # The gateway closes a silent session.
             stream.send(protocol.SessionReply(secret, host_name=self._host.name))
             await run_first(self._forward_reports(worker), self._forward_orders(worker))
         except (RefusalError, UnavailableError) as error:
@@ -299,8 +299,9 @@ class WorkerEndpoint:
             orders = await worker.session.receive_orders()
             self._require_credential(worker.credential.token_hash)
             worker.messages.send(orders)
-            async with asyncio.timeout(SESSION_TIMEOUT_S):
-                await worker.messages.writer.drain()
+            if worker.messages.writer.transport.get_write_buffer_size():
+                async with asyncio.timeout(SESSION_TIMEOUT_S):
+                    await worker.messages.writer.drain()
 
     async def _serve_files(self, stream: MessageStream, worker: _Worker) -> None:
         worker.files, stream.timeout_s = stream, None

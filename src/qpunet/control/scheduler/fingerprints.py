@@ -5,6 +5,7 @@ import xxhash
 import zstandard
 from msgspec.structs import replace
 
+from qpunet.control.ledger.errors import RejectionError
 from qpunet.control.scheduler.protocol import Fingerprint
 from qpunet.spec.batch_sums import PackedResult
 from qpunet.spec.batches import BatchResult
@@ -82,9 +83,13 @@ def compute_plan_fingerprint(plan: Plan) -> Fingerprint:
     summary = msgspec.json.decode(plan.summary_json, type=dict[str, msgspec.Raw])
     predictions = msgspec.json.encode([summary.pop(key, None) for key in _PREDICTION_KEYS])
     rounded = msgspec.json.Decoder(float_hook=lambda text: f"{float(text):.6g}").decode(predictions)
+    try:
+        content = zstandard.decompress(plan.serialized_plan[1:])
+    except zstandard.ZstdError as error:
+        raise RejectionError(f"serialized_plan is invalid: {error}") from error
     exact_digest = _hash_values(
         plan.serialized_plan[:1],
-        xxhash.xxh3_128_hexdigest(zstandard.decompress(plan.serialized_plan[1:])),
+        xxhash.xxh3_128_hexdigest(content),
         summary,
         plan.program_digest,
         plan.stream_key,

@@ -169,9 +169,9 @@ class Gateway:
         """Return `build_programs` for the tracked `key`, from a cache unless `is_fresh`."""
         tracked = self._tracked[key]
         if tracked.programs is None or is_fresh:
-            tracked.programs = build_programs(self.host.state, key)
             plan = self.host.state.get_plan(key)
             assert plan is not None
+            tracked.programs = build_programs(self.host.state, key, plan)
             tracked.list_lengths = list_expected_lengths(plan)
             tracked.discard_count = require_status(self.host.state, key).discard_count
         return tracked.programs

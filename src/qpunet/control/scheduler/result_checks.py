@@ -74,7 +74,7 @@ def check_plan(plan: Plan, configuration_json: str) -> None:
 
 
 def check_worker_plan(plan: Plan) -> None:
-    """Check the summary, and the compressed frame after the plan's version byte. This blocks."""
+    """Check the summary, and the size of the frame after the plan's version byte. This blocks."""
     try:
         summary = msgspec.json.decode(plan.summary_json, type=PlanSummary)
         msgspec.json.decode(plan.summary_json)  # A typed decoder skips the other values.
@@ -84,10 +84,6 @@ def check_worker_plan(plan: Plan) -> None:
         raise RejectionError(f"summary_json is invalid: it lacks {sorted(missing_keys)}")
     _require_range("the length of qpus", len(summary["qpus"]), plan.qpu_count, plan.qpu_count)
     get_frame_bytes(plan)
-    try:
-        zstandard.decompress(plan.serialized_plan[1:])
-    except zstandard.ZstdError as error:
-        raise RejectionError(f"serialized_plan is invalid: {error}") from error
 
 
 def get_frame_bytes(plan: Plan) -> int:

@@ -12,7 +12,14 @@ from qpunet.control.scheduler.session_lease import SessionLease
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.support.errors import UnavailableError
 from qpunet.support.leases.orders import Order, ReleasePrograms
-from qpunet.support.leases.reports import Availability, ExecutorInfo, Prepared, Released, Report
+from qpunet.support.leases.reports import (
+    Availability,
+    ExecutorInfo,
+    Prepared,
+    Progress,
+    Released,
+    Report,
+)
 
 if TYPE_CHECKING:
     from qpunet.control.scheduler.gateway import Gateway
@@ -62,9 +69,13 @@ class Session:
 
     def send_reports(self, reports: Sequence[Report]) -> None:
         """See `LeaseChannel`. A report on another session's lease is ignored."""
-        self.reported_at = time.monotonic()
+        self.reported_at, interval_s = time.monotonic(), self._gateway.usage_interval_s
+        due_time = self.reported_at - interval_s
         for report in () if self.is_closed else reports:
-            if isinstance(report, Prepared):
+            if isinstance(report, Progress):
+                if lease := self.leases.get(report.lease_id):
+                    lease.record_progress(report, due_time)
+            elif isinstance(report, Prepared):
                 self._handle_prepared(report)
             elif isinstance(report, Released):
                 if self._prepared.pop(report.key, None):
@@ -75,9 +86,7 @@ class Session:
             elif lease := self.leases.get(report.lease_id):
                 lease.handle_report(report)
         # The leader checks a lease for a stall when it hears of it.
-        if self.reported_at > self._refreshed_at + max(
-            _REFRESH_INTERVAL_S, 2 * self._gateway.usage_interval_s
-        ):
+        if self.reported_at > self._refreshed_at + max(_REFRESH_INTERVAL_S, 2 * interval_s):
             self._refreshed_at = self.reported_at
             self._gateway.changed_leases.update(self.leases.values())
 

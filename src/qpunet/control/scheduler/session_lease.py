@@ -184,16 +184,19 @@ class SessionLease:
         count = len(self.assignment.keys if self._is_starting else self._members)
         return LeaseUsage(self.assignment.lease_id, cpu_seconds, count, costs, tuple(decoded_shots))
 
+    def record_progress(self, report: reports.Progress, due_time: float) -> None:
+        """Keep `report`, and tell the leader if it last heard of this lease before `due_time`."""
+        if self._is_running and report.key in self.assignment.keys:
+            self._progress[report.key] = report
+            if self._usage_sent_at < due_time:
+                self._gateway.changed_leases.add(self)
+
     def handle_report(self, report: reports.Report) -> None:
-        """Apply a report of the executor on this lease."""
+        """Apply any other report of the executor on this lease."""
         key = getattr(report, "key", self.assignment.keys[0])
         if not self._is_running or key not in self.assignment.keys:
             return
-        if isinstance(report, reports.Progress):
-            self._progress[key] = report
-            if self.session.reported_at > self._usage_sent_at + self._gateway.usage_interval_s:
-                self._gateway.changed_leases.add(self)
-        elif isinstance(report, reports.LeaseEnded):
+        if isinstance(report, reports.LeaseEnded):
             self._handle_end()
         elif member := self._members.get(key):
             try:

@@ -1,10 +1,17 @@
 """What only the leader knows, for status pages, metrics and queue reasons."""
 
+from typing import TYPE_CHECKING
+
 import msgspec
 
 from qpunet.control.scheduler.protocol import Empty
 from qpunet.spec.plans import ConfigurationKey
 from qpunet.support.network.methods import Method
+
+if TYPE_CHECKING:
+    _Key = ConfigurationKey
+else:  # An equal plain tuple decodes faster, and the garbage collector does not track it.
+    _Key = tuple[str, int]
 
 
 class SchedulerStatus(msgspec.Struct, frozen=True):
@@ -21,14 +28,14 @@ class SchedulerStatus(msgspec.Struct, frozen=True):
 
     cpu_seconds: dict[str, float] = {}
     leased_batch_counts: dict[str, int] = {}
-    compiling: frozenset[ConfigurationKey] = frozenset()
-    uncommitted_shots: dict[ConfigurationKey, int] = {}
+    compiling: frozenset[_Key] = frozenset()
+    uncommitted_shots: dict[_Key, int] = {}
     recent_cpu_seconds: dict[str, float] = {}
     queued_cpu_seconds: float = 0.0
     wait_reasons: dict[ConfigurationKey, str] = {}
     common_wait_reason: str | None = None
     waiting_sweep_ids: frozenset[str] = frozenset()
-    held_shots: dict[ConfigurationKey, int] = {}
+    held_shots: dict[_Key, int] = {}
 
     def get_wait_reason(self, key: ConfigurationKey, is_queued: bool) -> str | None:
         """Return why `key` or its estimate makes no progress, if that is known."""

@@ -53,9 +53,8 @@ class MessageStream:
         """Return the next message. Any failure closes the stream and raises `UnavailableError`."""
         try:
             while not self._payloads:
-                async with asyncio.timeout(self.timeout_s):
-                    if not (data := await self._reader.read(self._read_size)):
-                        raise ConnectionError("it was closed")
+                if not (data := await self._read_bytes()):
+                    raise ConnectionError("it was closed")
                 self.received_at = time.monotonic()
                 frames = self._frames.split_frames(memoryview(data))
                 self._payloads.extend(payload for _, payload in frames)
@@ -64,6 +63,12 @@ class MessageStream:
             self.close()
             cause = str(error) or f"nothing arrived for {self.timeout_s} s"
             raise UnavailableError(f"the connection ended: {cause}") from error
+
+    async def _read_bytes(self) -> bytes:
+        if self.timeout_s is None:  # Even an unlimited timeout costs more than a small message.
+            return await self._reader.read(self._read_size)
+        async with asyncio.timeout(self.timeout_s):
+            return await self._reader.read(self._read_size)
 
     def close(self) -> None:
         """Close the connection, and drop its unsent data."""
