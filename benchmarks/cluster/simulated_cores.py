@@ -24,10 +24,13 @@ class _Task:
 
 
 class SimulatedCores:
-    """Adds all CPU time to `totals`, which has one item for each of `KINDS`."""
+    """Adds all CPU time to `totals`, which has one item for each of `KINDS`.
 
-    def __init__(self, core_count: int, totals: MutableSequence[float]) -> None:
-        self._core_count, self._totals = core_count, totals
+    All work takes its nominal CPU time divided by `speed`.
+    """
+
+    def __init__(self, core_count: int, totals: MutableSequence[float], speed: float = 1) -> None:
+        self._core_count, self._totals, self._speed = core_count, totals, speed
         self._loop = asyncio.get_running_loop()
         self._tasks: dict[_Task, None] = {}
         self._updated_at = self._thread_speed = 0.0
@@ -36,9 +39,8 @@ class SimulatedCores:
     async def compute(self, account: Account, seconds: float, thread_count: float = 1) -> None:
         """Return once `thread_count` threads have had `seconds` of CPU time."""
         self.update_accounts()
-        self._tasks[task := _Task(account, seconds, thread_count, self._loop.create_future())] = (
-            None
-        )
+        task = _Task(account, seconds / self._speed, thread_count, self._loop.create_future())
+        self._tasks[task] = None
         self._finish_tasks()
         try:
             await task.finished

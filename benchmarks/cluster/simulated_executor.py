@@ -23,12 +23,12 @@ from benchmarks.cluster.simulated_cores import KINDS, Account, SimulatedCores
 from qpunet.spec.batches import BatchResult, QpuRecord, Tally
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import ConfigurationKey, Plan
+from qpunet.spec.search_keys import compute_search_key
 from qpunet.support.errors import UnavailableError
 from qpunet.support.leases import orders, reports
 from qpunet.support.leases.channel import REPORT_INTERVAL_S, LeaseChannel
 from qpunet.support.network.compression import compute_digest
 
-_TARGET_BATCH_COUNT = 4
 _RESULT_COUNT = 256
 _SEARCH_SCALING_EXPONENT = 0.6
 _CACHED_PROGRAM_COUNT, _RETENTION_S = 16, 600.0
@@ -42,6 +42,7 @@ class Costs(NamedTuple):
         shot: of a member of a group of five on one timeline, with its part of `timeline`.
         timeline: of one shot of any number of members.
         plan, rebuild: of compiling after a search, and from a committed plan.
+        policy: what a machine's first compilation for a timeline adds to those.
     """
 
     shot: float = 100e-6
@@ -49,6 +50,7 @@ class Costs(NamedTuple):
     search: float = 13.8
     plan: float = 8.7
     rebuild: float = 5.0
+    policy: float = 0.0
 
 
 class Simulation(msgspec.Struct, dict=True):
@@ -59,6 +61,7 @@ class Simulation(msgspec.Struct, dict=True):
     result: BatchResult
     core_count: int
     costs: Costs = Costs()
+    target_batch_count: int = 4
 
     def __post_init__(self) -> None:
         self._results = [perturb_result(self.result, seed) for seed in range(_RESULT_COUNT)]
@@ -81,7 +84,7 @@ class Simulation(msgspec.Struct, dict=True):
             timeline_digest=compute_digest(msgspec.json.encode(settings))[:32],
         )
 
-    def get_shot_seconds(self, member_count: int) -> tuple[float, float]:
+    def get_shot_seconds(self, plan: Plan, member_count: int) -> tuple[float, float]:
         """Return the CPU time of one member's shot on link nodes, and on the other nodes."""
         return self.costs.timeline / member_count, self.costs.shot - self.costs.timeline / 5
 
@@ -96,7 +99,8 @@ class Simulation(msgspec.Struct, dict=True):
             QpuRecord(text[32 * qpu : 32 * qpu + 32], shot_count, record.correction_bit_count)
             for qpu, record in enumerate(result.qpu_records)
         ]
-        link_ns, other_ns = (int(1e9 * shot_count * x) for x in self.get_shot_seconds(member_count))
+        shot_seconds = self.get_shot_seconds(plan, member_count)
+        link_ns, other_ns = (int(1e9 * shot_count * x) for x in shot_seconds)
         costs = {"link_cpu_ns": link_ns, "qpu_cpu_ns": other_ns}
         tally = replace(result.tally, shot_count=shot_count)
         return replace(result, shot_count=shot_count, qpu_records=records, tally=tally, costs=costs)
@@ -146,7 +150,7 @@ class SimulatedExecutor:
     """Open programs outlive a session.
 
     Args:
-        totals: gets the CPU time, as in `SimulatedCores`.
+        totals, speed: as in `SimulatedCores`.
         handle_batch: is called with the key and index of each batch that starts, except in audits.
     """
 
@@ -155,12 +159,14 @@ class SimulatedExecutor:
         simulation: Simulation,
         totals: MutableSequence[float] | None = None,
         handle_batch: Callable[[ConfigurationKey, int], None] = lambda key, index: None,
+        speed: float = 1.0,
     ) -> None:
         self._simulation, self._handle_batch = simulation, handle_batch
-        self._cores = SimulatedCores(simulation.core_count, totals or [0.0] * len(KINDS))
+        self._cores = SimulatedCores(simulation.core_count, totals or [0.0] * len(KINDS), speed)
         self._prepared: dict[ConfigurationKey, reports.Prepared] = {}
         self._cache_times: OrderedDict[ConfigurationKey, float] = OrderedDict()
         self._search_results = cachetools.LRUCache[str, bytes](_CACHED_PROGRAM_COUNT)
+        self._policies = cachetools.LRUCache[str | None, asyncio.Task[None]](_CACHED_PROGRAM_COUNT)
         self._leases: dict[int, _Lease] = {}
         self._reports: list[reports.Report] = []
 
@@ -249,26 +255,35 @@ class SimulatedExecutor:
     async def _find_plan(self, lease: orders.PlanLease, account: Account) -> None:
         costs, source = self._simulation.costs, lease.source
         if not (lease.search_result or lease.serialized_plan):
-            link = msgspec.json.decode(source.configuration_json)["link"]
-            if (name := repr(link | {"fidelity": None})) not in self._search_results:
+            name = compute_search_key(msgspec.json.decode(source.configuration_json)) or ""
+            if name not in self._search_results:
                 thread_count = lease.thread_count**_SEARCH_SCALING_EXPONENT
                 await self._cores.compute(account, costs.search, thread_count)
                 self._search_results[name] = random.Random(name).randbytes(20_000)
             self._queue_report(reports.SearchFinished(lease.lease_id, self._search_results[name]))
-        await self._cores.compute(account, costs.plan)
         plan = self._simulation.create_plan(source.configuration_json)
+        await self._compile_programs(plan, account, costs.plan)
         self._cache_times[source.key] = time.monotonic()
         self._queue_report(reports.PlanFound(lease.lease_id, plan))
+
+    async def _compile_programs(self, plan: Plan, account: Account, seconds: float) -> None:
+        if policy_seconds := self._simulation.costs.policy:
+            if plan.timeline_digest not in self._policies:
+                work = self._cores.compute(account, policy_seconds)
+                self._policies[plan.timeline_digest] = asyncio.create_task(work)
+            await asyncio.shield(self._policies[plan.timeline_digest])
+        await self._cores.compute(account, seconds)
 
     async def _prepare_programs(self, programs: orders.Programs, account: Account) -> None:
         key = programs.source.key
         if key not in self._prepared and self._cache_times.pop(key, None) is None:
             await self._channel.fetch_file(programs.serialized_plan_digest)
-            await self._cores.compute(account, self._simulation.costs.rebuild)
+            await self._compile_programs(programs.plan, account, self._simulation.costs.rebuild)
         is_for_audit = account.kind == "audit" and (
             key not in self._prepared or self._prepared[key].is_for_audit
         )
-        self._prepared[key] = reports.Prepared(key, "sample", _TARGET_BATCH_COUNT, 0, is_for_audit)
+        target_count = self._simulation.target_batch_count
+        self._prepared[key] = reports.Prepared(key, "sample", target_count, 0, is_for_audit)
         self._queue_report(self._prepared[key])
 
     async def _run_batches(self, order: orders.RunLease, lease: _Lease) -> None:
@@ -279,8 +294,9 @@ class SimulatedExecutor:
             for key in () if order.is_audit else lease.keys:
                 self._handle_batch(key, index)
             count = len(lease.keys)
-            seconds = shot_count * count * sum(simulation.get_shot_seconds(count))
-            thread_count = simulation.core_count * min(3 * count / _TARGET_BATCH_COUNT, 1)
+            plans = [x.plan for x in order.members if x.source.key in lease.keys]
+            seconds = shot_count * sum(sum(simulation.get_shot_seconds(x, count)) for x in plans)
+            thread_count = simulation.core_count * min(3 * count / simulation.target_batch_count, 1)
             await self._cores.compute(lease.account, seconds, thread_count)
             del lease.indices[0]
             for member in order.members:

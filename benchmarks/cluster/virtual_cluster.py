@@ -182,26 +182,31 @@ async def run_inline(function, *arguments, **options):
     return function(*arguments, **options)
 
 
-def main():
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    add_simulation_arguments(parser)
-    parser.add_argument("--lose-workers-at", type=float, help="a period's start; 90%% vanish")
-    options, selector = parser.parse_args(), VirtualSelector()
-    random.seed(0)
+def run_on_virtual_clock(run, options):
+    """Run the coroutine `run(ledger, simulation, options)`."""
+    selector = VirtualSelector()
     with contextlib.ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         simulation = create_simulation(directory, options)
         database = cleanup.enter_context(contextlib.closing(Database(directory / "ledger")))
         cleanup.enter_context(patch("time.monotonic", lambda: selector.now))
         cleanup.enter_context(patch("time.thread_time", lambda: 0.0))
-        rate = batch_policy._MEMBERS_PER_SECOND * options.workers / 1000
-        cleanup.enter_context(patch.object(batch_policy, "_MEMBERS_PER_SECOND", rate))
         cleanup.enter_context(patch("asyncio.to_thread", run_inline))
         cleanup.enter_context(contextlib.suppress(asyncio.CancelledError))
-        loop = asyncio.SelectorEventLoop(selector)
-        loop.run_until_complete(run_cluster(Ledger(database), simulation, options))
+        with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(selector)) as runner:
+            runner.run(run(Ledger(database), simulation, options))
+
+
+def main():
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    add_simulation_arguments(parser)
+    parser.add_argument("--lose-workers-at", type=float, help="a period's start; 90%% vanish")
+    options = parser.parse_args()
+    random.seed(0)
+    batch_policy._MEMBERS_PER_SECOND *= options.workers / 1000
+    run_on_virtual_clock(run_cluster, options)
 
 
 if __name__ == "__main__":
