@@ -1,6 +1,8 @@
 """Derives a plan's policy from its circuit, its hardware and its `ScheduleOptions`."""
 
 import math
+import operator
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -16,7 +18,7 @@ from qpunet.simulation.compiler.lowering.link_timeline import TimingProblem
 from qpunet.simulation.compiler.pilot import sample_clocks
 from qpunet.simulation.compiler.protocols import DistributedCircuit
 from qpunet.simulation.compiler.routes import Routes, order_routes
-from qpunet.simulation.compiler.schedule import ScheduleOptions, timers
+from qpunet.simulation.compiler.schedule import ORDER_NAMES, PolicyVariant, ScheduleOptions, timers
 from qpunet.simulation.compiler.schedule.clocks import assign_clocks
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS, get_operation_times
 from qpunet.simulation.compiler.schedule.grouping import group_steps
@@ -134,6 +136,12 @@ class _Trial:
     def with_policy(self, **changes: Any) -> "_Trial":
         return _Trial(self.builder, self.policy._replace(**changes))
 
+    def with_variant(self, **indices: int) -> "_Trial":
+        """Return the trial with another `policy.variant`, and with the times sampled so far."""
+        trial = self.with_policy(variant=self.policy.variant._replace(**indices))
+        vars(trial).update(vars(self) | vars(trial))
+        return trial
+
     def with_postponement(self, postponement: timers.Postponement, order: Array) -> "_Trial":
         builder, policy = self.builder, self.policy._replace(order=order)
         task_timers = timers.add_task_timers(
@@ -151,20 +159,36 @@ class _Choices(NamedTuple):
     can_reorder: bool
 
 
-def _select_least_wait(trials: list[_Trial], pool: ThreadPool) -> _Trial:
-    waits = pool.map_items(lambda trial: trial.total_wait, trials) if trials[1:] else [0.0]
-    return trials[waits.index(min(waits))]
+def _select_least_wait(
+    field: str, indices: Sequence[int], create_trial: Callable[[int], _Trial], pool: ThreadPool
+) -> _Trial:
+    """Return the best trial of `indices`, with its index in `field` of its `PolicyVariant`."""
+
+    def run_trial(index: int) -> tuple[float, _Trial]:
+        trial = create_trial(index).with_variant(**{field: index})
+        return trial.total_wait if indices[1:] else 0.0, trial
+
+    return min(pool.map_items(run_trial, indices), key=operator.itemgetter(0))[1]
+
+
+def _list_indices(selected: int, count: int) -> Sequence[int]:
+    return range(count) if selected < 0 else [min(selected, count - 1)]
 
 
 def _choose_order(trial: _Trial, order_graph: TaskGraph, pool: ThreadPool) -> _Trial:
     """Take the order of an event simulation on `order_graph`, which has the user's timers."""
     slot_counts = trial.policy.slot_counts
-    orders = simulate_orders(order_graph, trial.builder.routes, slot_counts, pool)
+    indices = _list_indices(
+        trial.policy.variant.order, len(ORDER_NAMES) if slot_counts.any() else 1
+    )
+    names = [ORDER_NAMES[index] for index in indices]
+    simulated = simulate_orders(order_graph, trial.builder.routes, slot_counts, pool, names)
+    orders = dict(zip(indices, simulated.values(), strict=True))
     if min(map(len, orders.values())) < len(trial.policy.order):  # A user's timer blocks it.
         return trial
-    has_choice = slot_counts.any() and not np.array_equal(orders["time"], orders["layers"])
-    names = ("time", "layers") if has_choice else ("time",)
-    return _select_least_wait([trial.with_policy(order=orders[name]) for name in names], pool)
+    if np.array_equal(orders[indices[0]], orders[indices[-1]]):
+        indices = indices[:1]
+    return _select_least_wait("order", indices, lambda x: trial.with_policy(order=orders[x]), pool)
 
 
 def _add_prefetching(trial: _Trial, choices: _Choices) -> _Trial:
@@ -185,7 +209,10 @@ def _postpone_fresh_tasks(trial: _Trial, choices: _Choices, pool: ThreadPool) ->
     builder, means = trial.builder, trial.means
     graph, request_tasks = builder.graph, builder.graph.requests["task"]
 
-    def create_candidate(postponement: timers.Postponement) -> _Trial:
+    postponements = timers.list_postponements(graph, means, builder.hardware.qpu_count)
+
+    def create_candidate(index: int) -> _Trial:
+        postponement = postponements[index]
         order, delays = trial.policy.order, postponement.delays[request_tasks]
         if delays.any() and choices.can_reorder:
             starts = means.task_starts[request_tasks] - builder.routes.pair_times * PICOSECONDS
@@ -193,18 +220,24 @@ def _postpone_fresh_tasks(trial: _Trial, choices: _Choices, pool: ThreadPool) ->
         candidate = trial.with_postponement(postponement, order)
         return _add_prefetching(candidate, choices) if delays.any() else candidate
 
-    postponements = timers.list_postponements(graph, means, builder.hardware.qpu_count)
-    return _select_least_wait(pool.map_items(create_candidate, postponements), pool)
+    indices = _list_indices(trial.policy.variant.postponement, len(postponements))
+    return _select_least_wait("postponement", indices, create_candidate, pool)
 
 
 def _postpone_ancillas(trial: _Trial) -> _Trial:
     """Add timers for ancillas, if they gain enough for the longer wait of all other qubits."""
-    builder = trial.builder
+    builder, selected = trial.builder, trial.policy.variant.ancilla_timers
+    if selected == 0:
+        return trial
     postponement = timers.postpone_ancillas(builder.graph, trial.means, builder.hardware.qpu_count)
     if not postponement.is_first.any():
-        return trial
-    candidates = trial, trial.with_postponement(postponement, trial.policy.order)
-    return min(candidates, key=lambda each: each.total_wait * each.duration * each.duration)
+        return trial.with_variant(ancilla_timers=0)
+    postponed = trial.with_postponement(postponement, trial.policy.order)
+    if selected == 1:
+        return postponed
+    costs = [each.total_wait * each.duration * each.duration for each in (trial, postponed)]
+    index = costs.index(min(costs))
+    return (trial, postponed)[index].with_variant(ancilla_timers=index)
 
 
 def _complete_policy(
@@ -221,8 +254,8 @@ def _complete_policy(
     trial = _add_prefetching(trial, choices)
     if choices.has_open_timers:
         trial = _postpone_ancillas(_postpone_fresh_tasks(trial, choices, pool))
-    names = ("order", "task_timers", "prefetch_timers")
-    return {name: getattr(trial.policy, name) for name in names}
+    names = ("order", "task_timers", "prefetch_timers", "variant")
+    return {name: np.asarray(getattr(trial.policy, name)) for name in names}
 
 
 def _remove_operations(graph: TaskGraph) -> TaskGraph:
@@ -274,6 +307,7 @@ def schedule_circuit(
         int(hardware.comm_qubits.max()) if prefetch_depth is None else prefetch_depth,
         preparation_limit,
         *user_timers.build_timers(),
+        options.variant,
     )
     if user_timers.entries["is_prefetch"].any():
         problem, samples, tick = builder.sample_without_prefetching(policy)
@@ -296,4 +330,5 @@ def schedule_circuit(
         _remove_operations(user_timers.build_order_graph(user_timers.entries)),
         choices,
     )
+    fields = fields | {"variant": PolicyVariant(*fields["variant"].tolist())}
     return builder.build_problem(policy._replace(**fields), should_group=True)

@@ -59,7 +59,7 @@ class Candidate:
 
     Attributes:
         is_reserve: whether it is a finalist only for a race, or if no other one is feasible.
-        prefetches: for a finalist that is piloted only once: whether it does. None tries both.
+        options: for a finalist that is piloted only once, those of its trial. None tries all.
     """
 
     generator: Generator
@@ -68,7 +68,7 @@ class Candidate:
     refinement_count: int = 0
     timing: Timing = dataclasses.field(default_factory=Timing)
     is_reserve: bool = False
-    prefetches: bool | None = None
+    options: ScheduleOptions | None = None
 
     def compute_digest(self) -> bytes:
         """Return a hash that ignores the origin and the choices of local gates."""
@@ -365,7 +365,7 @@ class CandidateBuilder:
         ebits, duration_s = pilot.ebits_per_shot * factor, pilot.mean_duration_s * factor
         return Trial(
             candidate,
-            options,
+            dataclasses.replace(options, variant=evaluation.policy.variant),
             compute_objective(self._options.objective, evaluation, problem.faults),
             round(len(evaluation.request_pairs) * factor),
             ebits,

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.simulation.compiler.schedule import list_prefetch_options
+from qpunet.simulation.compiler.schedule import OPEN_VARIANT, ScheduleOptions, list_prefetch_options
 from qpunet.simulation.planner.candidates import Candidate, CandidateBuilder, Refinement, Trial
 from qpunet.simulation.planner.generators import (
     MODES,
@@ -104,12 +104,11 @@ class Search:
     def run_trials(self, candidates: Sequence[Candidate], *, in_input_order: bool = False) -> None:
         """Pilot `candidates`. They prefetch if the best trial so far does; the first try all."""
         choices = list_prefetch_options(self.builder.configuration.plan.prefetch_depth)
-        inherited = [trial.options for trial in self.list_trials()[:1]]
+        best_trials = self.list_trials()[:1]
 
         def run_trial(candidate: Candidate) -> Trial | str:
-            values = inherited or choices
-            if candidate.prefetches is not None:
-                values = [choices[-1 if candidate.prefetches else 0]]
+            values = [self._inherit_options(candidate, x) for x in best_trials] or choices
+            values = [candidate.options] if candidate.options else values
             try:
                 return self.builder.run_trial(
                     candidate, values, self._pool, in_input_order=in_input_order
@@ -123,6 +122,13 @@ class Search:
                 self.refusals.setdefault(candidate.generator, result)
             else:
                 self.trials[candidate] = result
+
+    def _inherit_options(self, candidate: Candidate, trial: Trial) -> ScheduleOptions:
+        """Where trials are expensive, gate teleportation also inherits the policy's variant."""
+        modes = candidate.generator.mode, trial.candidate.generator.mode
+        if self._saves_trials and TELEPORTED not in modes:
+            return trial.options
+        return dataclasses.replace(trial.options, variant=OPEN_VARIANT)
 
     def rank_candidates(
         self, candidates: list[Candidate], trial_count: int, *, is_static: bool = False
@@ -281,8 +287,10 @@ class Search:
             # The input's order of gates changes how long moves wait, and can reverse these two.
             finalists += [trial.candidate for trial in trials[:2]]
         if self._saves_trials:
-            prefetches = trials[0].options.prefetch_depth != 0
-            finalists = [dataclasses.replace(item, prefetches=prefetches) for item in finalists]
+            finalists = [
+                dataclasses.replace(item, options=self._inherit_options(item, trials[0]))
+                for item in finalists
+            ]
         reserves = [trials[0].candidate]
         if self.builder.problem.can_sample:
             # The objective may be wrong about a mode, a partition or a refinement.

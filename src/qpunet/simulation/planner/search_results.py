@@ -3,10 +3,12 @@
 import json
 from collections.abc import Callable
 
+import msgspec
 import numpy as np
 import zstandard
 
 from qpunet.simulation.compiler.cache import StageCache
+from qpunet.simulation.compiler.schedule import ScheduleOptions
 from qpunet.simulation.planner.candidates import Candidate
 from qpunet.simulation.planner.generators import Generator
 from qpunet.simulation.planner.refinement.costs import Timing
@@ -21,8 +23,12 @@ Ranking = tuple[list[Candidate], list[Document]]
 def encode_ranking(ranking: Ranking) -> dict[str, Array]:
     """Return `ranking` as an array bundle."""
     candidates, rows = ranking
-    origins = [(x.generator, x.refinement_count, x.is_reserve, x.prefetches) for x in candidates]
-    return {"document": np.frombuffer(json.dumps([origins, rows]).encode(), np.uint8)} | {
+    origins = [(x.generator, x.refinement_count, x.is_reserve, x.options) for x in candidates]
+    return {
+        "document": np.frombuffer(
+            json.dumps([msgspec.to_builtins(origins), rows]).encode(), np.uint8
+        )
+    } | {
         f"{index}.{column}": array
         for index, item in enumerate(candidates)
         for column, array in enumerate((*item.solution, item.purification))
@@ -32,7 +38,7 @@ def encode_ranking(ranking: Ranking) -> dict[str, Array]:
 def decode_ranking(arrays: dict[str, Array]) -> Ranking:
     """Invert `encode_ranking`."""
     (origins, rows), candidates = json.loads(arrays["document"].tobytes()), []
-    for index, (generator, count, is_reserve, prefetches) in enumerate(origins):
+    for index, (generator, count, is_reserve, options) in enumerate(origins):
         *solution, purification = (arrays[f"{index}.{column}"] for column in range(4))
         candidates.append(
             Candidate(
@@ -42,7 +48,7 @@ def decode_ranking(arrays: dict[str, Array]) -> Ranking:
                 count,
                 Timing(),
                 is_reserve,
-                prefetches,
+                msgspec.convert(options, ScheduleOptions | None),
             )
         )
     return candidates, rows

@@ -49,6 +49,10 @@ class SelectedPlan:
     evaluation: Evaluation
     alternatives: list[Document]
 
+    def __post_init__(self) -> None:
+        options = replace(self.options, variant=self.evaluation.policy.variant)
+        object.__setattr__(self, "options", options)
+
 
 def _describe_outcome(generator: Generator, outcome: str, trial: Trial | None = None) -> Document:
     remote_gate, packing = MODES[generator.mode]

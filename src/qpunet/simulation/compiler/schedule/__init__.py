@@ -18,6 +18,23 @@ class Timer(NamedTuple):
     delay: int
 
 
+class PolicyVariant(NamedTuple):
+    """Which of the alternatives that `schedule_circuit` compares. -1 selects the best one.
+
+    Attributes:
+        order: an index into `ORDER_NAMES`.
+        postponement: an index into `list_postponements`. A higher one selects its last.
+        ancilla_timers: 1 if ancillas are postponed, else 0.
+    """
+
+    order: int = -1
+    postponement: int = -1
+    ancilla_timers: int = -1
+
+
+ORDER_NAMES, OPEN_VARIANT = ("time", "layers"), PolicyVariant()
+
+
 @dataclass(frozen=True)
 class ScheduleOptions:
     """The choices from which `schedule_circuit` derives a plan's policy. Stored plans hold them.
@@ -32,6 +49,7 @@ class ScheduleOptions:
         borrow_depth: None for `link.borrow_depth`.
         preparation_limit: picoseconds, or None for the planner's.
         timers, prefetch_timers: None for the planner's.
+        variant: a stored plan has that of its policy, so that a rebuild compares no alternatives.
     """
 
     prefetch_depth: int | None = None
@@ -40,6 +58,7 @@ class ScheduleOptions:
     preparation_limit: int | None = None
     timers: tuple[Timer, ...] | None = None
     prefetch_timers: tuple[Timer, ...] | None = None
+    variant: PolicyVariant = OPEN_VARIANT
 
 
 def list_prefetch_options(depth: int | Literal["auto"]) -> list[ScheduleOptions]:

@@ -373,11 +373,11 @@ def _rank_by_chains(graph: TaskGraph, weights: Array) -> Array:
 
 
 def simulate_orders(
-    graph: TaskGraph, routes: Routes, slot_counts: Array, pool: ThreadPool
+    graph: TaskGraph, routes: Routes, slot_counts: Array, pool: ThreadPool, names: list[str]
 ) -> dict[str, Array]:
-    """Return two orders. The arguments are as for `sort_requests`, with at least one pair.
+    """Return the orders `names`. The other arguments are as for `sort_requests`, with a pair.
 
-    One keeps the layers of the circuit together, which suits codes. The other defers nothing, and
+    "layers" keeps the layers of the circuit together, which suits codes. "time" defers nothing, and
     prefers the longest remaining time.
     """
     times, scale = graph.tasks["duration"].astype(float), 1 / PICOSECONDS
@@ -390,4 +390,4 @@ def simulate_orders(
         pools.loads[:] *= name == "layers"
         return _order_requests(graph, routes, pools, ranks, scale)
 
-    return dict(zip(weights, pool.map_items(simulate_order, weights), strict=True))
+    return dict(zip(names, pool.map_items(simulate_order, names), strict=True))

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from qpunet.simulation.compiler.schedule import OPEN_VARIANT, PolicyVariant
 from qpunet.support.arrays import Array
 
 TIMER = np.dtype([("pair", "i8"), ("delay", "i8")])
@@ -25,6 +26,7 @@ class Policy(NamedTuple):
         preparation_limit: the longest preparation.
         task_timers: `TIMER` by task: it does not start, or a request is not ready, before then.
         prefetch_timers: `TIMER` by pair: its request may start from then on, even if not ready.
+        variant: the alternatives that gave the order and the timers.
     """
 
     order: Array
@@ -35,6 +37,7 @@ class Policy(NamedTuple):
     preparation_limit: int
     task_timers: Array
     prefetch_timers: Array
+    variant: PolicyVariant = OPEN_VARIANT
 
 
 def create_timers(count: int) -> Array:

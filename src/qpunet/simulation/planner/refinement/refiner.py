@@ -112,7 +112,7 @@ def anneal_level(
     )
     best_rank = _count_violations(occupancies), costs.linearize(usage.resources)
     best_values, prices = None, usage.resources["price"]
-    stage_count = work // (_MIN_STAGE_WORK + 4 * costs.walk_work)
+    stage_count = work // (_MIN_STAGE_WORK + 2 * costs.walk_work)
     stage_count = min(max(stage_count, _MIN_STAGE_COUNT), _MAX_STAGE_COUNT)
     stage_work = max(work // stage_count - costs.walk_work, work // (2 * stage_count))
     violation_cost = level.cost_scale / 8
