@@ -99,8 +99,10 @@ class EngineRun:
         self._timeline, self._requests = pilot.timeline, np.argsort(evaluation.request_pairs)
         self._is_direct = evaluation.routes.is_direct
         draws = np.random.default_rng(seed).exponential(size=(len(self._requests), 1, LANE_COUNT))
-        sampler = ClockSampler(pilot.timeline, pilot.faults)
+        attempts = pilot.attempt_faults and (pilot.attempt_faults, evaluation.routes.links)
+        sampler = ClockSampler(pilot.timeline, pilot.faults, attempts=attempts)
         sampler.run(seed, draws)
+        self.attempt_sums = sampler.attempt_sums
         self._draws = RouteDraws(pilot.timeline, seed, draws)
         starts = evaluation.schedule.task_times[graph.operation_tasks]
         self.end_times = sampler.clocks[starts["clock"]].astype(np.int64) * pilot.tick

@@ -29,7 +29,13 @@ _SATURATED_RATE = 0.4
 _SATURATED_MARGIN_FACTOR = 2
 """Each point at that limit is a chance of a false crossing, so margins are this much wider."""
 
-_MAX_STRENGTHS = {"fidelity": 0.75, "noise": 1, "protocol_error": 0.5, "success_probability": 1}
+_MAX_STRENGTHS = {
+    "fidelity": 0.75,
+    "noise": 1,
+    "protocol_error": 0.5,
+    "attempt_dephasing": 0.5,
+    "success_probability": 1,
+}
 _TREND_NAMES = {
     -1: "the fitted rate falls with the distance",
     1: "the fitted rate rises with the distance",

@@ -278,6 +278,7 @@ class QpuOverride(FrozenModel):
     t1: TimeLimit | None = None
     t2: TimeLimit | None = None
     protocol_error: _ProtocolError | None = None
+    attempt_dephasing: _ProtocolError | None = None
 
 
 class Qpu(FrozenModel):
@@ -290,6 +291,7 @@ class Qpu(FrozenModel):
     measurement_time: Duration = 500e-6
     reset_time: Duration = 50e-6
     protocol_error: _ProtocolError = 0.001
+    attempt_dephasing: _ProtocolError = 0.0
     tick_barrier: Annotated[TickBarrierName, build_choice_validator(get_args(TickBarrierName))] = (
         "none"
     )
@@ -431,6 +433,17 @@ class Configuration(FrozenModel):
     @model_validator(mode="after")
     def _check_decoder_options(self) -> Self:
         self.decoder_options.check_decoder(self.decoder)
+        return self
+
+    @model_validator(mode="after")
+    def _check_estimated_dephasing(self) -> Self:
+        overrides = (entry.attempt_dephasing or 0 for entry in self.qpu.override)
+        value = max([self.qpu.attempt_dephasing, *overrides])
+        if self.estimate and value:
+            raise ValueError(
+                f"an estimate does not cover qpu.attempt_dephasing = {value:g}, because its errors "
+                "depend on the attempts of all concurrent requests; remove [estimate] and sample"
+            )
         return self
 
     @model_validator(mode="after")

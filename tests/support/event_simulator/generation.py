@@ -56,7 +56,9 @@ class DirectGeneration(_Generation):
         while True:
             if self.attempt_start is not None and now == self.next_time:
                 self._end_attempt(now)
+                self._log.complete_attempts(self._hop, 1, now)
                 if self._source.complete_attempt():
+                    self._log.arrival_times[self._request.pair, 0] = now
                     self._source = None
                     self._store_pair(self._hop.errors, now, now)
             if self.herald_time is not None:

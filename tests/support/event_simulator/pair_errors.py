@@ -22,6 +22,12 @@ def add_storage(errors, duration, network):
     return multiply_errors(errors, (1 - 2 * x - z, x, x, z))
 
 
+def add_attempts(errors, attempt_count, hop, network):
+    coherence = math.prod(1 - 2 * network.attempt_dephasing[qpu] for qpu in hop.qpus)
+    z = (1 - coherence**attempt_count) / 2
+    return multiply_errors(errors, (1 - z, 0, 0, z))
+
+
 def compute_repeater_errors(protocol_error):
     e, d = protocol_error, 4 * protocol_error / 15
     return multiply_errors((1 - 3 * d, d, d, d), (1 - e, e, 0, 0), (1 - e, 0, 0, e))

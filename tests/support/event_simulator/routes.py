@@ -23,6 +23,7 @@ class RouteRun:
         self._now, self._due_time, self._segments = start_time, 0, []
         # By hop index. A process yields the time of its next step, and returns its pair's errors.
         self._processes, self._step_times, self._queue = {}, {}, []
+        self._attempt_ends = [[] for _ in self._hops]
         protocol_time = network.protocol_time
         self._min_times = [
             2**hop.round_count // hop.parallel_count * hop.attempt_time
@@ -84,6 +85,7 @@ class RouteRun:
         except StopIteration as result:
             del self._processes[index], self._step_times[index]
             self._segments.append(_Segment(index, index, self._now, result.value))
+            self._log.arrival_times[self._pair, index] = self._now
             if index in self._queue:
                 self._queue.remove(index)
                 self._start_queued_hops()
@@ -118,6 +120,8 @@ class RouteRun:
             yield start_time + hop.attempt_time
             for qpu in hop.qpus:
                 self._log.record_attempts(qpu, len(attempting), start_time, self._now)
+            self._log.complete_attempts(hop, len(attempting), self._now)
+            self._attempt_ends[index] += [self._now] * len(attempting)
             attempting = [source for source in attempting if not source.complete_attempt()]
             if len(attempting) < hop.parallel_count and arrival_time is None:
                 arrival_time = self._now
@@ -143,6 +147,8 @@ class RouteRun:
                     self._log.count("expiry before purification", stored_errors is not None)
                     stored_pairs[level] = errors, self._now
                     break
+                attempt_count = sum(end > storage_time for end in self._attempt_ends[index])
+                stored_errors = pair_errors.add_attempts(stored_errors, attempt_count, hop, network)
                 probability, errors = pair_errors.purify_pairs(
                     self._add_storage(stored_errors, storage_time), errors, *protocol_errors
                 )

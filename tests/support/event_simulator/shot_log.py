@@ -8,11 +8,18 @@ class ShotLog:
 
     Attributes:
         is_marginal: a comparison of probabilities was within the engine's rounding error.
+        attempt_ends: by QPU, when each of its completed attempts ended.
+        arrival_times: by pair and hop, when that hop last made its pair.
     """
 
     def __init__(self):
         self.event_counts, self.is_marginal = collections.Counter(), False
         self._changes = collections.defaultdict(collections.Counter)
+        self.attempt_ends, self.arrival_times = collections.defaultdict(list), {}
+
+    def complete_attempts(self, hop, count, end_time):
+        for qpu in hop.qpus:
+            self.attempt_ends[qpu] += [end_time] * count
 
     def count(self, event, has_occurred=True):
         if has_occurred:

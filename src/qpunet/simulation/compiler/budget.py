@@ -40,8 +40,9 @@ def _can_miss_fidelity(pilot: Pilot) -> bool:
     age_s = routes.hop_counts.max() * link.cutoff + get_protocol_time(hardware) / PICOSECONDS
     age = int(min(age_s / pilot.tick_s + 1, 2**61))
     rows = np.unique(pilot.faults.pairs["errors"][~routes.is_direct], axis=0).astype(float)
-    return min_fidelity > 0 and any(
-        find_max_age(rates, row, min_fidelity, age) < age for row in rows
+    return min_fidelity > 0 and (
+        len(pilot.timeline.hop_dephasing) > 0
+        or any(find_max_age(rates, row, min_fidelity, age) < age for row in rows)
     )
 
 
@@ -54,7 +55,7 @@ def _compute_retry_costs(pilot: Pilot) -> Array:
     if routes.is_direct.all():
         return np.array([0, (links["attempt_time"] * is_random).max()])
     is_purified = routes.hop_rounds.any()
-    can_fail = is_purified and pilot.pair_errors.any()
+    can_fail = is_purified and (pilot.pair_errors.any() or len(pilot.timeline.hop_dephasing) > 0)
     can_retry = is_random.any() or can_fail
     can_expire = np.isfinite(hardware.link.cutoff)
     # A pair counts as an ebit once it is purified or swapped, even if the result then expires.

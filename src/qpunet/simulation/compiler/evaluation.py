@@ -7,6 +7,7 @@ import numpy as np
 
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.model import Circuit
+from qpunet.simulation.compiler.attempt_sites import AttemptSites, find_attempt_sites
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.pair_times import measure_routes
 from qpunet.simulation.compiler.pilot import Pilot, run_pilot
@@ -71,6 +72,7 @@ class Evaluation:
     protocols: DistributedCircuit
     waiting: WaitingSites
     pilot: Pilot
+    attempt_sites: AttemptSites | None = None
 
     @property
     def graph(self) -> TaskGraph:
@@ -101,8 +103,10 @@ class Evaluation:
 
     @locked_property
     def noisy(self) -> NoisyCircuit:
-        pairs = self._build_pair_noise()
-        return insert_link_noise(self.protocols, self.waiting, self.group_channels, pairs)
+        pairs, sites = self._build_pair_noise(), self.attempt_sites
+        means = self.pilot.attempt_means.clip(_MIN_PROBABILITY)
+        attempts = (sites.sites, means) if sites else None
+        return insert_link_noise(self.protocols, self.waiting, self.group_channels, pairs, attempts)
 
     @locked_property
     def group_channels(self) -> Array:
@@ -121,7 +125,9 @@ class Evaluation:
             "protocol_error"
         ].any()
         # Purification turns dephasing into errors of every kind.
-        can_dephase = is_noisy or link.memory_t2 < np.inf
+        can_dephase = (
+            is_noisy or link.memory_t2 < np.inf or any(self.pilot.timeline.hop_dephasing["hazard"])
+        )
         can_flip = is_noisy or link.memory_t1 < np.inf or (can_dephase and routes.hop_rounds.any())
         floors = np.array([can_flip, can_dephase, can_flip]) * _MIN_PROBABILITY
         fresh, fresh_rows = np.unique(
@@ -166,7 +172,11 @@ class Evaluation:
             "pair_ageing": float((delivered - fresh).sum() + waiting[1]),
             "data_waiting": float(waiting[0]),
             "protocol": float(probabilities[is_protocol].sum()),
-        }
+        } | (
+            {"attempt_dephasing": float(self.pilot.attempt_means.sum())}
+            if self.attempt_sites
+            else {}
+        )
 
 
 def _check_operation_times(circuit: Circuit, routing: Routing, hardware: Hardware) -> None:
@@ -214,6 +224,6 @@ def evaluate_routing(
     waiting = find_waiting_sites(
         protocols, problem.graph, problem.schedule, herald_clocks, hardware
     )
-    return Evaluation(
-        circuit, hardware, routing, protocols, waiting, run_pilot(problem, waiting.groups)
-    )
+    attempt_sites = find_attempt_sites(protocols, problem)
+    pilot = run_pilot(problem, waiting.groups, attempt_sites)
+    return Evaluation(circuit, hardware, routing, protocols, waiting, pilot, attempt_sites)

@@ -25,8 +25,10 @@ LINK_CLASS = np.dtype(
 )
 """`pair_errors` is a fresh pair's probabilities of X, Z and Y."""
 SWITCH = np.dtype([("analyzer_count", "i8"), ("reconfiguration_time", "f8")])
-QPU_VALUES = np.dtype([("t1", "f8"), ("t2", "f8"), ("protocol_error", "f8")])
-_QPU_ERROR_KEYS = ("t1", "t2", "protocol_error", "override")
+QPU_VALUES = np.dtype(
+    [(name, "f8") for name in ("t1", "t2", "protocol_error", "attempt_dephasing")]
+)
+_QPU_ERROR_KEYS = ("t1", "t2", "protocol_error", "attempt_dephasing", "override")
 
 
 class LinkGraph(NamedTuple):
@@ -218,7 +220,7 @@ def _classify_links(network: Network, link: Link) -> tuple[Array, Array]:
 
 def _tabulate_qpus(qpu: Qpu, qpu_count: int) -> Array:
     table = np.zeros(qpu_count, QPU_VALUES)
-    table[:] = (qpu.t1, qpu.t2, qpu.protocol_error)
+    table[:] = (qpu.t1, qpu.t2, qpu.protocol_error, qpu.attempt_dephasing)
     for override in qpu.override:
         for name, value in override.model_dump(exclude_none=True, exclude={"qpus"}).items():
             table[name][list(override.qpus)] = value

@@ -7,6 +7,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from qpunet.simulation.compiler.attempt_sites import AttemptSites, lower_attempt_sites
 from qpunet.simulation.compiler.lowering.link_resources import compute_fresh_infidelity
 from qpunet.simulation.compiler.lowering.link_timeline import (
     TimingProblem,
@@ -18,7 +19,7 @@ from qpunet.simulation.compiler.schedule.durations import PICOSECONDS
 from qpunet.simulation.engine import timeline_format as columns
 from qpunet.simulation.engine.clock_sampler import ClockSampler
 from qpunet.simulation.engine.decoherence import compute_error_probabilities, measure_wait
-from qpunet.simulation.engine.fault_format import LinkFaults
+from qpunet.simulation.engine.fault_format import AttemptFaults, LinkFaults
 from qpunet.simulation.engine.link_statistics import Constants, summarize_totals
 from qpunet.simulation.engine.streams import draw_words, to_coarse_exponential
 from qpunet.simulation.engine.timeline_format import LANE_COUNT, Timeline
@@ -52,6 +53,8 @@ class Pilot:
         envelopes: the mean envelope of each segment, in ticks.
         trace: the times of some shots; see `Totals`.
         traced_clocks: shape (clock_count, traced lanes): the clocks of the same shots.
+        attempt_faults: None without `qpu.attempt_dephasing`.
+        attempt_means: the probability of the Z error at each of its sites.
     """
 
     problem: TimingProblem
@@ -67,6 +70,8 @@ class Pilot:
     envelopes: Array
     trace: Array
     traced_clocks: Array
+    attempt_faults: AttemptFaults | None
+    attempt_means: Array
 
     @property
     def busy_times(self) -> Array:
@@ -106,12 +111,13 @@ def _describe_stalled_request(
     limits = f"link.cutoff = {hardware.link.cutoff:g} s"
     if hardware.min_pair_fidelity:
         limits += f" and budget.min_pair_fidelity = {hardware.min_pair_fidelity:g}"
+    keys = "qpu.protocol_error" + " or qpu.attempt_dephasing" * any(timeline.hop_dephasing.shape)
     return (
         f"pairs over the route {route} with link.purification_rounds = "
         f"{rounds} are practically never delivered within {limits}: "
         f"one takes about {routes.pair_times[request]:.3g} s and has fidelity at most "
         f"{math.floor(best_fidelity * 1e5) / 1e5:g}; relax the limit, improve the links or "
-        "lower qpu.protocol_error"
+        f"lower {keys}"
     )
 
 
@@ -144,14 +150,18 @@ class _ClockRangeError(Exception):
 class _Program:
     """The link program of `problem` with one `sum_unit`, and its sampler."""
 
-    def __init__(self, problem: TimingProblem, sum_unit: int) -> None:
+    def __init__(self, problem: TimingProblem, sum_unit: int, sites: AttemptSites | None) -> None:
         self.problem, self.sum_unit, routes = problem, sum_unit, problem.routes
         self.tick = choose_tick(problem, sum_unit)
         self.timeline, self.faults, self.constants = lower_timeline(problem, self.tick, sum_unit)
         round_count = int(routes.hop_rounds.max(initial=0))
         self._min_draw_count = int(routes.hop_counts.max(initial=1)) << round_count
         max_draw_count = _MAX_RETRY_FACTOR * self._min_draw_count
-        self.sampler = ClockSampler(self.timeline, self.faults, max_draw_count)
+        self.attempt_faults = (
+            lower_attempt_sites(sites, problem, self.timeline, self.tick) if sites else None
+        )
+        attempts = (self.attempt_faults, routes.links) if self.attempt_faults else None
+        self.sampler = ClockSampler(self.timeline, self.faults, max_draw_count, attempts)
 
     def run(self, key: int, first_draws: Array | None = None) -> None:
         self.sampler.run(key, first_draws)
@@ -165,12 +175,14 @@ class _Program:
 
 
 def _call_within_clock_range(
-    problem: TimingProblem, function: Callable[[_Program], _Result]
+    problem: TimingProblem,
+    function: Callable[[_Program], _Result],
+    sites: AttemptSites | None = None,
 ) -> _Result:
     sum_unit = choose_sum_unit(problem)
     while True:
         try:
-            return function(_Program(problem, sum_unit))
+            return function(_Program(problem, sum_unit, sites))
         except _ClockRangeError:
             sum_unit *= 10
 
@@ -224,14 +236,16 @@ def _average_shots(program: _Program, groups: Array) -> Pilot:
         totals.envelopes / shot_count,
         totals.trace,
         sampler.clocks[:, : totals.trace.shape[2]].copy(),
+        program.attempt_faults,
+        sampler.attempt_sums / shot_count,
     )
 
 
-def run_pilot(problem: TimingProblem, groups: Array) -> Pilot:
-    """Run the timeline with a fixed seed, and average the waiting sites' `GROUP` rows.
+def run_pilot(problem: TimingProblem, groups: Array, sites: AttemptSites | None = None) -> Pilot:
+    """Run the timeline with a fixed seed, and average the waiting sites' `GROUP` rows and `sites`.
 
     Raises:
         RefusalError: a swapped or purified pair is practically never delivered, or the clock
             cannot span the shortest and the longest times.
     """
-    return _call_within_clock_range(problem, lambda program: _average_shots(program, groups))
+    return _call_within_clock_range(problem, lambda program: _average_shots(program, groups), sites)

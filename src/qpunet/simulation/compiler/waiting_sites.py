@@ -14,7 +14,7 @@ import numpy as np
 from qpunet.simulation.circuit import model
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.protocols import DistributedCircuit
-from qpunet.simulation.compiler.schedule.clocks import Schedule
+from qpunet.simulation.compiler.schedule.clocks import TIME, Schedule
 from qpunet.simulation.compiler.schedule.durations import (
     compute_durations,
     get_second_qubit,
@@ -68,7 +68,9 @@ def _find_sites(
     herald_clocks: Array,
     qubit_classes: Array,
     can_decohere: Array,
+    stops: Array,
 ) -> tuple[Array, Array]:
+    """Return the sites and their groups. `stops` is empty, or receives the `TIME` of each."""
     capacity = 1
     for index, task in enumerate(graph.operation_tasks):
         if task >= 0:
@@ -111,6 +113,8 @@ def _find_sites(
             site.operation, site.qubit = position, qubit
             site.group = _intern_group(table, groups, group_count, fields)
             group_count = max(group_count, site.group + 1)
+            if len(stops):
+                stops[site_count].clock, stops[site_count].offset = clock, offset
             site_count += 1
     return sites[:site_count], groups[:group_count]
 
@@ -145,23 +149,59 @@ def find_waiting_sites(
         herald_clocks,
         np.where(distributed.is_comm_qubit, COMM_CLASS, qpu_classes[distributed.qubit_qpus]),
         rates[:, 1] > 0,
+        np.zeros(0, TIME),
     )
     return WaitingSites(sites, groups, rates)
 
 
+def list_waits(
+    distributed: DistributedCircuit,
+    graph: TaskGraph,
+    schedule: Schedule,
+    hardware: Hardware,
+    is_selected: Array,
+) -> tuple[Array, Array, Array]:
+    """Return each wait of the physical qubits in `is_selected`: its `SITE`, start and stop `TIME`.
+
+    A pair's storage before its consumption is no such wait.
+    """
+    operations = distributed.circuit.operations
+    stops = np.empty(2 * len(operations) + 1, TIME)
+    sites, groups = _find_sites(
+        operations,
+        graph,
+        schedule.task_times,
+        compute_durations(distributed, hardware),
+        np.full(len(graph.requests), -1, np.int64),
+        is_selected.astype(np.int64),
+        np.array([False, True]),
+        stops,
+    )
+    stops, groups = stops[: len(sites)], groups[sites["group"]]
+    starts = np.empty_like(stops)
+    starts["clock"] = np.where(groups["start"] == groups["stop"], stops["clock"], groups["start"])
+    starts["offset"] = stops["offset"] - groups["offset"]
+    return sites, starts, stops
+
+
 @kernel
 def _merge_operations(
-    operations: Array, waiting: WaitingSites, pair_rows: Array, is_direct: Array, first_channel: int
+    operations: Array,
+    sites: Array,
+    is_variable: Array,
+    pairs: tuple[Array, Array],
+    first_channel: int,
 ) -> tuple[Array, Array, Array]:
-    sites, groups, pair_count = waiting.sites, waiting.groups, len(pair_rows)
+    """`is_variable` is by group, and `pairs` has the `rows` and `is_direct` of a `PairNoise`."""
+    (pair_rows, is_direct), pair_count = pairs, len(pairs[0])
     merged = np.empty(len(operations) + len(sites) + pair_count, model.OPERATION)
     site_positions, pair_positions = np.empty(len(sites), np.int32), np.empty(pair_count, np.int32)
     count = site_index = 0
     for index, operation in enumerate(operations):
         while site_index < len(sites) and sites[site_index].operation == index:
             site = sites[site_index]
-            is_variable = groups[site.group].start != groups[site.group].stop
-            _write_noise(merged[count], site.qubit, first_channel + site.group, is_variable)
+            channel = first_channel + site.group
+            _write_noise(merged[count], site.qubit, channel, is_variable[site.group])
             site_positions[site_index] = count
             count += 1
             site_index += 1
@@ -169,7 +209,7 @@ def _merge_operations(
         count += 1
         if operation.kind == model.PAIR:
             pair = operation.argument
-            channel = first_channel + len(groups) + pair_rows[pair]
+            channel = first_channel + len(is_variable) + pair_rows[pair]
             _write_noise(merged[count], operation.b, channel, not is_direct[pair])
             pair_positions[pair] = count
             count += 1
@@ -192,7 +232,10 @@ class PairNoise(NamedTuple):
 
 
 class NoisyCircuit(NamedTuple):
-    """A distributed circuit with all of its noise, and the operation index of each added site."""
+    """A distributed circuit with all of its noise, and the operation index of each added site.
+
+    `site_positions` has the waiting sites, and then those of `qpu.attempt_dephasing`.
+    """
 
     distributed: DistributedCircuit
     site_positions: Array
@@ -204,12 +247,34 @@ def insert_link_noise(
     waiting: WaitingSites,
     group_channels: Array,
     pairs: PairNoise,
+    attempts: tuple[Array, Array] | None = None,
 ) -> NoisyCircuit:
-    """Add a `NOISE1` for each waiting site and each pair, with the given rows of `channels1`."""
-    circuit = distributed.circuit
+    """Add a `NOISE1` for each waiting site and each pair, with the given rows of `channels1`.
+
+    `attempts` has further `SITE` rows, which link nodes sample, and the Z probability of each.
+    """
+    circuit, sites = distributed.circuit, waiting.sites
+    is_variable = waiting.groups["start"] != waiting.groups["stop"]
+    if attempts:
+        sites = np.append(sites, attempts[0])
+        sites["group"][len(waiting.sites) :] = len(is_variable) + np.arange(len(attempts[0]))
+        order = np.argsort(sites["operation"], kind="stable")
+        sites, is_variable = (
+            sites[order],
+            np.pad(is_variable, (0, len(attempts[0])), constant_values=True),
+        )
+        group_channels = np.vstack(
+            [group_channels, np.outer(attempts[1], np.arange(4) == model.PAULI_Z)]
+        )
     operations, site_positions, pair_positions = _merge_operations(
-        circuit.operations, waiting, pairs.rows, pairs.is_direct, len(circuit.channels1)
+        circuit.operations,
+        sites,
+        is_variable,
+        (pairs.rows, pairs.is_direct),
+        len(circuit.channels1),
     )
+    if attempts:
+        site_positions[order] = site_positions.copy()
     channels = np.vstack([circuit.channels1, group_channels, pairs.channels])
     noisy = dataclasses.replace(circuit, operations=operations, channels1=channels)
     return NoisyCircuit(

@@ -30,6 +30,8 @@ from qpunet.simulation.kernels.simd import (
 from qpunet.support.arrays import Array, Row
 
 _BLOCK_SIZE = 4
+_TIE_FACTOR = np.float32(1 - 2.0**-21)
+"""Keeps float32 rounding from raising a whole number of attempts, however fine the tick is."""
 _RUN = np.dtype([("link", "i4"), ("attempt_ticks", "f4")])
 _QPU_INDEX = np.dtype([("first_block", "i4"), ("entry_count", "i4")])
 
@@ -51,10 +53,13 @@ class AttemptLog:
         link_qpus: shape (link_count, 2).
     """
 
+    SPARE_RUN_COUNT = 64
+    """The first capacity, besides two runs for each request."""
+
     def __init__(self, timeline: Timeline, link_qpus: Array | None = None) -> None:
         self.row, self._timeline, self._link_qpus = np.zeros(1, LOG), timeline, link_qpus
         if link_qpus is not None:
-            self._allocate(2 * len(timeline.requests) + 64)
+            self._allocate(2 * len(timeline.requests) + self.SPARE_RUN_COUNT)
 
     def grow_after_overflow(self) -> bool:
         """Return whether the last lane group dropped runs, and make room for them."""
@@ -172,7 +177,7 @@ def count_logged_attempts(
             if not pack_mask(earliest < stop) & lanes:
                 break
         end, count = _load_run(log, entries[position], time_type)
-        scale = np.float32(1) / to_pointer(log.runs, _RUN)[entries[position]].attempt_ticks
+        scale = _TIE_FACTOR / to_pointer(log.runs, _RUN)[entries[position]].attempt_ticks
         total += _count_later_attempts(end - start, count, scale) - _count_later_attempts(
             end - stop, count, scale
         )

@@ -5,6 +5,7 @@ from fractions import Fraction
 
 import numpy as np
 
+from qpunet.simulation.compiler.attempt_hazards import bound_direct_hazard
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.routes import Routes
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS, get_protocol_time
@@ -120,10 +121,18 @@ def _align_cutoffs(hops: Array, requests: Array, ratios: Array, cutoff_ticks: fl
         hops["purification_time"][is_aligned] = purification_times
 
 
+@kernel
+def _add_dephasing(errors: Array, hazard: float) -> tuple[float, float, float]:
+    return combine_errors(errors, (0.0, compute_decay(hazard) / 2, 0.0))
+
+
 def list_max_ages(hardware: Hardware, tick_s: float, cutoff: int) -> Array:
     """Return by row of `link_table` the ticks, up to `cutoff`, for which a pair may be stored."""
-    rates = (tick_s / hardware.link.memory_t1, tick_s / hardware.link.memory_t2)
+    burst, rate = bound_direct_hazard(hardware, tick_s)
+    rates = (tick_s / hardware.link.memory_t1, tick_s / hardware.link.memory_t2 + rate / 2)
     errors = hardware.link_table["pair_errors"].copy()
+    if burst:
+        errors = np.array([_add_dephasing(row, burst) for row in errors])
     return np.array([find_max_age(rates, x, hardware.min_pair_fidelity, cutoff) for x in errors])
 
 

@@ -13,6 +13,7 @@ from qpunet.simulation.engine.fault_format import (
     PACKED_SITE,
     PAIR_CLASS,
     SPARSE_SITE,
+    AttemptFaults,
     LinkFaults,
 )
 from qpunet.simulation.engine.timeline_format import (
@@ -29,6 +30,8 @@ from qpunet.support.arrays import Array
 
 _MIN_PACKED_CANDIDATES = 0.25
 """From this many candidates per site and shot on, a draw for each site and shot costs less."""
+_MIN_PACKED_PROBABILITY = 1 / 32
+"""An attempt site with more frequent errors takes less memory as two bits a shot."""
 _MAX_REPEAT_COUNT = 32
 """The most rows for one site. A slower site of the segment then gets surplus candidates."""
 
@@ -108,6 +111,12 @@ def _number_sites(
     return global_sites[positions], LinkSites(operation_sites, *site_offsets)
 
 
+def _number_attempt_sites(faults: AttemptFaults, numbers: Array) -> dict[str, Array]:
+    waits, pairs = faults.attempt_sites.copy(), faults.stored_pairs.copy()
+    waits["site"], pairs["site"] = np.split(numbers, [len(waits)])
+    return faults._replace(attempt_sites=waits, stored_pairs=pairs)._asdict()
+
+
 def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSites]:
     """Return the arrays of `link.bin`, and the sites for the QPU programs.
 
@@ -143,16 +152,22 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
 
     is_repeated = ~evaluation.routes.is_direct
     pair_positions = noisy.pair_positions[evaluation.request_pairs[is_repeated]]
+    is_attempt_packed = pilot.attempt_means >= _MIN_PACKED_PROBABILITY
     numbers, link_sites = _number_sites(
         evaluation,
-        np.append(noisy.site_positions[rows], pair_positions),
-        np.append(is_packed, np.ones(len(pair_positions), bool)),
+        np.r_[
+            noisy.site_positions[rows], pair_positions, noisy.site_positions[len(waiting.sites) :]
+        ],
+        np.r_[is_packed, np.ones(len(pair_positions), bool), is_attempt_packed],
     )
-    sites["site"], aged, pairs["site"][is_repeated] = np.split(numbers, [len(sites), len(rows)])
+    sites["site"], aged, pairs["site"][is_repeated], attempt_numbers = np.split(
+        numbers, [len(sites), len(rows), len(rows) + len(pair_positions)]
+    )
     pairs["site"][aged_requests] = aged
     pairs["site_kind"][aged_requests] = np.where(has_packed_age, PACKED_SITE, SPARSE_SITE)
     sites = sites.repeat(sites["repeat_count"])
-    timeline = reuse_registers(timeline, sites)
+    if not pilot.attempt_faults:
+        timeline = reuse_registers(timeline, sites)
     faults = LinkFaults(segments, sites, pilot.faults.decay_classes, pairs)
 
     # Integers keep the program's digest independent of the order of summation.
@@ -163,6 +178,13 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
         / 1e9
     )
     arrays = list_timeline_arrays(timeline) | faults._asdict() | pilot.constants._asdict()
+    if pilot.attempt_faults:
+        arrays |= _number_attempt_sites(
+            pilot.attempt_faults, np.where(is_attempt_packed, attempt_numbers, -1 - attempt_numbers)
+        )
+        event_count += (
+            np.rint(pilot.attempt_means[~is_attempt_packed] * 1e9).astype(np.int64).sum() / 1e9
+        )
     arrays["packed_offsets"], arrays["sparse_offsets"] = link_sites[1:]
     arrays["site_digest"] = np.frombuffer(xxhash.xxh3_128_digest(sites.tobytes()), np.uint8)
     arrays["timeline_key_mask"] = np.zeros((), np.int64)

@@ -5,6 +5,7 @@ from functools import cached_property
 
 import numpy as np
 
+from qpunet.simulation.compiler.attempt_hazards import build_hop_dephasing
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.lowering.link_claims import allocate_pools, build_claims
 from qpunet.simulation.compiler.lowering.link_resources import (
@@ -337,6 +338,7 @@ def lower_timeline(
         hops,
         release_qpus,
         lower_times(problem.finish_times),
+        build_hop_dephasing(routes, hardware, tick / PICOSECONDS),
     )
     faults = LinkFaults(
         np.zeros(formats.count_segments(timeline), SEGMENT),

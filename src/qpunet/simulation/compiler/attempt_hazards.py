@@ -1,0 +1,58 @@
+"""The strength of `qpu.attempt_dephasing`, and the bounds on it that `min_pair_fidelity` needs.
+
+A hazard h is a Z error with probability (1 - exp(-h)) / 2, so hazards add. No decision may depend
+on the attempts of later requests, so the fidelity of a stored pair is checked against the most
+attempts that its QPUs could have made.
+"""
+
+import numpy as np
+
+from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.routes import Routes
+from qpunet.simulation.engine.fault_format import QPU_DEPHASING
+from qpunet.simulation.engine.streams import compute_geometric_scales
+from qpunet.simulation.engine.timeline_format import HOP_DEPHASING
+from qpunet.support.arrays import Array
+
+_MAX_HAZARD = 32.0
+"""Dephases completely, to float32 precision."""
+_ROUNDING_MARGIN = 1.01
+"""Covers the rounding of attempt times to ticks, and of the bounds to float32."""
+
+
+def compute_qpu_dephasing(hardware: Hardware, tick_s: float) -> Array:
+    """Return the `QPU_DEPHASING` row of each QPU."""
+    probabilities = hardware.qpu_table["attempt_dephasing"]
+    rows = np.zeros(hardware.qpu_count, QPU_DEPHASING)
+    if probabilities.any():
+        scales = compute_geometric_scales(2 * probabilities)
+        rows["hazard"] = (probabilities > 0) / np.maximum(scales, 1 / _MAX_HAZARD)
+        limit = hardware.link.max_parallel_attempts or hardware.comm_qubits
+        parallel_counts = np.minimum(hardware.comm_qubits, limit)
+        rows["max_burst"] = rows["hazard"] * parallel_counts * _ROUNDING_MARGIN
+        times = np.append(hardware.link_table["attempt_time"], np.inf)[hardware.link_classes]
+        rows["max_rate"] = rows["max_burst"] / np.maximum(times.min(axis=1) / tick_s, 1)
+    return rows
+
+
+def bound_direct_hazard(hardware: Hardware, tick_s: float) -> tuple[float, float]:
+    """Return (a, b) such that a direct pair that is stored for t ticks has at most a + b t."""
+    rows = compute_qpu_dephasing(hardware, tick_s)
+    a, b = (float(np.sort(rows[name])[-2:].sum()) for name in ("max_burst", "max_rate"))
+    return a, b
+
+
+def build_hop_dephasing(routes: Routes, hardware: Hardware, tick_s: float) -> Array:
+    """Return the `HOP_DEPHASING` rows for those of `build_hops`, or none if no time needs them."""
+    qpus = compute_qpu_dephasing(hardware, tick_s)[routes.qpus]
+    hops, requests = np.zeros(len(routes.hop_requests), HOP_DEPHASING), routes.hop_requests
+    end_hazards = qpus["hazard"][routes.hop_entries] + qpus["hazard"][routes.hop_entries + 1]
+    hops["hazard"] = end_hazards * (routes.hop_rounds > 0)
+    if hardware.min_pair_fidelity and len(hops):
+        # Each QPU stores a half for one interval. A stored segment has two halves.
+        hops["max_burst"] = np.add.reduceat(qpus["max_burst"], routes.offsets[:-1])[requests]
+        hops["max_rate"] = 2 * np.maximum.reduceat(qpus["max_rate"], routes.offsets[:-1])[requests]
+    hops = hops[~routes.is_direct[requests]]
+    if not (hops["hazard"].any() or hops["max_burst"].any()):
+        return hops[:0]
+    return np.append(np.zeros(len(routes.links), HOP_DEPHASING), hops)

@@ -1,0 +1,197 @@
+"""`qpu.attempt_dephasing` against closed forms, Stim and the event simulator."""
+
+import collections
+import dataclasses
+import random
+
+import numpy as np
+import pytest
+import stim
+
+from qpunet import Sweep
+from qpunet.simulation.engine.attempt_log import AttemptLog
+from qpunet.spec.batches import INFIDELITY_SCALE
+from qpunet.support.errors import InvalidInputError, RefusalError
+from tests.support.distributions import append_pair_parities, assert_rate, assert_same_rates
+from tests.support.engine_times import LANE_COUNT, EngineRun, describe_policy
+from tests.support.event_simulator.dephasing import compute_dephasing
+from tests.support.event_simulator.draws import Draws
+from tests.support.event_simulator.simulation import Simulation
+from tests.support.simulation import (
+    IDEAL_NETWORK,
+    compile_plan_file,
+    compile_text,
+    merge_sections,
+    simulate_batch,
+)
+from tests.support.timing_cases import generate_case
+
+SHOT_COUNT = 200_000
+WAITING_TEXT = "RX 2 3 4\nI[barrier] 0 1 2 3 4\nCX 0 1\nI[barrier] 0 1 2 3 4\nMX 2 3 4"
+"""Qubits 2 and 3 wait on QPU 0 for one pair, and qubit 4 on QPU 1."""
+WAITING_PLAN = {"placement": [0, 1, 0, 0, 1], "schedule": {"prefetch_depth": 0}}
+TWO_QPUS = merge_sections(IDEAL_NETWORK, {"network": {"qpu_count": 2}, "decoder": "none"})
+
+
+def compute_flip_probability(success_probability, coherence):
+    """Return the Z probability after a geometric number of attempts that each keep `coherence`."""
+    return (1 - success_probability * coherence / (1 - (1 - success_probability) * coherence)) / 2
+
+
+@pytest.mark.parametrize(
+    ("p", "q"), [(0.05, 0.01), (0.3, 2e-4), (1, 0.1), (0.5, 0.5), (1e-4, 1e-5)]
+)
+def test_waiting_qubits_follow_the_closed_form_and_are_correlated(p, q):
+    override = [{"qpus": [1], "attempt_dephasing": q / 2}]
+    sections = {"link": {"success_probability": p}, "qpu": {"attempt_dephasing": q}}
+    compiled = compile_plan_file(
+        WAITING_TEXT, WAITING_PLAN, TWO_QPUS, sections, {"qpu": {"override": override}}
+    )
+    bits = simulate_batch(compiled, SHOT_COUNT).get_samples("measurements")
+    assert_rate(bits[:, 0], compute_flip_probability(p, 1 - 2 * q))
+    assert_rate(bits[:, 2], compute_flip_probability(p, 1 - q))
+    assert_rate(bits[:, 0] ^ bits[:, 1], compute_flip_probability(p, (1 - 2 * q) ** 2))
+    assert_rate(bits[:, 0] ^ bits[:, 2], compute_flip_probability(p, (1 - 2 * q) * (1 - q)))
+    exported = stim.Circuit(compiled.export()).compile_sampler(seed=1).sample(SHOT_COUNT)
+    assert exported[:, -3].mean() == pytest.approx(bits[:, 0].mean(), rel=0.1, abs=3e-4)
+
+
+def test_repeater_and_far_end_dephase_by_their_own_hops():
+    text = "RX 2 3 4\nI[barrier] 0 1 2 3 4\nCX 0 1\nI[barrier] 0 1 2 3 4\nMX 2 3 4"
+    plan = {"placement": [0, 2, 0, 1, 2], "schedule": {"prefetch_depth": 0}}
+    sections = {
+        "network": {"qpu_count": 3, "topology": "line"},
+        "link": {"success_probability": 0.2, "cutoff": "inf"},
+        "qpu": {"attempt_dephasing": 0.01},
+    }
+    compiled = compile_plan_file(text, plan, TWO_QPUS, sections)
+    bits = simulate_batch(compiled, SHOT_COUNT).get_samples("measurements")
+    one_hop = compute_flip_probability(0.2, 0.98)
+    for column, probability in enumerate([one_hop, 2 * one_hop * (1 - one_hop), one_hop]):
+        assert_rate(bits[:, column], probability)
+
+
+def _generate_dephased_case(seed):
+    case, generator = generate_case(seed), random.Random(seed)
+    qpu = {"attempt_dephasing": generator.choice([0.001, 0.02])}
+    qpu["override"] = [{"qpus": [1], "attempt_dephasing": generator.choice([0, 0.005])}]
+    sections = merge_sections(case.sections, {"qpu": qpu}) | {"budget": {}}
+    return dataclasses.replace(case, sections=sections)
+
+
+def test_every_site_agrees_with_the_event_simulator():
+    features = set()
+    for seed in range(90):
+        try:
+            evaluation, _ = _generate_dephased_case(seed).evaluate()
+        except (RefusalError, InvalidInputError):
+            continue
+        if not evaluation.attempt_sites:
+            continue
+        simulation = Simulation(evaluation, describe_policy(evaluation))
+        run, expected, events = EngineRun(evaluation, seed), collections.Counter(), set()
+        for lane in range(LANE_COUNT):
+            draws = Draws(
+                lambda *key, lane=lane, run=run: run.get_attempt_count(key[0], lane, *key[1:]),
+                lambda *key, lane=lane, run=run: run.get_round_threshold(key[0], lane, *key[1:]),
+            )
+            controller = simulation.run_shot(draws)
+            expected.update(compute_dephasing(simulation, controller, evaluation.protocols))
+            events |= {*controller.log.event_counts, controller.log.is_marginal}
+        if True in events:
+            continue
+        actual = collections.Counter()
+        sites = evaluation.attempt_sites.sites[["operation", "qubit"]].tolist()
+        for site, total in zip(sites, run.attempt_sums, strict=True):
+            actual[site] += total
+        for site in expected.keys() | actual.keys():
+            assert actual[site] == pytest.approx(expected[site], 1e-4, 1e-6), (seed, site)
+        features |= events
+    assert features >= {
+        *("yield", "preemption", "prefetch", "direct expiry by cutoff", "swap", "segment expiry"),
+        *("purification", "failed round"),
+    }
+
+
+@pytest.mark.parametrize("q", [2e-4, 0.004])
+def test_sampled_errors_of_a_code_have_the_pilots_means(q):
+    """With certain attempts every shot has one timeline, so the export is exact."""
+    text = str(stim.Circuit.generated("surface_code:rotated_memory_x", distance=3, rounds=3))
+    sections = {
+        "network": {"qpu_count": 4, "data_qubits": 6, "topology": "line"},
+        "link": {"success_probability": 1},
+        "qpu": {"attempt_dephasing": q},
+        "plan": {"partition": "graph", "effort": 0.1},
+    }
+    compiled = compile_text(text, IDEAL_NETWORK, sections)
+    expected = stim.Circuit(compiled.export()).compile_detector_sampler(seed=1).sample(SHOT_COUNT)
+    detectors = simulate_batch(compiled, SHOT_COUNT).get_samples("detectors")
+    assert detectors.mean() > q
+    assert_same_rates(append_pair_parities(detectors), append_pair_parities(expected))
+    assert compiled.summary["expected_faults"]["attempt_dephasing"] > 0
+    assert compiled.summary["predicted_error_rate"] > 0
+
+
+@pytest.mark.parametrize(("topology", "round_count"), [("all_to_all", 0), ("line", 0), ("ring", 1)])
+def test_no_pair_is_used_below_min_pair_fidelity(topology, round_count):
+    text = "H 0 2 4\nI[delay=30ms] 0 1\nCX 0 1 2 3 4 5\nCZ 2 3\nH 2\nCX 2 3\nM 0 1 2 3 4 5"
+    timers = [{"request": 0, "delay": "0ms"}]
+    plan = {"version": 2, "placement": [0, 2] * 3}
+    plan["schedule"] = {"prefetch_depth": 2, "prefetch_timers": timers}
+    sections = {
+        "network": {"qpu_count": 3, "topology": topology, "comm_qubits": 6},
+        "link": {"success_probability": 0.3, "purification_rounds": round_count},
+        "qpu": {"attempt_dephasing": 1e-3},
+    }
+
+    def measure_min_fidelity(budget):
+        compiled = compile_plan_file(text, plan, TWO_QPUS, sections, {"budget": budget})
+        batch = simulate_batch(compiled, 20_000)
+        assert batch.mean_pair_fidelity < 1
+        return 1 - batch.statistics.max_infidelity / INFIDELITY_SCALE
+
+    assert measure_min_fidelity({}) < 0.96 <= measure_min_fidelity({"min_pair_fidelity": 0.96})
+
+
+def test_strengths_share_a_timeline_and_a_full_log_grows(monkeypatch):
+    first, second = (
+        compile_plan_file(WAITING_TEXT, WAITING_PLAN, TWO_QPUS, {"qpu": {"attempt_dephasing": q}})
+        for q in (0.001, 0.002)
+    )
+    assert first.timeline_digest == second.timeline_digest
+    assert first.program_digest != second.program_digest
+    plan, sections = WAITING_PLAN, {"link": {"purification_rounds": 2, "fidelity": 0.9}}
+    layers = (TWO_QPUS, sections, {"qpu": {"attempt_dephasing": 0.01}})
+    expected = simulate_batch(compile_plan_file(WAITING_TEXT, plan, *layers), 5000).digest
+    monkeypatch.setattr(AttemptLog, "SPARE_RUN_COUNT", 0)
+    assert simulate_batch(compile_plan_file(WAITING_TEXT, plan, *layers), 5000).digest == expected
+
+
+def test_instant_attempts_and_estimates_are_refused():
+    dephasing = {"qpu": {"override": [{"qpus": [1], "attempt_dephasing": 0.01}]}}
+    with pytest.raises(RefusalError, match=r"link \[0, 1\] has attempt_time = 0"):
+        compile_plan_file(
+            WAITING_TEXT, WAITING_PLAN, TWO_QPUS, dephasing, {"link": {"attempt_time": 0}}
+        )
+    circuit = {"generator": "repetition_code:memory", "distance": 3, "rounds": 3}
+    with pytest.raises(InvalidInputError, match=r"not cover qpu\.attempt_dephasing = 0\.01"):
+        Sweep({"circuit": circuit, "network": {"qpu_count": 2}, "estimate": {}} | dephasing)
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_cluster_agrees_with_the_closed_form_and_with_stim(shared_cluster):
+    """At one certain attempt, Stim gets the Z errors as written. Stim ignores the barriers."""
+    text = f"{WAITING_TEXT}\nOBSERVABLE_INCLUDE(0) rec[-1] rec[-2]"
+    values = {"link.success_probability": [0.1, 1], "qpu.attempt_dephasing": [0.01, 0.03]}
+    plan = {"partition": WAITING_PLAN["placement"], "remote_gate": "gate", "prefetch_depth": 0}
+    keys = {"circuit": stim.Circuit(text), "shots": SHOT_COUNT, "plan": plan, "sweep": values}
+    for result in shared_cluster.client.run(Sweep(TWO_QPUS | keys)).configurations:
+        p, q = (result["parameters"][key] for key in values)
+        errors = np.arange(SHOT_COUNT) < result["errors"]
+        assert_rate(errors, compute_flip_probability(p, (1 - 2 * q) ** 2))
+        if p == 1:
+            noisy = stim.Circuit(text.replace("CX 0 1", f"Z_ERROR({q}) 2 3 4\nCX 0 1"))
+            flips = noisy.compile_detector_sampler(seed=1).sample(
+                SHOT_COUNT, append_observables=True
+            )
+            assert_same_rates(errors[:, None], flips)
