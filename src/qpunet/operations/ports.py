@@ -8,8 +8,9 @@ from qpunet.support.errors import InvalidInputError, QpunetError
 from qpunet.support.network.listener import get_address_family
 
 PORT_COUNT = 1 << 16
-_DEFAULT_PORTS = range(10_000, 20_000)
-"""Below the ephemeral range, so that no outgoing connection takes a stopped host's port."""
+_DEFAULT_PORTS = range(10_100, 20_000)
+"""Below the ephemeral range, so that no outgoing connection takes a stopped host's port, and above
+10080, the highest port to which browsers refuse to connect."""
 
 
 class PortReservations:
