@@ -225,7 +225,9 @@ def test_filters_are_independent_and_apply_everywhere_by_keyboard_alone(page, op
     expect(page.locator("#fits")).to_contain_text("x+z, t2=3 s")
     assert len(read_traces(page, "curves")) == 2
 
-    press_tab_until('[id="row 21+51"]')
+    press_tab_until("#ranking tr")
+    page.keyboard.press("ArrowDown")
+    expect(page.locator("tr:focus")).to_have_id("row 21+51")
     page.keyboard.press("Space")
     expect(page.locator("h2")).to_contain_text(["#21: ", "#51: "])
     expect(page.locator("tr:focus")).to_contain_text("50 + 50")

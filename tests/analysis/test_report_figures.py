@@ -147,6 +147,7 @@ def test_details_show_the_estimate_of_the_results_own_plan(page, open_report):
     expect(page.locator("#detail")).not_to_contain_text("942")
 
 
+@IN_EACH_BROWSER
 def test_only_fitted_figures_that_rest_on_estimates_are_marked(page, open_report):
     axes = {"case": list_cuts("ab"), "qpu.t2": [1, 2], "circuit.distance": [3, 5]}
     estimated = [(300,), {"estimated": 1e-6}]
@@ -186,6 +187,7 @@ def test_no_number_and_no_bar_is_cut_off_at_any_width(page, open_report):
         assert measure_overflow(page) <= 0
 
 
+@IN_EACH_BROWSER
 def test_hidden_series_leaves_no_mark_of_its_plan_change(page, open_report):
     sweep = build_sweep({"case": list_cuts("ab"), "qpu.t2": [1, 2]})
     open_report(build_results(sweep, [(90,), {"errors": 70, "routing_digest": "0b"}, (9,), (7,)]))
@@ -226,8 +228,48 @@ def test_random_partitions_leave_no_two_curves_with_one_name(
     assert [len(x) for x, _ in read_traces(page, "curves").values()] == point_counts
 
 
+@IN_EACH_BROWSER
 def test_cuts_without_errors_are_on_no_front(page, open_report):
     outcomes = [{"errors": 0, "ebits": 8 + i, "predicted": 1e-7 / (1 + i)} for i in range(3)]
     open_report(build_results(build_sweep({"case": list_cuts("abc")}), outcomes))
     assert list(read_traces(page, "ebits")) == ["a", "b", "c"]
     assert "Pareto" not in export_svg_text(page, "ebits") + page.locator("#ranking").text_content()
+
+
+@IN_EACH_BROWSER
+def test_table_of_many_rows_is_one_tab_stop(page, open_report):
+    open_report(build_results(build_sweep({"qpu.t2": range(1, 31)}), [(9,)] * 30))
+    focused_row = page.locator("tr:focus")
+    page.locator('#ranking tr[tabindex="0"]').focus()
+    for key, index in [("ArrowUp", 0), ("PageDown", 10), ("End", 29), ("ArrowUp", 28)]:
+        page.keyboard.press(key)
+        expect(focused_row).to_have_id(f"row {index}")
+    page.keyboard.press("Enter")
+    expect(page.locator("#detail h2")).to_contain_text("#28")
+    expect(page.locator('#ranking tr[tabindex="0"]')).to_have_id("row 28")
+    page.keyboard.press("Tab")
+    assert page.evaluate("document.activeElement.closest('#ranking tr')") is None
+
+
+@IN_EACH_BROWSER
+def test_saturated_rate_per_round_shows_as_a_lower_bound(page, open_report):
+    """By chance, 4,990 and 5,010 errors in 10,000 shots give 0.44 and 0.56 per round."""
+    results = build_results(build_sweep({"qpu.t2": [1, 2, 3]}), [(4990,), (5010,), (100,)])
+    open_report(results)
+    cells = page.locator('td[abbr="Per round"]').all_text_contents()
+    assert cells == ["3.36e-3", ">3.27e-1", ">3.30e-1"]
+    assert all(text in str(results) for text in cells)
+    page.select_option("#y", "round_rate")
+    values, bounds = read_plot(page, "curves", "data")
+    assert values["y"][:2] == [None, None] and max(bounds["y"][:2]) < 0.34
+    assert bounds["marker"]["symbol"][:2] == ["triangle-up-open"] * 2
+    assert "lower bound" in export_svg_text(page, "curves")
+    page.select_option("#y", "second_rate")
+    assert read_plot(page, "curves", "data[0].y") == [None, None, pytest.approx(10)]
+
+
+def test_zero_beside_several_decades_gets_evenly_spaced_columns(page, open_report):
+    sweep = build_sweep({"qpu.protocol_error": [1e-3, 0, 1e-5, 1e-4]})
+    open_report(build_results(sweep, [(90,), (5,), (6,), (9,)]))
+    expect(page.locator("#curves .xtick")).to_have_text(["0", "1e-05", "0.0001", "0.001"])
+    expect(page.locator("#curves")).to_contain_text("not to scale")

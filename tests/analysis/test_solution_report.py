@@ -98,6 +98,7 @@ def test_band_covers_no_other_configuration(page, open_solutions, width):
     assert round(left + width) <= round(next_left)
 
 
+@IN_EACH_BROWSER
 def test_categories_are_ordered_and_a_range_from_zero_is_spread(page, open_solutions):
     rates = {0: 1e-4, 1e-4: 5e-4, 0.1: 0.1}
     solutions = (build_solution({"qpu.t2": t2}, rates) for t2 in (5, "inf", 0.05))
@@ -131,6 +132,7 @@ def test_every_measurement_is_drawn_at_its_own_ticks(page, open_solutions, width
         assert page.locator(f"#measurements {ticks} text").evaluate_all(COUNT_OVERLAPS) == 0
 
 
+@IN_EACH_BROWSER
 def test_answers_that_rest_on_estimates_are_marked(page, open_solutions):
     estimated = {"sampled": (), "beyond": (300,), "missing end": (3,), "sufficient end": (30, 300)}
     solutions = [build_solution({"label": name}, MET, estimated[name]) for name in estimated]

@@ -51,7 +51,7 @@ def test_dashboard_follows_cancels_and_downloads_a_sweep(shared_cluster, page):
         page.goto(run_qpunet("dashboard", config=config).stdout.strip())
         expect(page.locator("#hosts")).to_contain_text("(leader)")
         expect(page.locator("#users")).to_contain_text("%")
-        expect(page.locator("#queue")).to_contain_text("Time left")
+        expect(page.locator("#queue")).to_contain_text("Expected finish")
         assert client.settings.token not in page.url
 
         page.locator("#queue").get_by_text(sweep_id).select_text()

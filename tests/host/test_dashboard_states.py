@@ -40,7 +40,7 @@ def test_cancel_hits_the_sweep_under_the_pointer(shared_cluster, page):
         for _ in range(3):
             submit_sweep()
         open_dashboard(page, client, f"user={user}")
-        page.locator(f"#queue-{sweep_ids[0]} button").hover()
+        page.locator(f"#queue-{sweep_ids[0]}").get_by_role("button", name="Cancel").hover()
         submit_sweep()
         for _ in range(3):  # The second refresh saw the new sweep, and ends before the third.
             page.wait_for_event("request", lambda request: "/v1/cluster" in request.url)

@@ -2,9 +2,13 @@
 
 import contextlib
 import shutil
+import tempfile
+from pathlib import Path
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
+
+from tests.support.cluster import wait_until
 
 _TIMEOUT_MS = 120_000
 IN_EACH_BROWSER = pytest.mark.parametrize("page", ["chromium", "firefox"], indirect=True)
@@ -29,11 +33,12 @@ def open_page(allowed_prefix, browser_name="chromium", **page_options):
             problems.append(request.url)
 
     expect.set_options(timeout=_TIMEOUT_MS)
-    with sync_playwright() as playwright:
-        options = _LAUNCH_OPTIONS[browser_name]
+    with tempfile.TemporaryDirectory() as directory, sync_playwright() as playwright:
+        options = _LAUNCH_OPTIONS[browser_name] | {"downloads_path": directory}
         browser = playwright[browser_name].launch(executable_path=executable, **options)
-        page = browser.new_page(**_PAGE_OPTIONS | page_options)
-        page.set_default_timeout(_TIMEOUT_MS)
+        page = browser.new_context(**_PAGE_OPTIONS | page_options).new_page()
+        page.download_directory = Path(directory) if browser_name == "firefox" else None
+        page.context.set_default_timeout(_TIMEOUT_MS)
         page.on("pageerror", lambda error: problems.append(error))
         page.on("request", check_request)
         yield page
@@ -47,8 +52,21 @@ def read_traces(page, chart_id):
     return {t.get("name"): (t.get("x"), t["y"]) for t in traces if t.get("showlegend", True)}
 
 
+def _take_complete_file(directory):
+    """Until Firefox has written a file, it is empty and has a `.part` beside it."""
+    with contextlib.suppress(FileNotFoundError, ValueError):
+        (path,) = directory.iterdir()
+        if path.suffix != ".part" and (content := path.read_bytes()):
+            path.unlink()
+            return path.name, content
+    return None
+
+
 def download_file(page, button):
     """Click `button`, and return the name and the content of the file that it saves."""
+    if directory := page.download_directory:  # Firefox reports no download event for a blob.
+        button.click()
+        return wait_until(lambda: page.evaluate("true") and _take_complete_file(directory))
     with page.expect_download() as download:
         button.click()
     return download.value.suggested_filename, download.value.path().read_bytes()

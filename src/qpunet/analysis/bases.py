@@ -8,7 +8,16 @@ from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from qpunet.analysis.keys import BASIS_KEY, DIGEST_KEYS, SERIES_KEY, USED_DECODER_KEY
-from qpunet.analysis.rows import COST_METRICS, LABEL_SEPARATOR, Point, Row, group_by, unite_series
+from qpunet.analysis.rows import (
+    COST_METRICS,
+    ERASED_METRIC,
+    LABEL_SEPARATOR,
+    Point,
+    Row,
+    add_second_rates,
+    group_by,
+    unite_series,
+)
 from qpunet.spec.bases import BASES, LETTER_PATTERN, find_declared_letters, find_other_letters
 
 _DIFFERENT_PLANS = "the bases have different plans"
@@ -45,7 +54,7 @@ def _bound_correlation(x: Row, z: Row) -> float:
 
 def _combine_points(metric: str, x: Point, z: Point, correlation: float) -> Point:
     """Costs are averaged. The margins of two rates add as standard deviations do."""
-    if metric in (*COST_METRICS, "faults"):
+    if metric in (*COST_METRICS, ERASED_METRIC, "faults"):
         mean = (x.value + z.value) / 2
         return Point(mean, mean, mean)
 
@@ -85,9 +94,9 @@ def combine_pair(x: Row, z: Row) -> Row:
     points = {
         metric: _combine_points(metric, point, z.points[metric], correlation)
         for metric, point in x.points.items()
-        if metric in z.points
+        if metric in z.points and not metric.endswith("second_rate")
     }
-    index = f"{x.index}+{z.index}"
+    index, points = f"{x.index}+{z.index}", add_second_rates(points)
     return Row(index, parameters, points, x.results + z.results, x.sources + z.sources)
 
 

@@ -23,7 +23,15 @@ from qpunet.analysis.keys import (
 )
 from qpunet.analysis.naming import list_varying_keys
 from qpunet.analysis.ranking import rank_group
-from qpunet.analysis.rows import Row, get_own_estimate, group_by, group_rows, is_function
+from qpunet.analysis.rows import (
+    Row,
+    get_own_estimate,
+    group_by,
+    group_rows,
+    has_erasures,
+    is_function,
+)
+from qpunet.analysis.saturation import get_displayed_points
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import MAX_QPU_SIZE
 from qpunet.spec.estimates import CONFLICT
@@ -231,7 +239,7 @@ class _Comparer:
             "parameters": {key: parameters.get(key) for key in self.varying_keys},
             "state": min((r["state"] for r in row.results), key=lambda state: state == "completed"),
             **{key: row.results[0][key] for key in _COUNT_KEYS if len(row.results) == 1},
-            "points": row.points,
+            "points": get_displayed_points(row),
         }
 
     def build_section(self, rows: Sequence[Row]) -> Document:
@@ -315,6 +323,7 @@ def compare_rows(
             cuts[0].parameters, [*varying_keys, *cut_keys, _OVERRIDE_KEY]
         ),
         "has_comparable_cuts": has_comparable_cuts,
+        "has_erasures": has_erasures(rows),
         "notes": _list_notes(rows, combination),
         **comparer.build_section(rows),
         "combined": comparer.build_section(combination.rows),

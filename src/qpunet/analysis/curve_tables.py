@@ -19,7 +19,7 @@ from qpunet.spec.aliases import Document
 
 _WIDE_INTERVAL_RATIO = 100
 _LEGEND = (
-    "Brackets and +- give 95% intervals. <: an upper bound. est.: estimated, not sampled.\n"
+    "Brackets and +- give 95% intervals. <, >: a bound. est.: estimated, not sampled.\n"
     "suppression: the factor by which the rate falls when the distance grows by 2.\n"
     "A fit's interval includes the scatter between the cuts of different distances."
 )
@@ -38,7 +38,7 @@ def _format_fitted_value(figure: Document | None, interval: str = "confidence_in
 
 def _format_cell(entry: Document) -> str:
     point = entry["rate"] and Point(*entry["rate"])
-    if point is None or not point.value:
+    if point is None or not point.value or point.is_lower_bound:
         return format_point(point)
     return f"{format_point(point)} +-{(point.high - point.low) / 2 / point.value:.0%}"
 

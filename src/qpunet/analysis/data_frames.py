@@ -10,6 +10,7 @@ from qpunet.analysis.identity import Result, get_engine_version
 from qpunet.analysis.keys import ENGINE_KEY
 from qpunet.analysis.merging import build_pooled_rows
 from qpunet.analysis.rows import Row, build_row, sum_expected_faults
+from qpunet.spec.result_schema import RATE_SUFFIXES
 from qpunet.support.errors import InvalidInputError
 
 _TIGHTEST_COLUMNS = ("rate", "rate_low", "rate_high", "rate_is_estimated")
@@ -22,6 +23,8 @@ _COMBINED_COLUMNS = {
     "rate": _TIGHTEST_COLUMNS,
     "sampled_rate": [column.format("") for column in _SAMPLED_COLUMNS],
     "sampled_round_rate": [column.format("_per_round") for column in _SAMPLED_COLUMNS],
+    "sampled_second_rate": [column.format("_per_second") for column in _SAMPLED_COLUMNS],
+    "erased_pairs_per_shot": ["erased_pairs_per_shot"],
     "predicted": ["predicted_error_rate"],
     "faults": ["expected_faults"],
     "ebits_per_shot": ["ebits_per_shot"],
@@ -33,9 +36,9 @@ _COMBINED_COLUMNS = {
 def _flatten_figures(document: Result) -> dict[str, Any]:
     """Return the scalars of a result or an estimate, and the bounds of its intervals."""
     figures = {k: v for k, v in document.items() if not isinstance(v, dict | list)}
-    for key in ("confidence_interval", "confidence_interval_per_round"):
+    for key in (f"confidence_interval{suffix}" for suffix in RATE_SUFFIXES):
         figures.pop(key, None)
-        figures[f"{key}_low"], figures[f"{key}_high"] = document[key] or (None, None)
+        figures[f"{key}_low"], figures[f"{key}_high"] = document.get(key) or (None, None)
     return {key: value for key, value in figures.items() if key not in ("plan", "estimate")}
 
 

@@ -10,12 +10,13 @@ from typing import Any
 
 from qpunet.analysis.bases import Combination
 from qpunet.analysis.curves import CurveFamily, Omission, list_curve_families
-from qpunet.analysis.fitting import fit_suppression_factor, fit_threshold, is_saturated
+from qpunet.analysis.fitting import fit_suppression_factor, fit_threshold
 from qpunet.analysis.formatting import format_list, format_parameter, make_printable
 from qpunet.analysis.keys import DISTANCE_KEY, ENGINE_KEY, VARIANT_KEY
 from qpunet.analysis.naming import describe_rows, get_natural_order, list_varying_keys
 from qpunet.analysis.plan_changes import list_plan_changes
 from qpunet.analysis.rows import Row, group_by, group_rows, is_function
+from qpunet.analysis.saturation import get_displayed_points, is_saturated
 from qpunet.analysis.slopes import ASSUMED_SCATTER
 from qpunet.spec.aliases import Document
 from qpunet.spec.series import CONTINUOUS_KEYS
@@ -150,7 +151,7 @@ def _fit_family(family: CurveFamily) -> Document:
             {
                 "x": _encode_x(x),
                 "distance": distance,
-                "rate": list(row.points[metric]) if metric in row.points else None,
+                "rate": list(get_displayed_points(row)[metric]) if metric in row.points else None,
                 "committed_shots": min(result["committed_shots"] for result in row.results),
                 "seeds": _list_seeds(row),
             }

@@ -11,11 +11,15 @@ import numpy as np
 from qpunet.analysis.curves import CurveFamily
 from qpunet.analysis.formatting import format_list, format_parameter, shorten_key
 from qpunet.analysis.keys import convert_to_strength
-from qpunet.analysis.rows import Row, build_row
+from qpunet.analysis.rows import Row
+from qpunet.analysis.saturation import (
+    SATURATED_MARGIN_FACTOR,
+    SATURATING_RATE,
+    bound_saturated_rate,
+    is_saturated,
+)
 from qpunet.analysis.slopes import NORMAL_QUANTILE, Slope, fit_slope
 from qpunet.spec.aliases import Document
-from qpunet.spec.rates import convert_to_round_rate
-from qpunet.spec.results import count_used_observables
 from qpunet.support.arrays import Array
 
 _REFINED_POINT_COUNT = 65
@@ -23,18 +27,15 @@ _EXTRAPOLATED_LENGTH = 10.0
 """How far an interval may reach beyond the points around a crossing, in log strength."""
 _MAX_RESOLVED_GAP = math.log(2.01)
 """In log strength. Over a longer gap, an interpolation says nothing about its own error."""
-_SATURATING_RATE = 0.25
-"""Above this rate per shot, curves bend towards their common limit."""
 _SATURATED_RATE = 0.4
-_SATURATED_MARGIN_FACTOR = 2
-"""Each point at that limit is a chance of a false crossing, so margins are this much wider."""
 
 _MAX_STRENGTHS = {
     "fidelity": 0.75,
     "noise": 1,
     "protocol_error": 0.5,
-    "attempt_dephasing": 0.5,
     "success_probability": 1,
+    "erasure_probability": 1,
+    "attempt_dephasing": 0.5,
 }
 _TREND_NAMES = {
     -1: "the fitted rate falls with the distance",
@@ -73,7 +74,7 @@ class _Section(NamedTuple):
 
     @property
     def margin_factor(self) -> float:
-        return _SATURATED_MARGIN_FACTOR if min(self.shot_rates.values()) > _SATURATING_RATE else 1
+        return SATURATED_MARGIN_FACTOR if min(self.shot_rates.values()) > SATURATING_RATE else 1
 
 
 class _SectionFit(NamedTuple):
@@ -82,32 +83,6 @@ class _SectionFit(NamedTuple):
     section: _Section
     slope: Slope
     trend: int
-
-
-def _bound_saturated_rate(row: Row, metric: str) -> float | None:
-    """Return a lower bound on `metric` if the observables of a basis may be random, or else None.
-
-    Beyond the rate of random observables, a rate per shot is valid again, but none per round.
-    """
-    if row.points["rate"].high <= _SATURATING_RATE:
-        return None
-    bounds, is_saturated = [], False
-    for result in row.results:
-        rate = build_row(result).points["rate"]
-        count = count_used_observables(result["plan"], len(result["observable_errors"]))
-        limit, margin = 1 - 0.5**count, _SATURATED_MARGIN_FACTOR * (rate.high - rate.value)
-        is_beyond = metric == "rate" and rate.value - margin > limit
-        is_saturated |= rate.value > 0 and rate.value + margin >= limit and not is_beyond
-        low = max(min(rate.value, limit) - margin, rate.low / 2)
-        bounds.append(
-            low if metric == "rate" else convert_to_round_rate(low, result["rounds"], count)
-        )
-    return 1 - math.prod(1 - bound for bound in bounds) if is_saturated else None
-
-
-def is_saturated(row: Row, metric: str) -> bool:
-    """Return whether the shots of `row` are so near random that `metric` is only a lower bound."""
-    return metric in row.points and _bound_saturated_rate(row, metric) is not None
 
 
 def _read_log_rates(rows: Mapping[int, Row], metric: str) -> list[tuple[int, float, float]]:
@@ -150,7 +125,7 @@ def _read_samples(rows: Mapping[int, Row], metric: str) -> dict[int, _Sample]:
     for distance, row in rows.items():
         if (point := row.points.get(metric)) and point.low == 0 < point.high:
             samples[distance] = _Sample(-math.inf, 0, -math.inf, math.log(point.high))
-        elif point and (bound := _bound_saturated_rate(row, metric)):
+        elif point and (bound := bound_saturated_rate(row, metric)):
             samples[distance] = _Sample(math.inf, 0, math.log(bound), 0)
     for distance, log_rate, error in _read_log_rates(rows, metric):
         samples[distance] = _Sample(log_rate, error, log_rate, log_rate)
@@ -281,7 +256,7 @@ def _list_unresolved_gaps(sections: Sequence[_Section]) -> Iterator[tuple[float,
             if (
                 not is_short[index]
                 or is_short[max(index - 1, 0) : index + 2].sum() < 2
-                or max(start.shot_rates[distance], stop.shot_rates[distance]) > _SATURATING_RATE
+                or max(start.shot_rates[distance], stop.shot_rates[distance]) > SATURATING_RATE
                 or any(start.position < section.position < stop.position for section in sections)
             ):
                 yield start.position, stop.position

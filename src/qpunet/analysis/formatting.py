@@ -12,9 +12,9 @@ from qpunet.spec.units import format_time, parse_time
 
 MISSING = "-"
 
-_TIME_SUFFIXES = ("_time", "t1", "t2", "cutoff", "max_duration", "_s")
+_TIME_SUFFIXES = ("_time", "t1", "t2", "cutoff", "deadline", "max_duration", "_s")
 _MAX_LIST_TEXT_LENGTH = 24
-_MAX_DESCRIPTION_LENGTH = 60
+_MAX_DESCRIPTION_LENGTH = 80
 _MAX_LISTED_COUNT = 8
 _DIGEST_LENGTH = 12
 _CPU_TIME_UNITS = ((3600, "hours"), (60, "minutes"), (1, "seconds"))
@@ -31,10 +31,10 @@ def format_number(value: float) -> str:
 
 
 def format_rate(rate: float | None) -> str:
-    """Format a probability in scientific notation."""
+    """Format a probability, or a rate below 1, in scientific notation."""
     if rate is None:
         return MISSING
-    return f"{rate:.2e}".replace("e-0", "e-") if 0 < rate < 1 else f"{rate:g}"
+    return f"{rate:.2e}".replace("e-0", "e-") if 0 < rate < 1 else format_number(rate)
 
 
 def format_cpu_time(seconds: float | None) -> str:
@@ -72,13 +72,46 @@ def _describe_items(key: str, items: Sequence[Any], is_complete: bool) -> str:
     return f"{len(items):,} {noun}{'s' * (len(items) != 1)}"
 
 
+def _describe_settings(entry: Mapping[str, Any], omitted_keys: Sequence[str]) -> str:
+    values = {k: float(v) if type(v) is int else v for k, v in entry.items()}
+    return describe_parameters(values, [key for key in values if key not in omitted_keys])
+
+
+def _describe_ranges(indices: Sequence[int]) -> str:
+    """Return a text such as `0..3,8,9`."""
+    runs = itertools.groupby(enumerate(sorted(indices)), lambda entry: entry[1] - entry[0])
+    ranges = ([str(index) for _, index in run] for _, run in runs)
+    return ",".join(f"{r[0]}..{r[-1]}" if len(r) > 2 else ",".join(r) for r in ranges)
+
+
+def _describe_switches(switches: Sequence[Mapping[str, Any]], is_complete: bool) -> str:
+    """Return a text such as `2 analyzers, 1 ms on 0..3 4..7`, or `... on 2 switches`."""
+
+    def describe_switch(switch: Mapping[str, Any]) -> str:
+        count, seconds = switch["analyzer_count"], switch.get("reconfiguration_time")
+        parts = [
+            f"{count} analyzer{'s' * (count != 1)}",
+            seconds and _format_exact_time(seconds),
+            _describe_settings(switch, ("qpus", "analyzer_count", "reconfiguration_time")),
+        ]
+        return ", ".join(filter(None, parts))
+
+    texts = []
+    for text, group in itertools.groupby(switches, describe_switch):  # Their order matters.
+        ranges = [_describe_ranges(switch.get("qpus") or ()) or "all QPUs" for switch in group]
+        count_text = f"{len(ranges):,} switch{'es' * (len(ranges) != 1)}"
+        texts.append(f"{text} on {' '.join(ranges) if is_complete else count_text}")
+    return "; ".join(texts)
+
+
 def _describe_list(key: str, value: Any, is_complete: bool) -> str:
     """Return a text such as `fidelity=0.9 on 0-1 2-3` or, if not complete, `... on 2 links`."""
+    if key == "network.switch":
+        return _describe_switches(value, is_complete)
     if key in ("link.override", "qpu.override"):
         targets: dict[str, list[Any]] = {}
         for entry in value:
-            values = {k: float(v) if type(v) is int else v for k, v in entry.items() if k != "qpus"}
-            text = describe_parameters(values, [*values])
+            text = _describe_settings(entry, ["qpus"])
             qpus = [entry["qpus"]] if key == "link.override" else entry["qpus"]
             targets.setdefault(text, []).extend(qpus)
         return "; ".join(f"{t} on {_describe_items(key, targets[t], is_complete)}" for t in targets)
@@ -93,6 +126,8 @@ def _describe_list(key: str, value: Any, is_complete: bool) -> str:
 
 def format_parameter(key: str, value: Any) -> str:
     """Format an input value. A summarized list has a checksum, so that no two read the same."""
+    if key == "network.switch" and not value:
+        return "none"
     if isinstance(value, list):
         text = json.dumps(value, separators=(",", ":"))
         if len(text) <= _MAX_LIST_TEXT_LENGTH:

@@ -27,8 +27,8 @@ from qpunet.analysis.rows import (
 from qpunet.spec.aliases import Document
 from qpunet.spec.batches import Tally, combine_digests
 from qpunet.spec.estimates import CONFLICT
-from qpunet.spec.result_schema import ConfigurationResult
-from qpunet.spec.results import build_accuracy, build_sweep_results
+from qpunet.spec.result_schema import RATE_SUFFIXES, ConfigurationResult
+from qpunet.spec.results import add_second_figures, build_accuracy, build_sweep_results
 from qpunet.spec.states import FINAL_STATES
 from qpunet.support.errors import InvalidInputError
 
@@ -36,7 +36,7 @@ _BATCH_SIZE_KEYS = ("batch_size", "stream_batch_size")
 _ESTIMATE_FIGURE_KEYS = tuple(
     key + suffix
     for key in ("logical_error_rate", "confidence_interval")
-    for suffix in ("", "_per_round")
+    for suffix in RATE_SUFFIXES
 )
 _SUMMED_KEYS = ("requested_shots", "committed_shots", "reused_shots", "committed_batches")
 _MEASURED_SUFFIXES = ("_per_shot", "_occupancy", "stall_time_s", "detection_fraction")
@@ -206,6 +206,7 @@ def _merge_runs(runs: Sequence[Result], declarations: Document) -> Document:
             "estimate": merged["estimate"],
             "parameters": result["parameters"] | declarations,
         }
+        result |= add_second_figures(result, result["mean_duration_s"])
     return merged
 
 

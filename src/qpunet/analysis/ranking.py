@@ -6,7 +6,8 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from qpunet.analysis.estimate_advice import can_estimates_separate
 from qpunet.analysis.formatting import format_list
-from qpunet.analysis.rows import COST_METRICS, Point, Row, are_distinguishable
+from qpunet.analysis.rows import COST_METRICS, Point, Row, are_distinguishable, has_erasures
+from qpunet.analysis.saturation import get_displayed_points, is_saturated
 from qpunet.spec.aliases import Document
 from qpunet.spec.states import ACTIVE_STATES
 
@@ -31,7 +32,11 @@ def _find_pareto_fronts(rows: Iterable[Row], metric: str) -> Document:
     A row without errors has only a bound, so it can beat others but is on no front itself.
     """
     # Rates per round have the order of rates per shot, so a chart's front is the table's.
-    points = {row: row.points[metric.replace("round_", "")] for row in rows if metric in row.points}
+    points = {
+        row: row.points[metric.replace("round_", "")]
+        for row in rows
+        if metric in row.points and not ("second" in metric and is_saturated(row, "rate"))
+    }
     fronts = {}
     for cost in COST_METRICS:
         entries = sorted(
@@ -112,6 +117,15 @@ def _describe_excluded_rows(best: Row, excluded_rows: Iterable[Row]) -> str:
     return f"Outside this table, the {quantity} is lower for {_list_indices(better)}."
 
 
+def _describe_second_rates(ranked: Sequence[Row]) -> str:
+    """A deadline shortens the rounds, so the lowest rate per shot need not be that per second."""
+    points = {row: get_displayed_points(row).get("second_rate") for row in ranked}
+    if not (first := points[ranked[0]]) or not has_erasures(ranked):
+        return ""
+    lower = [r for r, p in points.items() if p and p < first and are_distinguishable(p, first)]
+    return f"Per second, the rate is lower for {_list_indices(lower)}." if lower else ""
+
+
 def _describe_lowered_distances(rows: Sequence[Row]) -> Iterator[str]:
     """Yield a sentence for each loss. A row of X plus Z counts with its lower distance."""
     groups: dict[tuple[int, int], list[Row]] = {}
@@ -154,6 +168,7 @@ def rank_group(
             _describe_measurements(ranked, tied, estimate_hint)
             if measured
             else _describe_predictions(ranked[0], tied),
+            _describe_second_rates(ranked),
             _describe_excluded_rows(ranked[0], excluded_rows),
         ]
     if len(identical) > 1:

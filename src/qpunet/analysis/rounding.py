@@ -9,16 +9,16 @@ from typing import Any
 from qpunet.analysis.keys import FLOAT_KEYS, convert_to_strength
 from qpunet.analysis.rows import Row
 
-_KEYS = frozenset({*FLOAT_KEYS, "link.override", "qpu.override"})
+_KEYS = frozenset({*FLOAT_KEYS, "link.override", "qpu.override", "network.switch"})
 _RELATIVE_TOLERANCE = 1e-12
 _FIDELITY_TOLERANCE = 2e-15
 """An infidelity has the absolute rounding error of a number near 1."""
 
 
 def _map_numbers(key: str, value: Any, convert: Callable[[str, float], object]) -> Any:
-    """Return `value` with each number converted. A member of an override has its table's key."""
-    if isinstance(value, list) and key.endswith(".override"):
-        table = key.removesuffix("override")
+    """Return `value` with each number converted. A member of an entry has the key that it sets."""
+    if isinstance(value, list) and key.endswith((".override", ".switch")):
+        table = "qpu." if key == "qpu.override" else "link."
         return [
             {name: _map_numbers(table + name, item, convert) for name, item in entry.items()}
             for entry in value

@@ -22,6 +22,7 @@ from qpunet.spec.rates import compute_confidence_interval
 from qpunet.spec.series import CONTINUOUS_KEYS, SIZE_SETTINGS
 
 COST_METRICS = ("ebits_per_shot", "mean_duration_s")
+ERASED_METRIC = "erased_pairs_per_shot"
 LABEL_SEPARATOR = " | "
 """Joins the labels of pooled runs."""
 
@@ -40,6 +41,11 @@ class Point(NamedTuple):
     def plotted_value(self) -> float:
         """The value, or the upper bound where no error was seen."""
         return self.value or self.high
+
+    @property
+    def is_lower_bound(self) -> bool:
+        """Whether the point is a saturated rate per round, which has no upper bound."""
+        return 0 < self.value == self.low < self.high == 1
 
     @property
     def width(self) -> tuple[float, float]:
@@ -172,6 +178,16 @@ def find_estimate_conflict(result: Result, estimated: Point) -> str | None:
     return find_count_conflict(estimated.value, estimated[1:3], result["errors"], kept_shots)
 
 
+def add_second_rates(points: dict[str, Point]) -> dict[str, Point]:
+    """Return `points` with their rates per second, which results before release 0.5 lack."""
+    seconds = points["mean_duration_s"].value if "mean_duration_s" in points else 0
+    return points | {
+        f"{prefix}second_rate": Point(p.value / seconds, p.low / seconds, p.high / seconds, p[3])
+        for prefix in ("", "sampled_")
+        if seconds and (p := points.get(f"{prefix}rate"))
+    }
+
+
 def _read_points(result: Result) -> dict[str, Point]:
     if result.get("disputed"):
         return {}
@@ -193,15 +209,20 @@ def _read_points(result: Result) -> dict[str, Point]:
     values = {
         "predicted": result.get("predicted_error_rate"),
         "faults": sum_expected_faults(result),
-        **{metric: result[metric] for metric in COST_METRICS},
+        **{metric: result.get(metric) for metric in (*COST_METRICS, ERASED_METRIC)},
     }
     points |= {metric: Point(v, v, v) for metric, v in values.items() if v is not None}
-    return {metric: point for metric, point in points.items() if point}
+    return add_second_rates({metric: point for metric, point in points.items() if point})
 
 
 def build_row(result: Result) -> Row:
     """Return the row of `result`, with the tighter of the sampled and the estimated rate."""
     return Row(result["index"], read_parameters(result), _read_points(result), (result,), (result,))
+
+
+def has_erasures(rows: Iterable[Row]) -> bool:
+    """Return whether some of `rows` have erased or late pairs."""
+    return any(ERASED_METRIC in row.points and row.points[ERASED_METRIC].value for row in rows)
 
 
 def group_by(items: Iterable[_Item], get_key: Callable[[_Item], Hashable]) -> list[list[_Item]]:

@@ -24,6 +24,7 @@ def _build_custom_counts(result: Result) -> Counter[str]:
         ebits=round((result["ebits_per_shot"] or 0) * shot_count),
         attempts=round((result["attempts_per_shot"] or 0) * shot_count),
         expired_pairs=round((result["expired_pairs_per_shot"] or 0) * shot_count),
+        erased_pairs=round((result.get("erased_pairs_per_shot") or 0) * shot_count),
         duration_us=round((result["mean_duration_s"] or 0) * shot_count * 1e6),
     )
     counts["impossible_shots"] = count_impossible_shots(result)

@@ -8,7 +8,12 @@ from typing import Any
 from rich.console import Group
 from rich.text import Text
 
-from qpunet.analysis.formatting import describe_parameters, format_parameter, make_printable
+from qpunet.analysis.formatting import (
+    describe_parameters,
+    format_parameter,
+    is_time_key,
+    make_printable,
+)
 from qpunet.analysis.output_files import write_output_files
 from qpunet.analysis.report import build_page
 from qpunet.analysis.tables import build_table, render_html, render_text
@@ -73,6 +78,7 @@ class Solutions(dict[str, Any]):
             "title": self._format_title(),
             "rows": self._format_rows(),
             "labels": labels,
+            "time_keys": [*filter(is_time_key, [self["key"], *self["swept_keys"]])],
             "are_estimated": [*map(_rests_on_estimates, self["solutions"])],
         }
         return build_page(self["name"], overview, {}, "solution_report.js")

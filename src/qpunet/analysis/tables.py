@@ -21,7 +21,7 @@ from qpunet.analysis.formatting import (
 )
 from qpunet.analysis.identity import Result
 from qpunet.analysis.ranking import rank_group
-from qpunet.analysis.rows import Point
+from qpunet.analysis.rows import ERASED_METRIC, Point
 from qpunet.spec.aliases import Document
 
 UNLIMITED_WIDTH = 1000
@@ -30,7 +30,7 @@ UNLIMITED_WIDTH = 1000
 _MAX_OUTCOME_COUNT = 4
 _COLUMN_GAP = 2
 _NARROW_INTERVAL_RATIO = 1.1
-_OPTIONAL_COLUMNS = ("faults", "errors", "duration", "per round", "95% interval")
+_OPTIONAL_COLUMNS = ("faults", "errors", "duration", "per round", "erased", "95% interval")
 """In the order in which they are left out."""
 
 
@@ -76,7 +76,8 @@ def format_point(point: Point | None) -> str:
     """Format a rate, or its upper bound where no error was seen. An estimate is marked."""
     if point is None:
         return MISSING
-    text = "<" * (point.value < point.plotted_value) + format_rate(point.plotted_value)
+    sign = "<" * (point.value < point.plotted_value) + ">" * point.is_lower_bound
+    text = sign + format_rate(point.plotted_value)
     return f"est. {text}" if point.is_estimated else text
 
 
@@ -104,7 +105,7 @@ def _format_counts(entry: Document) -> dict[str, str]:
     }
 
 
-def _format_figures(entry: Document) -> dict[str, str]:
+def _format_figures(entry: Document, has_erasures: bool) -> dict[str, str]:
     """A prediction is shown only where no rate is measured."""
     points = entry["points"]
     values = {metric: point.value for metric, point in points.items()}
@@ -114,8 +115,10 @@ def _format_figures(entry: Document) -> dict[str, str]:
         "impossible": format_point(points.get("impossible")),
         "95% interval": _format_interval(points.get("rate") or points.get("impossible")),
         "per round": format_point(points.get("round_rate")),
+        "per second": format_point(points.get("second_rate") if has_erasures else None),
         "predicted": MISSING if values.get("rate") else format_rate(values.get("predicted")),
         "ebits": format_figure("ebits_per_shot", values.get("ebits_per_shot")),
+        "erased": format_figure(ERASED_METRIC, values.get(ERASED_METRIC) if has_erasures else None),
         "duration": format_figure("mean_duration_s", values.get("mean_duration_s")),
         "faults": format_figure("faults", values.get("faults")),
         "state": entry["state"] if entry["state"] != "completed" else MISSING,
@@ -194,7 +197,7 @@ def _build_groups(
                 "rank": ranks.get(entry["index"], ""),
                 "#": str(entry["index"]),
                 **{key: _format_value(entry, key) for key in row_keys},
-                **_format_figures(entry),
+                **_format_figures(entry, comparison["has_erasures"]),
                 "same plan as": ""
                 if entry["same_plan_as"] is None
                 else f"#{entry['same_plan_as']}",

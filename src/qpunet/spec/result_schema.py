@@ -17,6 +17,15 @@ _RateInterval = Annotated[list[Rate], Meta(min_length=2, max_length=2)]
 _State = Annotated[
     str, Meta(pattern=r"^(queued|running|completed|refused|failed|cancelled|superseded)\Z")
 ]
+RATE_SUFFIXES = ("", "_per_round", "_per_second")
+"""Of `logical_error_rate` and `confidence_interval`."""
+
+
+class SecondRates(TypedDict, total=False):
+    logical_error_rate_per_second: Quantity | None
+    confidence_interval_per_second: (
+        Annotated[list[Quantity], Meta(min_length=2, max_length=2)] | None
+    )
 
 
 class Rates(TypedDict):
@@ -26,7 +35,7 @@ class Rates(TypedDict):
     confidence_interval_per_round: _RateInterval | None
 
 
-class Estimate(Rates):
+class Estimate(Rates, SecondRates):
     state: str
     reason: str | None
     disputed: NotRequired[bool]
@@ -86,7 +95,7 @@ class ConfigurationReference(TypedDict):
     index: Count
 
 
-class _Run(Accuracy, Communication, Outcomes, BatchSizes):
+class _Run(Accuracy, SecondRates, Communication, Outcomes, BatchSizes):
     """A result without its plan, as `pooled_from` lists it."""
 
     index: Count

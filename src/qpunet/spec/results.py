@@ -21,6 +21,7 @@ from qpunet.spec.result_schema import (
     Outcomes,
     QpuResult,
     Rates,
+    SecondRates,
     SweepResults,
 )
 from qpunet.spec.states import ACTIVE_STATES, get_sweep_state
@@ -85,6 +86,24 @@ def _build_rates(
         if round_count
         else None,
     }
+
+
+def add_second_figures(figures: _Document, duration_s: float | None) -> _Document:
+    """Return a result or an estimate with its rate and interval divided by `duration_s`.
+
+    The estimate of a result gets them too, unless it is of another plan.
+    """
+    seconds = None if figures.get("has_other_plan") else duration_s
+    rate, interval = figures["logical_error_rate"], figures["confidence_interval"]
+    parts = {key: figures[key] for key in ("estimate", "own_plan_estimate") if figures.get(key)}
+    rates: SecondRates = {
+        "logical_error_rate_per_second": rate / seconds if seconds and rate is not None else None,
+        "confidence_interval_per_second": [x / seconds for x in interval]
+        if seconds and interval
+        else None,
+    }
+    parts = {key: add_second_figures(part, duration_s) for key, part in parts.items()}
+    return cast(_Document, {**figures, **rates, **parts})
 
 
 def _complete_estimate(
@@ -264,6 +283,7 @@ def build_configuration_result(
         "costs": dict(totals.costs),
         "plan": _omit_keys(plan, _NETWORK_KEYS) or None,
     }
+    result = add_second_figures(result, result["mean_duration_s"])
     if decoder_version:
         result["decoder_version"] = decoder_version
     if plan and not observable_count:

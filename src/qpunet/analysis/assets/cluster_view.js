@@ -1,7 +1,8 @@
-// The dashboard's tables of users' shares, hosts, workers, and processes that died or restarted.
+// The dashboard's tables of users' shares and storage, hosts, workers, and processes that died or restarted.
 "use strict";
 
 const ROLES = ["etcd", "qpu", "link", "decoder"];
+const EXPIRY_WARNING_S = 7 * 86400;
 
 function createShareTable(users) {
   const busy = users.filter((user) => user.running_batches || user.queued_configurations);
@@ -15,6 +16,31 @@ function createShareTable(users) {
   ];
   const legend = createBlock("muted", "CPU seconds decay with a time constant of one minute.");
   return busy.length ? [createTable(columns, busy), legend] : createBlock("muted", "No user has work.");
+}
+
+function createStorageTable(users) {
+  const owners = users.filter((user) => user.stored_sweep_count).sort((a, b) => b.stored_bytes - a.stored_bytes);
+  const columns = [
+    ["User", ({ user }) => createElement("a", { href: `#${new URLSearchParams({ user })}` }, user), "name"],
+    ["Sweeps", (user) => formatNumber(user.stored_sweep_count)],
+    ["Size on each host", (user) => formatBytes(user.stored_bytes)],
+  ];
+  return owners.length ? createTable(columns, owners) : createBlock("muted", "No sweep is stored.");
+}
+
+function createWorkerFileCard(files) {
+  const describeExpiry = ({ expires_at: expiresAt }) => {
+    const seconds = expiresAt - Date.now() / 1000;
+    const text = `${seconds > 0 ? `in ${formatTime(Math.ceil(seconds), WAIT_UNITS, 2)}` : "expired"} (${formatDate(expiresAt)})`;
+    return createElement("span", { className: seconds < EXPIRY_WARNING_S ? "alert" : "" }, text);
+  };
+  const columns = [
+    ["ID", (file) => file.id, "name"],
+    ["Workers", (file) => formatNumber(file.worker_count)],
+    ["Expiry", describeExpiry, "text"],
+  ];
+  const sorted = files.toSorted((a, b) => a.expires_at - b.expires_at);
+  return files.length > 0 && createCard("worker-files", "Worker files", createTable(columns, sorted));
 }
 
 function createHostTable({ hosts, processes }) {
@@ -39,7 +65,7 @@ function createWorkerCard(groups) {
     ["Workers", (group) => formatNumber(group.worker_count)],
     ["Busy", (group) => formatNumber(group.busy_count)],
     ["Cores each", (group) => formatNumber(group.cores)],
-    ["Memory limit", (group) => `${(group.memory_limit_bytes / 2 ** 30).toFixed(1)} GiB`],
+    ["Memory limit", (group) => formatBytes(group.memory_limit_bytes)],
     ["Optional decoders", (group) => group.decoders.join(", ") || MISSING],
   ];
   const workerCount = formatNumber(sumValues(groups.map((group) => group.worker_count)));
@@ -54,22 +80,24 @@ function createEventTable(events) {
     ["Process", (event) => event.process, "name"],
     ["Event", (event) => createElement("span", { className: event.kind === "died" ? "alert" : "" }, event.kind)],
     ["Process ID", (event) => event.pid],
-    ["Time", (event) => new Date(event.time * 1000).toLocaleString()],
+    ["Time", (event) => formatDate(event.time)],
   ];
   return events.length ? createTable(columns, events) : createBlock("muted", "No process has died.");
 }
 
 function createClusterView({ cluster, queue, history }) {
-  const userNames = listDistinct([...cluster.users, ...(history?.summaries ?? [])].map(({ user }) => user)).sort();
+  const summaries = [queue, history].flatMap((list) => list?.summaries ?? []);
   return [
-    createSweepFilters(userNames),
+    createSweepFilters({ user: [...cluster.users, ...summaries].map(({ user }) => user), tag: summaries.flatMap(({ tags }) => tags) }),
     createSweepList("queue", queue),
     createBlock(
       "grid",
       createCard("users", "Recent CPU shares of users with work", createShareTable(cluster.users)),
       createCard("hosts", "Node health", createHostTable(cluster)),
+      createCard("storage", "Storage by user", createStorageTable(cluster.users)),
+      createWorkerCard(cluster.worker_groups),
+      createWorkerFileCard(cluster.worker_files ?? []),
     ),
-    createWorkerCard(cluster.worker_groups),
     createSweepList("history", history),
     createCard("events", "Deaths and restarts", createEventTable(cluster.events)),
   ];

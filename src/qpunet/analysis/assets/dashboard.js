@@ -4,8 +4,9 @@
 const REFRESH_INTERVAL_MS = 2000;
 const STALE_AFTER_MS = 5000;
 const MIN_ERROR_DISPLAY_MS = 6000;
+const HOST_LIST_INTERVAL_MS = 10000;
 
-const dashboard = { visit: null, actionError: "", actionEndedAt: 0 };
+const dashboard = { visit: null, pendingActions: [], hostsRequestedAt: -Infinity, actionError: "", actionEndedAt: 0 };
 let plotlyRequest = null;
 
 /**
@@ -15,7 +16,7 @@ let plotlyRequest = null;
 function getCurrentVisit() {
   const [token, sweepId] = [getToken(), getSetting("sweep")];
   if (dashboard.visit?.token !== token || dashboard.visit.sweepId !== sweepId) {
-    const data = { cluster: null, queue: null, history: null, sweep: null };
+    const data = { cluster: null, queue: null, history: null, sweep: null, isDeleted: false };
     dashboard.visit = { token, sweepId, ...data, refreshedAt: null, staleReason: "", requestRefresh: null };
     dashboard.actionError = "";
     refreshWhileCurrent(dashboard.visit);
@@ -27,15 +28,22 @@ function requestRefresh() {
   getCurrentVisit().requestRefresh();
 }
 
-/** Changes settings that the requests depend on. */
-function changeQuery(changes) {
-  changeSettings(changes);
+/** Changes settings that the requests depend on. Back undoes the change if it `isNewEntry` of the history. */
+function changeQuery(changes, isNewEntry = true) {
+  (isNewEntry ? pushSettings : changeSettings)(changes);
   requestRefresh();
 }
 
+/** The page shows `description` from the start of the `action`, however long its host takes. */
 async function runAction(description, action) {
   dashboard.actionError = "";
-  await action().catch((error) => (dashboard.actionError = `Could not ${description}: ${describeFailure(error)}.`));
+  dashboard.pendingActions.push(description);
+  renderPage();
+  await action().catch((error) => {
+    const isUncertain = !description.startsWith("download") && !(error.cause?.status < 500);
+    dashboard.actionError = `Could not ${description}: ${describeFailure(error)}. ${isUncertain ? "The change may still take effect. " : ""}`;
+  });
+  dashboard.pendingActions.splice(dashboard.pendingActions.indexOf(description), 1);
   dashboard.actionEndedAt = performance.now();
   renderPage();
   requestRefresh();
@@ -71,23 +79,38 @@ async function refreshSweep(visit) {
   await view.requestDetails(view.detailIndices);
 }
 
+async function refreshCluster(visit) {
+  dashboard.hostsRequestedAt = performance.now();
+  visit.cluster = await fetchDocument("cluster?detail=false");
+  session.hosts = visit.cluster.hosts;
+}
+
+/** A sweep's page needs the hosts only to offer them once its own fails, so it does not wait for them. */
 async function refreshData(visit) {
   const account = session.account ?? (await fetchDocument("account"));
   if (visit !== dashboard.visit) return;
   session.account = account;
-  if (!visit.sweepId || !visit.cluster) visit.cluster = await fetchDocument("cluster?detail=false");
-  await (visit.sweepId ? refreshSweep : refreshSweepLists)(visit);
+  if (!visit.sweepId) {
+    await refreshCluster(visit);
+    await refreshSweepLists(visit);
+  } else {
+    if (performance.now() > dashboard.hostsRequestedAt + HOST_LIST_INTERVAL_MS) refreshCluster(visit).catch(() => {});
+    await refreshSweep(visit).catch((error) => {
+      if (!isDeletion(error)) throw error;
+      Object.assign(visit, { sweep: null, isDeleted: true });
+    });
+  }
   Object.assign(visit, { refreshedAt: new Date(), staleReason: "" });
   if (performance.now() > dashboard.actionEndedAt + MIN_ERROR_DISPLAY_MS) dashboard.actionError = "";
 }
 
 /** A page can call only its own host, so it offers the same view on the others. */
-function createStaleNotice({ staleReason, refreshedAt, cluster }) {
-  if (!refreshedAt) return `Cannot load this page: ${staleReason}.`;
-  const others = cluster.hosts.filter(({ endpoint }) => endpoint && endpoint !== location.origin).slice(0, 3);
+function createStaleNotice({ staleReason, refreshedAt, isHostAnswering }) {
+  const isCandidate = ({ endpoint }) => !isHostAnswering && endpoint && endpoint !== location.origin;
+  const others = session.hosts.filter(isCandidate).slice(0, 3);
   const openHost = ({ endpoint }) => location.assign(`${endpoint}/${buildFragment({ token: getToken() })}`);
   return [
-    `This data is stale, from ${refreshedAt.toLocaleTimeString()}: ${staleReason}.`,
+    `${refreshedAt ? `This data is stale, from ${refreshedAt.toLocaleTimeString()}` : "Cannot load this page"}: ${staleReason}.`,
     others.map((host) => createButton(`Try ${host.host}`, () => openHost(host))),
   ];
 }
@@ -104,24 +127,35 @@ function createSignInForm() {
 }
 
 function createContent(visit) {
-  const { token, sweepId, sweep, cluster, staleReason } = visit;
+  const { token, sweepId, sweep, cluster, staleReason, isDeleted } = visit;
   if (!token) return createSignInForm();
-  if (session.account && sweep) return sweep.view.createElements(createSweepActions(sweep.progress));
+  if (isDeleted) return createCard("deleted", `Sweep ${sweepId} was deleted`, createElement("a", { href: "#" }, "All sweeps"));
+  if (session.account && sweep) return sweep.view.createElements(createProgressCard(sweep.progress));
   if (session.account && cluster && !sweepId) return createClusterView(visit);
   return !staleReason && createElement("p", {}, "Loading\u2026");
 }
 
+function getPageTitle({ token, sweepId, sweep, isDeleted }) {
+  if (!token) return "Sign in";
+  if (sweep) return `${sweep.progress.name} (${sweep.progress.state}, ${sweepId})`;
+  if (sweepId) return `Sweep ${sweepId}${isDeleted ? " (deleted)" : ""}`;
+  return ["Sweeps", ...FILTER_NAMES.filter(getSetting).map((name) => `${name}=${getSetting(name)}`)].join(", ");
+}
+
 function createPage() {
   const visit = getCurrentVisit();
+  document.title = `${getPageTitle(visit)} - qpunet`;
+  const pending = dashboard.pendingActions.map((description) => `Waiting for the host to ${description}\u2026 `);
   const message = visit.token ? [dashboard.actionError || null, visit.staleReason ? createStaleNotice(visit) : null] : session.signOutReason;
   const signOutButton = createButton("Sign out", () => {
-    signOut("");
+    signOutAllTabs();
     renderPage();
   });
   const account = session.account && createElement("span", {}, `Signed in as ${session.account.name}`);
   return [
     createElement("nav", {}, createElement("a", { href: "#" }, "qpunet"), visit.token && [account, signOutButton]),
     createElement("p", { id: "message", className: "banner", role: "alert" }, message || null),
+    createElement("p", { id: "pending", className: "notice", role: "status" }, pending),
     createBlock(visit.staleReason ? "stale" : "", createContent(visit)),
   ];
 }
@@ -132,8 +166,8 @@ function storeFragmentToken() {
   changeSettings({ token: "" });
 }
 
-function markStale(visit, reason) {
-  visit.staleReason = reason;
+function markStale(visit, reason, isHostAnswering = false) {
+  Object.assign(visit, { staleReason: reason, isHostAnswering });
   renderPage();
   document.getElementById("token")?.focus();
 }
@@ -146,7 +180,7 @@ async function refreshWhileCurrent(visit) {
       const timer = setTimeout(() => visit.staleReason || markStale(visit, "the host has not answered yet"), STALE_AFTER_MS);
       await refreshData(visit)
         .finally(() => clearTimeout(timer))
-        .then(renderPage, (error) => markStale(visit, describeFailure(error)))
+        .then(renderPage, (error) => markStale(visit, describeFailure(error), error.cause?.status < 500))
         .catch(reportError);
     }
     await Promise.race([requested, new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS))]);
@@ -159,3 +193,4 @@ addEventListener("hashchange", () => {
 });
 document.addEventListener("visibilitychange", requestRefresh);
 storeFragmentToken();
+shareTokenBetweenTabs(renderPage);

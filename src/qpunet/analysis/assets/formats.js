@@ -7,6 +7,11 @@ const INTEGER_FORMAT = new Intl.NumberFormat("en-US", { maximumFractionDigits: 0
 const TIME_UNITS = [[1, "s"], [1e-3, "ms"], [1e-6, "\u00b5s"], [1e-9, "ns"]];
 const WAIT_UNITS = [[86400, "days"], [3600, "h"], [60, "min"], [1, "s"]];
 
+/** A rate without errors has only an upper bound, and a saturated rate per round only a lower one. */
+const isUpperBound = (point) => point?.[0] === 0 && point[2] > 0;
+const isLowerBound = (point) => point?.[0] > 0 && point[0] === point[1] && point[0] < 1 && point[2] === 1;
+const isBound = (point) => isUpperBound(point) || isLowerBound(point);
+
 function sumValues(values) {
   return values.reduce((total, value) => total + value, 0);
 }
@@ -24,16 +29,16 @@ function formatNumber(value) {
 
 function formatRate(rate) {
   if (rate == null) return MISSING;
-  return rate > 0 && rate < 1 ? rate.toExponential(2) : String(rate);
+  return rate > 0 && rate < 1 ? rate.toExponential(2) : formatNumber(rate);
 }
 
 function formatPoint(point) {
-  return point ? `${point[3] ? "est. " : ""}${formatRate(point[0])}` : MISSING;
+  return point ? `${point[3] ? "est. " : ""}${isLowerBound(point) ? ">" : ""}${formatRate(point[0])}` : MISSING;
 }
 
 /** For a column without an interval beside it: a rate of zero shows as its upper bound. */
 function formatPointOrBound(point) {
-  return point?.[0] === 0 && point[2] > 0 ? `${point[3] ? "est. " : ""}<${formatRate(point[2])}` : formatPoint(point);
+  return isUpperBound(point) ? `${point[3] ? "est. " : ""}<${formatRate(point[2])}` : formatPoint(point);
 }
 
 function formatInterval(interval) {
@@ -45,6 +50,15 @@ function formatTime(seconds, units = TIME_UNITS, digitCount = 3) {
   if (!seconds) return seconds === 0 ? "0 s" : MISSING;
   const [scale, unit] = units.find(([size]) => seconds >= size) ?? units.at(-1);
   return `${Number((seconds / scale).toPrecision(digitCount))} ${unit}`;
+}
+
+function formatDate(unixTime) {
+  return new Date(unixTime * 1000).toLocaleString();
+}
+
+function formatBytes(count) {
+  const exponent = Math.min(Math.floor(Math.log2(count || 1) / 10), 4);
+  return `${(count / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${["B", "KiB", "MiB", "GiB", "TiB"][exponent]}`;
 }
 
 function formatShots({ committed_shots: committed, requested_shots: requested }) {

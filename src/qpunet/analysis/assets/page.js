@@ -52,12 +52,12 @@ function pushSettings(changes) {
 }
 
 /** Returns the setting `name`, or `fallback` unless it is among the [value, text] `options`, and its control. */
-function createChoice(name, title, options, fallback = options[0]?.[0]) {
+function createChoice(name, title, options, fallback = options[0]?.[0], applyChanges = pushSettings) {
   const setting = getSetting(name);
   const value = options.some(([option]) => option === setting) ? setting : fallback;
   const select = createElement(
     "select",
-    { id: name, ariaLabel: title, onchange: (event) => pushSettings({ [name]: event.target.value }) },
+    { id: name, ariaLabel: title, onchange: (event) => applyChanges({ [name]: event.target.value }) },
     options.map(([option, text]) => createElement("option", { value: option, selected: option === value }, text)),
   );
   return [value, options.length > 1 && createElement("label", { id: `${name} label` }, title, select)];

@@ -4,11 +4,13 @@
 const METRIC_TITLES = {
   rate: "Logical error rate per shot",
   round_rate: "Logical error rate per round",
+  second_rate: "Logical error rate per second",
   sampled_rate: "Sampled logical error rate per shot",
   impossible: "Share of impossible shots",
   predicted: "Predicted error rate per shot",
   faults: "Expected faults per shot",
   ebits_per_shot: "Ebits per shot",
+  erased_pairs_per_shot: "Erased and late pairs per shot",
   mean_duration_s: "Mean simulated duration (s)",
 };
 const FIDELITY_KEY = "link.fidelity";
@@ -24,19 +26,24 @@ const KEY_TITLES = {
   "link.success_probability": "Success probability per attempt",
   "link.memory_t1": "Communication-qubit T1",
   "link.memory_t2": "Communication-qubit T2",
+  "link.erasure_probability": "Erasure probability per pair",
+  "link.deadline": "Deadline of a request",
+  "network.switch": "Switch layout",
+  "qpu.attempt_dephasing": "Dephasing probability per attempt",
+  "qpu.failure_rate": "Failures of a QPU per second",
   "qpu.t1": "Data-qubit T1",
   "qpu.t2": "Data-qubit T2",
 };
 const COST_METRICS = ["ebits_per_shot", "mean_duration_s"];
 const PREDICTED_METRICS = ["predicted", "faults"];
-const LINEAR_METRICS = ["faults", ...COST_METRICS];
-const SYMBOLS = ["circle", "square", "diamond", "triangle-up", "pentagon", "star", "hexagram"];
+const LINEAR_METRICS = ["faults", "erased_pairs_per_shot", ...COST_METRICS];
+const SYMBOLS = ["circle", "square", "diamond", "cross", "pentagon", "star", "hexagram"];
 const REFERENCE_LINE = { color: "#1c2430", width: 1 };
 const REFERENCE_DASHES = ["dash", "dot", "dashdot", "longdash", "longdashdot"];
 const MAX_BAR_COUNT = 24;
 const MIN_LOG_AXIS_RATIO = 10;
 
-const isUpperBound = (point) => point?.[0] === 0 && point[2] > 0;
+const getBoundSymbol = (point) => (isLowerBound(point) ? "triangle-up-open" : "triangle-down-open");
 const isOffAxis = (row, metric) => !LINEAR_METRICS.includes(metric) && row.points[metric]?.[2] === 0;
 const isRejected = (row) => ["refused", "failed"].includes(row.state);
 
@@ -61,7 +68,7 @@ function describeRow(row, metric) {
   const [value, low, high] = row.points[metric] ?? [];
   const lines = [
     `#${row.index} ${row.label}`,
-    low < high ? `${formatPoint(row.points[metric])} (${formatInterval([low, high])})` : formatNumber(value),
+    low < high ? `${formatPoint(row.points[metric])} (${isLowerBound([value, low, high]) ? "saturated" : formatInterval([low, high])})` : formatNumber(value),
     row.points.ebits_per_shot && `${formatNumber(row.points.ebits_per_shot[0])} ebits per shot`,
     row.confidence_interval && describeErrors(row),
     row.reason,
@@ -77,6 +84,7 @@ function describeMarkers(rows, metric) {
     points.some(([, low, high]) => low < high) && "95% intervals",
     points.some((point) => point[3]) && "open markers: estimated, not sampled",
     points.some(isUpperBound) && "\u25bd upper bound at zero errors",
+    points.some(isLowerBound) && "\u25b3 lower bound: the observables are as wrong as random ones",
     rows.some((row) => isOffAxis(row, metric)) && "\u2295 at the bottom edge: exactly 0",
     rejected.length && `\u00d7 ${describeStates(rejected)}`,
   ];
@@ -94,12 +102,12 @@ function createMarkerSizer() {
 }
 
 function buildErrorBars(points, color) {
-  const [arrayminus, array] = [1, 2].map((side) => points.map((point) => (point?.[0] ? Math.abs(point[side] - point[0]) : 0)));
+  const [arrayminus, array] = [1, 2].map((side) => points.map((point) => (point?.[0] && !isBound(point) ? Math.abs(point[side] - point[0]) : 0)));
   return { array, arrayminus, color, thickness: 1, width: 2 };
 }
 
 /**
- * Returns the traces for each of the [name, rows] `series`: its values, its upper bounds, which no
+ * Returns the traces for each of the [name, rows] `series`: its values, its bounds, which no
  * line joins, and along the bottom edge its rejected rows and the zeros of a logarithmic axis.
  */
 function buildSeriesTraces(series, getX, metric, mode) {
@@ -123,12 +131,12 @@ function buildSeriesTraces(series, getX, metric, mode) {
       hoverinfo: "text",
       ...options,
     });
-    const selectHeights = (isBound) => (row) =>
-      isUpperBound(row.points[metric]) === isBound && !isOffAxis(row, metric) ? getHeight(row, metric) : null;
+    const selectHeights = (hasBounds) => (row) =>
+      isBound(row.points[metric]) === hasBounds && !isOffAxis(row, metric) ? getHeight(row, metric) : null;
     const valueStyle = { mode, line: { color, width: 1.5 }, error_y: buildErrorBars(rows.map((row) => row.points[metric]), color) };
     const traces = [
       buildTrace(selectHeights(false), (row) => symbol + (row.points[metric]?.[3] ? "-open" : ""), valueStyle),
-      buildTrace(selectHeights(true), () => "triangle-down-open"),
+      buildTrace(selectHeights(true), (row) => getBoundSymbol(row.points[metric])),
       buildTrace((row) => (isRejected(row) ? 0.03 : null), () => "x-thin", { yaxis: "y2" }),
       buildTrace((row) => (isOffAxis(row, metric) ? 0.03 : null), () => "circle-cross-open", { yaxis: "y2" }),
     ];
@@ -181,23 +189,23 @@ function buildReferenceTraces(lines, metric, keys, options) {
   const namingKeys = keys.filter((key) => firstRows.some((row) => row.values[key] !== firstRows[0].values[key]));
   return drawn.flatMap(([x, rows], index) => {
     const points = rows.map((row) => row?.points[metric]);
-    const isBound = points.every((point) => !point?.[0]);
+    const hasOnlyBounds = points.every((point) => !point?.[0] || isBound(point));
     const estimateCount = points.filter((point) => point?.[3]).length;
-    const kind = isBound ? "(upper bound)" : estimateCount && (estimateCount < points.length ? "(partly estimated)" : "(estimated)");
+    const kind = hasOnlyBounds ? `(${points.some(isLowerBound) ? "lower" : "upper"} bound)` : estimateCount && (estimateCount < points.length ? "(partly estimated)" : "(estimated)");
     const isLevel = listDistinct(rows).length === 1 && rows.length > 1;
     const buildTrace = (hasBounds) => ({
       name: ["uncut", describeValues(firstRows[index], namingKeys), kind].filter(Boolean).join(" "),
       legendgroup: `uncut-${index}`,
-      showlegend: hasBounds === isBound,
+      showlegend: hasBounds === hasOnlyBounds,
       mode: hasBounds && !isLevel ? "markers" : isLevel && !kind ? "lines" : "lines+markers",
       x,
-      y: rows.map((row) => (isUpperBound(row?.points[metric]) === hasBounds ? getHeight(row, metric) : null)),
+      y: rows.map((row) => (isBound(row?.points[metric]) === hasBounds ? getHeight(row, metric) : null)),
       error_y: buildErrorBars(points, REFERENCE_LINE.color),
       line: { ...REFERENCE_LINE, dash: REFERENCE_DASHES[index % REFERENCE_DASHES.length] },
       marker: {
         color: REFERENCE_LINE.color,
         size: 7,
-        symbol: points.map((point) => (hasBounds ? "triangle-down-open" : point?.[3] ? "circle-open" : "circle")),
+        symbol: points.map((point) => (hasBounds ? getBoundSymbol(point) : point?.[3] ? "circle-open" : "circle")),
       },
       hovertext: rows.map((row) => (row ? describeRow(row, metric) : "")),
       hoverinfo: "text",
@@ -216,7 +224,7 @@ function buildCostFigure({ series, references, fronts, keys, metric, cost }) {
   const frontTrace = {
     name: PREDICTED_METRICS.includes(metric) ? "predicted Pareto front" : "Pareto front",
     meta: "summary",
-    mode: frontRows.some((row) => isUpperBound(row?.points[metric])) ? "markers" : "lines+markers",
+    mode: frontRows.some((row) => isBound(row?.points[metric])) ? "markers" : "lines+markers",
     x: frontRows.map(getCost),
     y: frontRows.map((row) => getHeight(row, metric)),
     line: { color: "#9aa4b2", shape: "hv", width: 1.5 },
@@ -232,11 +240,17 @@ function buildCostFigure({ series, references, fronts, keys, metric, cost }) {
   return buildMetricFigure(traces, [...rows, ...references], metric, METRIC_TITLES[cost], getLinearAxisOptions(rows.map(getCost)));
 }
 
-/** Numbers get a linear axis, or a logarithmic one if they spread more evenly on it. `ticks` are texts by value. */
+/** Returns whether `values` are positive, and spread more evenly on a logarithmic axis than on a linear one. */
+function isSpreadLogarithmically(values) {
+  const sorted = listDistinct(values).sort((a, b) => a - b);
+  const [low, median, high] = [sorted[0], sorted[(sorted.length - 1) >> 1], sorted.at(-1)];
+  return low > 0 && high >= MIN_LOG_AXIS_RATIO * low && median < (low + high) / 3;
+}
+
+/** `ticks` are texts by value. */
 function chooseNumericAxis(ticks, key) {
   const values = [...ticks.keys()].sort((a, b) => a - b);
-  const [low, median, high] = [values[0], values[(values.length - 1) >> 1], values.at(-1)];
-  const isLogarithmic = key === INFIDELITY_KEY || (low > 0 && high >= MIN_LOG_AXIS_RATIO * low && median < (low + high) / 3);
+  const isLogarithmic = key === INFIDELITY_KEY || isSpreadLogarithmically(values);
   return { type: isLogarithmic ? "log" : "linear", tickvals: values, ticktext: values.map((value) => ticks.get(value)) };
 }
 
@@ -273,7 +287,9 @@ function buildCurveFigure({ series: allSeries, getRow, keys, metric, key, planCh
   const getNumber = (row) => (row.parameters[key] === "inf" ? Number.MAX_VALUE : row.parameters[key]);
   const rows = series.flatMap(([, members]) => members);
   const isOrdered = rows.every((row) => typeof getNumber(row) === "number");
-  const isNumeric = rows.every((row) => typeof row.parameters[key] === "number");
+  // Infinity has no position on any axis, and zero none on a logarithmic one, so each value then gets a column.
+  const values = rows.map((row) => row.parameters[key]);
+  const isNumeric = values.every((value) => typeof value === "number") && !(values.includes(0) && isSpreadLogarithmically(values.filter(Boolean)));
   const sortRows = (members) => members.toSorted((a, b) => (isOrdered ? getNumber(a) - getNumber(b) : 0));
   const getX = (row) => (isNumeric ? row.parameters[key] : wrapLabel(row.values[key], 200).join("<br>"));
   const sorted = series.map(([name, members]) => [name, sortRows(members)]);
@@ -289,7 +305,8 @@ function buildCurveFigure({ series: allSeries, getRow, keys, metric, key, planCh
   const categories = { type: "category", categoryarray: listDistinct(sortRows(rows).map(getX)) };
   const axis = isNumeric ? chooseNumericAxis(new Map(rows.map((row) => [getX(row), row.values[key]])), key) : categories;
   const figure = buildMetricFigure(traces, drawnRows, metric, getKeyTitle(key), axis);
-  return { ...figure, note: [figure.note, hasHiddenRows && "F = 1 is not drawn"].filter(Boolean).join("; ") };
+  const notes = [figure.note, hasHiddenRows && "F = 1 is not drawn", isOrdered && !isNumeric && "the horizontal axis is not to scale"];
+  return { ...figure, note: notes.filter(Boolean).join("; ") };
 }
 
 function buildFaultFigure(allRows) {

@@ -6,13 +6,15 @@ const COMPARISON_TIMEOUT_MS = 120000;
 const POSITION_HEADER = "Qpunet-Position";
 const TOKEN_PATTERN = /^[!-~]{1,256}$/; // Any other text cannot be sent in a header.
 
-const session = { account: null, signOutReason: "", position: [0n, 0n] };
+const session = { account: null, hosts: [], isAwaitingToken: false, signOutReason: "", position: [0n, 0n] };
+const tabChannel = new BroadcastChannel("qpunet");
 
+const isDeletion = (error) => error.cause?.status === 410;
 const getToken = () => sessionStorage.getItem("token");
 
 function signOut(reason) {
   sessionStorage.removeItem("token");
-  Object.assign(session, { account: null, signOutReason: reason, position: [0n, 0n] });
+  Object.assign(session, { account: null, isAwaitingToken: false, signOutReason: reason, position: [0n, 0n] });
 }
 
 function signIn(text) {
@@ -22,11 +24,32 @@ function signIn(text) {
   if (isWellFormed) sessionStorage.setItem("token", token);
 }
 
+/**
+ * A new tab gets the token from an open one, and "Sign out" reaches all tabs that have that token.
+ * Unlike `localStorage`, this leaves no token for a later server on the same port.
+ */
+function shareTokenBetweenTabs(onChange) {
+  tabChannel.onmessage = ({ data: { kind, token } }) => {
+    if (kind === "request" && getToken()) tabChannel.postMessage({ kind: "offer", token: getToken() });
+    else if (kind === "offer" && session.isAwaitingToken) signIn(token);
+    else if (kind === "sign-out" && token === getToken()) signOut("");
+    onChange();
+  };
+  session.isAwaitingToken = !getToken() && !session.signOutReason;
+  if (session.isAwaitingToken) tabChannel.postMessage({ kind: "request" });
+}
+
+function signOutAllTabs() {
+  tabChannel.postMessage({ kind: "sign-out", token: getToken() });
+  signOut("");
+}
+
 /** Sends the highest ledger position seen, so that counts never go backward. */
-async function sendRequest(path, { method = "GET", timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
+async function sendRequest(path, { method = "GET", body, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
   const token = getToken();
   const headers = { Authorization: `Bearer ${token}`, [POSITION_HEADER]: session.position.join(".") };
-  const response = await fetch(`v1/${path}`, { method, headers, signal: AbortSignal.timeout(timeoutMs) });
+  if (body) headers["Content-Type"] = "application/json";
+  const response = await fetch(`v1/${path}`, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(timeoutMs) });
   const position = response.headers.get(POSITION_HEADER)?.split(".").map(BigInt);
   if (position && (position[0] - session.position[0] || position[1] - session.position[1]) > 0) {
     session.position = position;

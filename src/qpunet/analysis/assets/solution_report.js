@@ -11,7 +11,7 @@ const keyScale = buildScale(
 );
 
 function describeKey(key) {
-  return key + (/(_time|t1|t2|cutoff|max_duration)$/.test(key) ? " (s)" : "");
+  return key + (study.time_keys.includes(key) ? " (s)" : "");
 }
 
 function addMargins(low, high) {
@@ -84,7 +84,8 @@ function buildBoundaryFigure(xKey) {
   const getNumber = ({ parameters }) => (parameters[xKey] === "inf" ? Number.MAX_VALUE : parameters[xKey]);
   const isOrdered = solutions.every((solution) => typeof getNumber(solution) === "number");
   const sorted = solutions.toSorted((a, b) => (isOrdered ? getNumber(a) - getNumber(b) : 0));
-  const getX = ({ parameters }) => (typeof parameters[xKey] === "number" ? parameters[xKey] : escapeLabel(parameters[xKey] ?? MISSING));
+  const getText = ({ labels }) => wrapLabel(labels[xKey].replace(/^[^=]*=/, "") || MISSING, 200).join("<br>");
+  const getX = (solution) => (typeof solution.parameters[xKey] === "number" ? solution.parameters[xKey] : getText(solution));
   const { getPosition } = keyScale;
   const traces = [...Map.groupBy(sorted, (solution) => nameSolution(solution, xKey))].flatMap(([name, members], index) => {
     const points = members.map((solution) => ({

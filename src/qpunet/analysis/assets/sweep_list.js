@@ -1,33 +1,44 @@
-// The dashboard's lists of sweeps, and what a user can do with a sweep.
+// The dashboard's lists of sweeps, and their filters.
 "use strict";
 
 const PAGE_SIZE = 20;
-const DOWNLOAD_TIMEOUT_MS = 600000;
-const FILE_NAMES = { json: "results.json", csv: "results.csv", html: "report.html" };
 const LIST_TITLES = { queue: "Unfinished sweeps", history: "All sweeps" };
+const SWEEP_STATES = ["queued", "running", "completed", "refused", "failed", "cancelled", "superseded"];
+const FILTER_NAMES = ["search", "user", "tag", "state", "since"];
+const FIRST_PAGES = { queue: "", history: "" };
 
-const isActive = (summary) => ["queued", "running"].includes(summary.state);
-const formatSubmissionTime = (summary) => new Date(summary.submitted_at * 1000).toLocaleString();
 const getPageIndex = (list) => Math.max(parseInt(getSetting(list)) || 0, 0);
+
+/** Returns the [name, value] of each filter that is set. A date starts at the browser's midnight. */
+function listFilterParameters() {
+  const values = Object.fromEntries(FILTER_NAMES.map((name) => [name, getSetting(name)?.trim()]));
+  const startMs = new Date(`${values.since}T00:00`).getTime();
+  if (!isNaN(startMs)) values.since = String(Math.max(startMs / 1000, 0));
+  return Object.entries(values).filter(([, value]) => value);
+}
+
+async function fetchSummary(previous) {
+  try {
+    return await fetchDocument(`sweeps/${previous.sweep_id}/progress`);
+  } catch (error) {
+    if (isDeletion(error)) return { ...previous, state: "deleted", state_counts: { deleted: previous.configuration_count } };
+    throw error;
+  }
+}
 
 /**
  * One sweep more than a page tells whether another page follows. While the pointer is in a table
- * with Cancel buttons, both lists keep their rows, so that no other button moves under it.
+ * with buttons, both lists keep their rows, so that no other button moves under it.
  */
 async function fetchSweepList(list, previous) {
-  const query = new URLSearchParams({
-    search: getSetting("search")?.trim() ?? "",
-    user: getSetting("user")?.trim() ?? "",
-    active: list === "queue",
-    offset: getPageIndex(list) * PAGE_SIZE,
-    limit: PAGE_SIZE + 1,
-  });
+  const page = { active: list === "queue", offset: getPageIndex(list) * PAGE_SIZE, limit: PAGE_SIZE + 1 };
+  const query = String(new URLSearchParams([...listFilterParameters(), ...Object.entries(page)]));
   const { sweeps } = await fetchDocument(`sweeps?${query}`);
-  const isPinned = previous?.query === String(query) && document.querySelector("tbody:hover button");
-  if (!isPinned) return { query: String(query), summaries: sweeps };
-  const updateSummary = ({ sweep_id: id }) => sweeps.find((summary) => summary.sweep_id === id) ?? fetchDocument(`sweeps/${id}/progress`);
+  const isPinned = previous?.query === query && document.querySelector("tbody:hover button");
+  if (!isPinned) return { query, summaries: sweeps };
+  const updateSummary = (old) => sweeps.find((summary) => summary.sweep_id === old.sweep_id) ?? fetchSummary(old);
   const summaries = await Promise.all(previous.summaries.map(updateSummary));
-  return { query: String(query), summaries, hasPendingRows: sweeps.some((summary) => !summaries.includes(summary)) };
+  return { query, summaries, hasPendingRows: sweeps.some((summary) => !summaries.includes(summary)) };
 }
 
 /** The history is requested after the queue, so a sweep that is in both has its newer summary in both. */
@@ -38,92 +49,46 @@ async function refreshSweepLists(visit) {
   Object.assign(visit, { queue, history });
 }
 
-function formatShotRate(summary) {
-  return formatNumber((isActive(summary) && summary.shots_per_second) || null);
-}
-
-function formatTimeLeft({ remaining_seconds: seconds, active_estimate_count: estimateCount }) {
-  const parts = [seconds && formatTime(Math.ceil(seconds), WAIT_UNITS, 2), estimateCount && `${estimateCount} estimates`];
-  return parts.filter(Boolean).join(" and ") || MISSING;
-}
-
-function describeEstimates({ configurations }) {
-  const estimates = configurations.map(({ estimate }) => estimate).filter(Boolean);
-  const doneCount = estimates.filter(({ state }) => state === "completed").length;
-  const others = describeStates(estimates.filter((estimate) => !isActive(estimate) && estimate.state !== "completed"));
-  return estimates.length ? `${formatNumber(doneCount)} of ${formatNumber(estimates.length)} done${others && `, ${others}`}` : MISSING;
-}
-
-function createCancelButton(summary) {
-  const { name, is_administrator: isAdministrator } = session.account;
-  if (!isActive(summary) || !(isAdministrator || summary.user === name)) return null;
-  const subject = `"${summary.name}" of ${summary.user} (${summary.sweep_id}, submitted ${formatSubmissionTime(summary)})`;
-  const cancelSweep = () =>
-    confirm(`Cancel ${subject}? Its committed shots stay readable.`) &&
-    runAction("cancel the sweep", () => sendRequest(`sweeps/${summary.sweep_id}/cancel`, { method: "POST" }));
-  return createButton("Cancel", cancelSweep, { ariaLabel: `Cancel ${summary.name}` });
-}
-
-async function downloadResults({ sweep_id: sweepId }, format) {
-  const response = await sendRequest(`sweeps/${sweepId}/download?format=${format}`, { timeoutMs: DOWNLOAD_TIMEOUT_MS });
-  const href = URL.createObjectURL(await response.blob());
-  createElement("a", { href, download: `${sweepId}-${FILE_NAMES[format]}` }).click();
-  URL.revokeObjectURL(href);
-}
-
-function listValidityRows({ successor_ids: successorIds, predecessor_id: predecessorId, disputed_count: disputedCount }) {
-  const createRow = (title, id) => [title, createElement("a", { href: `#sweep=${encodeURIComponent(id)}` }, id)];
-  const rows = [
-    ...successorIds.map((id) => createRow("Superseded work continues as", id)),
-    predecessorId && createRow("Successor of", predecessorId),
-    disputedCount && ["Disputed configurations", formatNumber(disputedCount)],
-  ];
-  return rows.filter(Boolean);
-}
-
-function createSweepActions(progress) {
-  const downloads = Object.entries(FILE_NAMES).map(([format, name]) =>
-    createButton(`Download ${name}`, () => runAction(`download ${name}`, () => downloadResults(progress, format))),
-  );
-  const figures = createDefinitionList([
-    ["User", progress.user],
-    ["Shots per second", formatShotRate(progress)],
-    ["Time left", formatTimeLeft(progress)],
-    ["Estimates", describeEstimates(progress)],
-    ["Shots in unfinished batches", formatNumber(progress.uncommitted_shots || null)],
-    ["Shots awaiting an audit", formatNumber(progress.held_shots || null)],
-    ...listValidityRows(progress),
-  ]);
-  return createCard("progress", "Progress", figures, createBlock("controls", downloads, createCancelButton(progress)));
-}
-
-function createSweepFilters(userNames) {
-  const createFilter = (name, title) => {
-    const oninput = (event) => changeQuery({ [name]: event.target.value, queue: "", history: "" });
-    const input = createElement("input", { id: name, type: "search", value: getSetting(name) ?? "", oninput });
+/** `suggestions` are lists of values by filter. */
+function createSweepFilters(suggestions) {
+  const createFilter = (name, title, type = "search") => {
+    const oninput = (event) => changeQuery({ [name]: event.target.value, ...FIRST_PAGES }, !getSetting(name));
+    const input = createElement("input", { id: name, type, value: getSetting(name) ?? "", oninput });
     input.setAttribute("list", `${name}-suggestions`);
-    return createElement("label", {}, title, input);
+    const options = listDistinct(suggestions[name] ?? []).sort().map((value) => createElement("option", { value }));
+    return [createElement("label", {}, title, input), createElement("datalist", { id: `${name}-suggestions` }, options)];
   };
-  const suggestions = createElement("datalist", { id: "user-suggestions" }, userNames.map((value) => createElement("option", { value })));
-  return createBlock("controls", createFilter("search", "Search by name or ID"), createFilter("user", "User"), suggestions);
+  const states = [["", "all"], ...SWEEP_STATES.map((state) => [state, state])];
+  const [, stateControl] = createChoice("state", "State", states, "", (changes) => changeQuery({ ...changes, ...FIRST_PAGES }));
+  const hasFilter = FILTER_NAMES.some(getSetting);
+  const clearFilters = () => hasFilter && changeQuery({ ...Object.fromEntries(FILTER_NAMES.map((name) => [name, ""])), ...FIRST_PAGES });
+  return createBlock(
+    "controls",
+    createFilter("search", "Search by name or ID"),
+    createFilter("user", "User"),
+    createFilter("tag", "Tag"),
+    stateControl,
+    createFilter("since", "Submitted since", "date"),
+    createButton("Clear", clearFilters, { ariaDisabled: String(!hasFilter) }),
+  );
 }
 
 function createSweepList(list, content) {
   if (!content) return createCard(list, LIST_TITLES[list], createBlock("muted", "Not loaded yet."));
   const { summaries, hasPendingRows } = content;
-  const createLink = ({ sweep_id: id, name }) => createElement("a", { href: `#sweep=${encodeURIComponent(id)}` }, name);
   const createBar = (summary) =>
     createElement("progress", { value: 1 - summary.remaining_shots / summary.requested_shots, ariaLabel: "Progress" });
   const columns = [
-    ["Sweep", (summary) => [createLink(summary), createBlock("muted", summary.sweep_id)], "text"],
+    ["Sweep", (summary) => [createSweepLink(summary.sweep_id, summary.name), createBlock("muted", summary.sweep_id), createTagLinks(summary)], "text"],
     ["User", (summary) => summary.user, "name"],
-    ["Submitted", formatSubmissionTime],
+    ["Submitted", (summary) => formatDate(summary.submitted_at), "name"],
+    ["Priority", (summary) => isActive(summary) && summary.priority],
     ["Configurations", (summary) => Object.entries(summary.state_counts).map(([state, n]) => `${n} ${state}`).join(", "), "name"],
-    ["Committed shots", formatShots],
-    ["", (summary) => isActive(summary) && summary.remaining_shots > 0 && createBar(summary)],
+    ["Committed shots", (summary) => [formatShots(summary), isActive(summary) && summary.remaining_shots > 0 && createBlock("", createBar(summary))]],
     ["Shots/s", formatShotRate],
-    ["Time left", formatTimeLeft],
-    ["", createCancelButton],
+    ["Expected start", formatExpectedStart, "name"],
+    ["Expected finish", formatExpectedFinish, "name"],
+    ["", (summary) => mayChange(summary) && createChangeButtons(summary, `${list}-${summary.sweep_id}`), "buttons"],
   ];
   const pageIndex = getPageIndex(list);
   // A button with `disabled` would lose the focus on the last page.
@@ -132,7 +97,7 @@ function createSweepList(list, content) {
   const hasNextPage = summaries.length > PAGE_SIZE;
   const pages = [createPageButton("Newer", pageIndex - 1, pageIndex > 0), `Page ${pageIndex + 1}`, createPageButton("Older", pageIndex + 1, hasNextPage)];
   const createRow = (summary, cells) => createElement("tr", { id: `${list}-${summary.sweep_id}` }, cells);
-  const emptyNote = !summaries.length && (pageIndex > 0 ? "No older sweeps. " : "No sweeps. ");
+  const emptyNote = !summaries.length && (pageIndex > 0 ? "No older sweeps. " : `No sweeps${listFilterParameters().length ? " pass the filters" : ""}. `);
   const note = hasPendingRows ? "Other sweeps appear when the pointer leaves the table. " : emptyNote;
   return createCard(
     list,

@@ -16,7 +16,8 @@ function indexOverview({ results: { configurations }, comparison, fits, fit_indi
   const rows = [...comparison.configurations, ...comparison.combined.configurations].map(buildRow);
   const groups = [...comparison.groups, ...comparison.combined.groups];
   const hasEstimates = rows.some((row) => row.points.rate?.[3]);
-  const isOffered = (metric) => (metric !== "sampled_rate" || hasEstimates) && rows.some((row) => row.points[metric]);
+  const conditions = { sampled_rate: hasEstimates, erased_pairs_per_shot: comparison.has_erasures };
+  const isOffered = (metric) => (conditions[metric] ?? true) && rows.some((row) => row.points[metric]);
   return {
     comparison,
     fits,

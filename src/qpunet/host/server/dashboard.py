@@ -11,7 +11,13 @@ from qpunet.host.server.context import require_user_without_position
 
 router = APIRouter()
 
-_DASHBOARD_SCRIPTS = ("session.js", "sweep_list.js", "cluster_view.js", "dashboard.js")
+_DASHBOARD_SCRIPTS = (
+    "session.js",
+    "sweep_actions.js",
+    "sweep_list.js",
+    "cluster_view.js",
+    "dashboard.js",
+)
 _HEADERS = {
     "Content-Security-Policy": (
         "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src data: blob:; "
