@@ -11,7 +11,7 @@ from typing import Any, cast
 
 from qpunet.analysis.identity import Result, get_engine_version, identify_plan
 from qpunet.analysis.keys import BASIS_KEY, DIGEST_KEYS, ENGINE_KEY, SERIES_KEY, VARIANT_KEY
-from qpunet.analysis.results import flag_refuted_results
+from qpunet.analysis.refuted_results import flag_refuted_results
 from qpunet.analysis.rounding import create_value_unifier
 from qpunet.analysis.rows import (
     LABEL_SEPARATOR,
