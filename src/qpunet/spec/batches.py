@@ -54,6 +54,7 @@ class LinkStatistics(msgspec.Struct, frozen=True, gc=False):
     link_ebit_count: list[int] = []
     link_attempt_count: list[int] = []
     link_expired_count: list[int] = []
+    erased_pair_count: int = 0
 
     def merge(self, other: "LinkStatistics") -> "LinkStatistics":
         """Return the statistics of both sets of shots."""
@@ -70,6 +71,7 @@ class LinkStatistics(msgspec.Struct, frozen=True, gc=False):
             _add_lists(self.link_ebit_count, other.link_ebit_count),
             _add_lists(self.link_attempt_count, other.link_attempt_count),
             _add_lists(self.link_expired_count, other.link_expired_count),
+            self.erased_pair_count + other.erased_pair_count,
         )
 
 

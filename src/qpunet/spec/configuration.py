@@ -108,6 +108,7 @@ Distance = Annotated[int, Field(ge=2, le=100_000), NOT_BOOLEAN]
 _Weight = Annotated[float, Field(ge=0, le=1e12), NOT_BOOLEAN]
 _PairBias = Annotated[tuple[_Weight, _Weight, _Weight], AfterValidator(_check_pair_bias)]
 _ProtocolError = Annotated[float, Field(ge=0, le=0.5), NOT_BOOLEAN]
+_FailureRate = Annotated[float, Field(ge=0, le=1e12), NOT_BOOLEAN]
 _Automatic = Annotated[Literal["auto"], build_choice_validator(["auto"]), Tag("@auto")]
 _Digest = Annotated[str, Field(pattern=r"^[0-9a-f]{64}$")]
 NoiseModel = Annotated[NoiseModelName, build_choice_validator(get_args(NoiseModelName))]
@@ -215,6 +216,7 @@ class LinkValues(FrozenModel):
     attempt_time: Duration | None = None
     fidelity: _Fidelity | None = None
     pair_bias: _PairBias | None = None
+    erasure_probability: Probability | None = None
 
 
 class Network(FrozenModel):
@@ -254,6 +256,7 @@ class Link(FrozenModel):
     attempt_time: Duration = 1e-3
     fidelity: _Fidelity = 0.97
     pair_bias: _PairBias = (1.0, 1.0, 1.0)
+    erasure_probability: Probability = 0.0
     memory_t1: TimeLimit = math.inf
     memory_t2: TimeLimit = 2.0
     cutoff: TimeLimit = 0.1
@@ -279,6 +282,7 @@ class QpuOverride(FrozenModel):
     t2: TimeLimit | None = None
     protocol_error: _ProtocolError | None = None
     attempt_dephasing: _ProtocolError | None = None
+    failure_rate: _FailureRate | None = None
 
 
 class Qpu(FrozenModel):
@@ -292,6 +296,7 @@ class Qpu(FrozenModel):
     reset_time: Duration = 50e-6
     protocol_error: _ProtocolError = 0.001
     attempt_dephasing: _ProtocolError = 0.0
+    failure_rate: _FailureRate = 0.0
     tick_barrier: Annotated[TickBarrierName, build_choice_validator(get_args(TickBarrierName))] = (
         "none"
     )

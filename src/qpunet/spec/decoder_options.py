@@ -59,6 +59,8 @@ DEFAULT_OPTIONS: dict[str, dict[str, Any]] = {
 }
 """By decoder, the options that it takes."""
 
+DECODERS_WITHOUT_HERALDS = ("matching", "pymatching", "chromobius", "none")
+"""They treat an erasure as unannounced noise."""
 DECODER_NAMES = tuple(DEFAULT_OPTIONS)
 
 _ALIASES = {

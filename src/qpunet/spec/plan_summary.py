@@ -75,6 +75,7 @@ class PlanSummary(BatchSizes, total=False):
     sum_unit_s: _Unit
     qubit_count: Required[_Count]
     detector_count: _Count
+    herald_count: _Count
     observable_count: Annotated[int, Meta(ge=0, le=1 << 24)]
     used_observable_count: _Count
     measurement_count: _Count

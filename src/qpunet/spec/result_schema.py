@@ -62,6 +62,7 @@ class Communication(TypedDict):
     mean_duration_s: Quantity | None
     attempts_per_shot: Quantity | None
     expired_pairs_per_shot: Quantity | None
+    erased_pairs_per_shot: NotRequired[Quantity | None]
     mean_pair_fidelity: float | None
     min_pair_fidelity: float | None
     mean_pair_age_s: Quantity | None

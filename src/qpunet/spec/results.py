@@ -162,6 +162,7 @@ def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Co
         "mean_duration_s": _compute_ratio(statistics.duration * _get_sum_unit_s(plan), shot_count),
         "attempts_per_shot": _compute_ratio(sum(statistics.link_attempt_count), shot_count),
         "expired_pairs_per_shot": _compute_ratio(sum(statistics.link_expired_count), shot_count),
+        "erased_pairs_per_shot": _compute_ratio(statistics.erased_pair_count, shot_count),
         "mean_pair_fidelity": get_pair_figure(1 - mean_infidelity),
         "min_pair_fidelity": get_pair_figure(1 - statistics.max_infidelity / INFIDELITY_SCALE),
         "mean_pair_age_s": _compute_ratio(statistics.pair_age * _get_sum_unit_s(plan), pair_count),

@@ -115,3 +115,22 @@ def test_postselection_discards_shots_before_they_are_decoded():
     tally = tally_shots(text, NAME, shots, postselected)
     assert tally.discards == (~is_kept).sum() > 0
     assert 0 < tally.errors < tally_shots(text, "matching", shots, postselected).errors
+
+
+def test_herald_does_not_take_the_observable_of_an_edge(has_search):
+    """X flips only a detector, Z only the observable, and Y is the one error that occurs."""
+    text = "H 0\nCX 0 1\nHERALDED_PAULI_CHANNEL_1(0.17, 0, 0.829, 0) 1\nDETECTOR rec[-1]\n"
+    text += "CX 0 1\nH 0\nM 0 1\nDETECTOR rec[-1]\nOBSERVABLE_INCLUDE(0) rec[-2]"
+    shots = sample_shots(text, 300)
+    assert tally_shots(text, "auto", shots).errors == 0 < shots.observables.sum()
+
+
+@pytest.mark.parametrize("probabilities", [(0.7, 0.7), (0.9, 0.9), (0.999, 0.05)])
+def test_sum_of_heralds_that_cancel_is_no_worse_than_none(probabilities, has_search):
+    lines = ["X_ERROR(0.05) 0 1 2 3 4"]
+    lines += [f"HERALDED_ERASE({p}) {qubit}" for qubit, p in enumerate(probabilities)]
+    lines += ["DETECTOR rec[-1] rec[-2]", "M 0 1 2 3 4", "OBSERVABLE_INCLUDE(0) rec[-1]"]
+    text = "\n".join(lines + [f"DETECTOR rec[-{i}] rec[-{i + 1}]" for i in range(1, 5)])
+    shots = sample_shots(text, 50_000)
+    errors, plain_errors = (tally_shots(text, name, shots).errors for name in (NAME, "matching"))
+    assert 0 < errors <= 1.05 * plain_errors

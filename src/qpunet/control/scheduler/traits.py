@@ -14,8 +14,8 @@ from qpunet.spec.search_keys import compute_plan_key, compute_search_key
 
 _NOISE_KEYS = {
     "circuit": ("noise", "noise_model", "digest", "name", "generator"),
-    "link": ("fidelity", "pair_bias", "memory_t1", "memory_t2"),
-    "qpu": ("t1", "t2", "protocol_error", "attempt_dephasing"),
+    "link": ("fidelity", "pair_bias", "erasure_probability", "memory_t1", "memory_t2"),
+    "qpu": ("t1", "t2", "protocol_error", "attempt_dephasing", "failure_rate"),
     "network": (),
     "plan": (),
 }

@@ -8,6 +8,11 @@ import numpy as np
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.model import Circuit
 from qpunet.simulation.compiler.attempt_sites import AttemptSites, find_attempt_sites
+from qpunet.simulation.compiler.erasure_sites import (
+    ErasureSites,
+    find_erasure_sites,
+    insert_erasures,
+)
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.pair_times import measure_routes
 from qpunet.simulation.compiler.pilot import Pilot, run_pilot
@@ -72,6 +77,7 @@ class Evaluation:
     protocols: DistributedCircuit
     waiting: WaitingSites
     pilot: Pilot
+    erasures: ErasureSites
     attempt_sites: AttemptSites | None = None
 
     @property
@@ -106,7 +112,10 @@ class Evaluation:
         pairs, sites = self._build_pair_noise(), self.attempt_sites
         means = self.pilot.attempt_means.clip(_MIN_PROBABILITY)
         attempts = (sites.sites, means) if sites else None
-        return insert_link_noise(self.protocols, self.waiting, self.group_channels, pairs, attempts)
+        noisy = insert_link_noise(
+            self.protocols, self.waiting, self.group_channels, pairs, attempts
+        )
+        return insert_erasures(noisy, self.erasures.sites)
 
     @locked_property
     def group_channels(self) -> Array:
@@ -172,6 +181,7 @@ class Evaluation:
             "pair_ageing": float((delivered - fresh).sum() + waiting[1]),
             "data_waiting": float(waiting[0]),
             "protocol": float(probabilities[is_protocol].sum()),
+            **self.erasures.count_faults(),
         } | (
             {"attempt_dephasing": float(self.pilot.attempt_means.sum())}
             if self.attempt_sites
@@ -226,4 +236,7 @@ def evaluate_routing(
     )
     attempt_sites = find_attempt_sites(protocols, problem)
     pilot = run_pilot(problem, waiting.groups, attempt_sites)
-    return Evaluation(circuit, hardware, routing, protocols, waiting, pilot, attempt_sites)
+    erasures = find_erasure_sites(protocols, pilot)
+    return Evaluation(
+        circuit, hardware, routing, protocols, waiting, pilot, erasures, attempt_sites
+    )

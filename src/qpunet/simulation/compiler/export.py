@@ -31,6 +31,9 @@ _NAME = re.compile(r"^\n\w+")
 _UNTAGGED_KINDS = (model.FEEDBACK, model.CORRELATED_TARGET, model.NOISE_COPY, model.PROBE)
 """Protocols repeat the first three on cat copies, and a probe has its observable's tag."""
 
+_HERALD_SUFFIX = "[herald](0, 0, 0, -1)"
+"""The fourth coordinate makes Chromobius ignore a detector."""
+
 _NO_FAULTS = SetTable.from_sizes(np.zeros(0, np.int64), np.zeros(0, np.int32))
 _LEADING_FAULT_PROBABILITY = 1e-14
 """Stim splits the channel into 15 faults, and `1 - p` must be below 1 for each in float64."""
@@ -381,11 +384,19 @@ def export_circuit(
         source_tags[source.waits["start"][source.waits["kind"] != model.TICK]] *= -1
         tags = _distribute_tags(noisy, source, source_tags)
         annotations = dataclasses.replace(annotations, operation_tags=tags)
+    herald_count = len(distributed.circuit.detectors) - len(source.detectors)
+    suffixes = [*annotations.detector_suffixes, *[_HERALD_SUFFIX] * herald_count]
+    annotations = dataclasses.replace(annotations, detector_suffixes=suffixes)
     lines = [
         "# A circuit distributed over QPUs. Waiting noise is at its mean probability.",
         "# [pair] prepares a Bell pair that a link delivers. [transfer] moves a state to another",
         "# slot of its QPU. [copy_noise] is no physical gate: it spreads noise to a cat copy.",
     ]
+    if herald_count:
+        lines += [
+            "# [herald] detectors follow the input's, and announce erased pairs and failed qubits.",
+            "# Stim erases each qubit independently, although a failure affects its whole QPU.",
+        ]
     for qpu in np.unique(distributed.qubit_qpus).tolist():
         labels = distributed.circuit.qubit_labels[distributed.qubit_qpus == qpu]
         lines.append(f"# QPU {qpu}: qubits {' '.join(map(str, labels.tolist()))}")

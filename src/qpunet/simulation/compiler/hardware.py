@@ -12,7 +12,7 @@ import numpy as np
 from qpunet.simulation.kernels.jit import int64_kernel, kernel
 from qpunet.spec.configuration import Configuration, Link, Network, Qpu
 from qpunet.support.arrays import Array
-from qpunet.support.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError, RefusalError
 
 LINK_CLASS = np.dtype(
     [
@@ -20,15 +20,16 @@ LINK_CLASS = np.dtype(
         ("attempt_time", "f8"),
         ("deadline", "f8"),
         ("fidelity", "f8"),
+        ("erasure_probability", "f8"),
         ("pair_errors", "f8", 3),
     ]
 )
 """`pair_errors` is a fresh pair's probabilities of X, Z and Y."""
 SWITCH = np.dtype([("analyzer_count", "i8"), ("reconfiguration_time", "f8")])
 QPU_VALUES = np.dtype(
-    [(name, "f8") for name in ("t1", "t2", "protocol_error", "attempt_dephasing")]
+    [(name, "f8") for name in ("t1", "t2", "protocol_error", "attempt_dephasing", "failure_rate")]
 )
-_QPU_ERROR_KEYS = ("t1", "t2", "protocol_error", "attempt_dephasing", "override")
+_QPU_ERROR_KEYS = ("t1", "t2", "protocol_error", "attempt_dephasing", "failure_rate", "override")
 
 
 class LinkGraph(NamedTuple):
@@ -210,7 +211,7 @@ def _classify_links(network: Network, link: Link) -> tuple[Array, Array]:
         classes[override.qpus] = classes[override.qpus[::-1]] = len(rows)
         rows.append(defaults | override.model_dump(exclude_none=True))
     table = np.zeros(len(rows), LINK_CLASS)
-    for name in ("success_probability", "attempt_time", "fidelity"):
+    for name in ("success_probability", "attempt_time", "fidelity", "erasure_probability"):
         table[name] = [row[name] for row in rows]
     table["deadline"] = [row.get("deadline", math.inf) for row in rows]
     x, y, z = np.array([row["pair_bias"] for row in rows]).T
@@ -218,9 +219,19 @@ def _classify_links(network: Network, link: Link) -> tuple[Array, Array]:
     return classes, table
 
 
+def _check_erasure_budget(table: Array, min_pair_fidelity: float | None) -> None:
+    for name, default in (("erasure_probability", 0), ("deadline", math.inf)):
+        if min_pair_fidelity and len(values := table[name][table[name] != default]):
+            raise RefusalError(
+                f"budget.min_pair_fidelity = {min_pair_fidelity:g} cannot be met with "
+                f"link.{name} = {values[0]:g}, because an erased or late pair is consumed at "
+                "fidelity 0.25; remove one of the two keys"
+            )
+
+
 def _tabulate_qpus(qpu: Qpu, qpu_count: int) -> Array:
     table = np.zeros(qpu_count, QPU_VALUES)
-    table[:] = (qpu.t1, qpu.t2, qpu.protocol_error, qpu.attempt_dephasing)
+    table[:] = (qpu.t1, qpu.t2, qpu.protocol_error, qpu.attempt_dephasing, qpu.failure_rate)
     for override in qpu.override:
         for name, value in override.model_dump(exclude_none=True, exclude={"qpus"}).items():
             table[name][list(override.qpus)] = value
@@ -305,6 +316,7 @@ class Hardware:
         """Build the arrays. With `purification_rounds = "auto"`, no link purifies yet."""
         network, link = configuration.network, configuration.link
         classes, table = _classify_links(network, link)
+        _check_erasure_budget(table, configuration.budget.min_pair_fidelity)
         rounds = 0 if link.purification_rounds == "auto" else link.purification_rounds
         return cls(
             link,
@@ -335,6 +347,7 @@ class Hardware:
             return self
         link_table, qpu_table = self.link_table.copy(), np.zeros_like(self.qpu_table)
         link_table["fidelity"], link_table["pair_errors"] = 1, 0
+        link_table["erasure_probability"] = 0
         qpu_table["t1"] = qpu_table["t2"] = np.inf
         link = Link(cutoff=self.link.cutoff, max_parallel_attempts=self.link.max_parallel_attempts)
         qpu = Qpu.model_validate({x: y for x, y in self.qpu if x not in _QPU_ERROR_KEYS})

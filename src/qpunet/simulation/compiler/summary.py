@@ -159,6 +159,7 @@ def summarize_plan(
         "sum_unit_s": pilot.sum_unit_s,
         "qubit_count": circuit.qubit_count,
         "detector_count": len(circuit.detectors),
+        "herald_count": evaluation.erasures.herald_count,
         "observable_count": len(circuit.observables),
         "used_observable_count": _count_used_observables(circuit, evaluation.distributed.circuit),
         "measurement_count": circuit.measurement_count,

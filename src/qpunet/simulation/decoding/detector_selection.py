@@ -21,6 +21,10 @@ from qpunet.support.arrays import Array
 _MAX_ELIMINATION_STEPS = 1 << 23
 """Bounds the search for redundant detectors in dense models. Those that it misses are decoded."""
 
+_MAX_CANCELLED_SHARE = 0.01
+"""A decoder takes a silent herald for proof that none of its channels fired. A detector for which
+that is wrong more often is no herald: see journal/hardware-heralds.md."""
+
 _MAX_LOCAL_TERM_COUNT = 8
 _MAX_GLOBAL_SUM_SIZE_RATIO = 1.5
 
@@ -37,12 +41,25 @@ def _get_records(parities: Parities) -> SetTable:
     return SetTable.from_sizes(np.diff(parities.offsets), parities.records)
 
 
+def find_cancelling_detectors(circuit: Circuit) -> Array:
+    """Mark the sums of heralded channels that are often silent because two of them fired."""
+    detectors, operations = _get_records(circuit.detectors), circuit.operations
+    channels, rows = operations[operations["kind"] == model.HERALD], detectors.list_rows()
+    probabilities = np.full(circuit.record_count, np.nan)  # Any other record fails the comparison.
+    probabilities[channels["argument"]] = circuit.channels1[channels["b"]].sum(axis=1)
+    none_fired, biases = np.ones((2, detectors.set_count))
+    np.multiply.at(none_fired, rows, 1 - probabilities[detectors.elements])
+    np.multiply.at(biases, rows, 1 - 2 * probabilities[detectors.elements])
+    return (detectors.sizes > 1) & (none_fired < (1 - _MAX_CANCELLED_SHARE) * (1 + biases) / 2)
+
+
 def find_heralds(circuit: Circuit) -> Array:
     """Return, by detector, whether it announces a fault that flips other targets.
 
     Such a detector reads only heralded channels, or one flag: the result of a qubit that has no
     two-qubit gate, which is part of no other parity and never flips with another herald. Nor is it
     flipped by a fault with p > 1/2, since its firing could then mean that no other fault occurred.
+    Likewise, two of its channels must rarely fire together, since it then stays silent.
     """
     detectors = _get_records(circuit.detectors)
     kinds = np.ascontiguousarray(circuit.operations["kind"])
@@ -60,6 +77,7 @@ def find_heralds(circuit: Circuit) -> Array:
     is_channel[channels["argument"]] = True
     reads_flag = detectors.count_marked(is_flag[detectors.elements]) > 0
     reads_channels = detectors.count_marked(~is_channel[detectors.elements]) == 0
+    reads_channels &= ~find_cancelling_detectors(circuit)
     is_herald: Array = reads_flag | (reads_channels & (detectors.sizes > 0))
     if is_herald.any():
         error_model = build_error_model(circuit, should_decompose=False)

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.simulation.circuit.model import Circuit
+from qpunet.simulation.circuit.model import Circuit, Parities
 from qpunet.simulation.circuit.parser import parse_circuit
 from qpunet.simulation.decoding.bundles import create_bundle, decode_text, encode_text
 from qpunet.simulation.decoding.correlated.matcher import build_correlated_tables
@@ -157,9 +157,8 @@ def _build_native_arrays(
 ) -> tuple[str, dict[str, Array]]:
     """Return the decoder that `decoder_name` resolves to, and its arrays."""
     reduced_circuit, parts = remove_redundant_detectors(circuit)
-    # A cut moves flags between slots, so they are found in the input.
-    source = dataclasses.replace(input_circuit or circuit, detectors=reduced_circuit.detectors)
-    analysis = _Analysis(circuit, reduced_circuit, parts, find_heralds(source))
+    is_herald = _find_all_heralds(reduced_circuit, input_circuit or circuit)
+    analysis = _Analysis(circuit, reduced_circuit, parts, is_herald)
     if (name := decoder_name) == "auto":
         name = _choose_decoder(analysis, input_circuit, check_matchable)
     try:
@@ -172,6 +171,15 @@ def _build_native_arrays(
         else:
             raise create_refusal(name, error) from error
     return name, arrays | {"defect_count": _count_defects(parts, arrays["node_detectors"])}
+
+
+def _find_all_heralds(reduced_circuit: Circuit, input_circuit: Circuit) -> Array:
+    """Mark the input's heralds, and the hardware's, which are the detectors beyond the input's."""
+    offsets, records = dataclasses.astuple(reduced_circuit.detectors)
+    offsets, count = offsets[: len(input_circuit.detectors) + 1], len(reduced_circuit.detectors)
+    # A cut moves flags between slots, so they are found in the input.
+    source = dataclasses.replace(input_circuit, detectors=Parities(offsets, records[: offsets[-1]]))
+    return np.append(find_heralds(source), np.ones(count - len(source.detectors), np.bool_))
 
 
 def _choose_decoder(

@@ -5,7 +5,8 @@ The arrays of `readout.bin`:
     <kind>_offsets, <kind>_rows: a `SetTable` of record rows, for each of `SAMPLE_KINDS`, and for
         `checks`, the deterministic parities of a circuit without observables.
     qpu_count: shape (1,).
-    detector_qpus: int32: the QPU of each detector's last record.
+    detector_qpus: int32: the QPU of each detector's last record. The hardware's heralds follow the
+        input's detectors. They have `qpu_count` here, because they are no detection events.
     postselected_detectors: int32.
     reference_sample: uint8, one per measurement. Only for circuits without observables.
 """
@@ -42,7 +43,7 @@ def build_readout(
     Args:
         circuit: the input circuit.
         record_rows: each output record's row in the stacked records.
-        record_qpus: each output record's QPU.
+        record_qpus: each output record's QPU. A record beyond those of `circuit` is a herald.
         postselected_detectors: detector indices, or "all".
         get_reference_sample: returns a noiseless shot's results, as bool of shape
             (measurement_count,). Called only if the circuit has no observable.
@@ -57,14 +58,19 @@ def build_readout(
         for parities in (circuit.detectors, circuit.observables)
     )
     measurements = np.arange(circuit.measurement_count) if result_order is None else result_order
+    heralds = np.arange(circuit.output_record_count, len(record_qpus), dtype=np.int32)
+    detector_qpus = _find_detector_qpus(detectors, record_qpus)
     tables = {
-        "detectors": detectors,
+        "detectors": SetTable.from_sizes(
+            np.append(detectors.sizes, np.ones_like(heralds)),
+            np.append(detectors.elements, heralds),
+        ),
         "observables": observables,
         "measurements": SetTable.from_sizes(np.ones_like(measurements), measurements),
     }
     arrays = create_bundle(
         qpu_count=np.array([qpu_count]),
-        detector_qpus=_find_detector_qpus(detectors, record_qpus),
+        detector_qpus=np.append(detector_qpus, np.full_like(heralds, qpu_count)),
         postselected_detectors=resolve_postselection(postselected_detectors, detectors.set_count),
     )
     if not observables.set_count:

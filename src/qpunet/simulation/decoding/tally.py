@@ -112,11 +112,12 @@ class Tallier:
         )
         count_shots = self._count_errors if self._observables.set_count else self._count_outcomes
         counts = count_shots(parities, kept, chunk.syndromes[start:stop], first_bit)
-        events = chunk.event_counts[:, -(-start // 64) : words.stop].sum(axis=1).tolist()
+        qpu_count = int(self._readout["qpu_count"][0])
+        events = chunk.event_counts[:qpu_count, -(-start // 64) : words.stop].sum(axis=1).tolist()
         return Tally(
             shot_count=stop - start,
             discards=stop - start - int(np.bitwise_count(kept).sum()),
-            qpu_detection_events=events + [0] * (int(self._readout["qpu_count"][0]) - len(events)),
+            qpu_detection_events=events + [0] * (qpu_count - len(events)),
         ).merge(counts)
 
     def _count_errors(

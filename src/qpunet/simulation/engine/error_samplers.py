@@ -6,6 +6,7 @@ arrays by address. Its `ErrorSampler` keeps them alive.
 
 import numpy as np
 
+from qpunet.simulation.engine.erasures import Erasures, create_erasure_state
 from qpunet.simulation.engine.fault_format import AttemptFaults, LinkFaults
 from qpunet.simulation.engine.frame_format import EVENT_SITE_SHIFT, MAX_BLOCK_SITES
 from qpunet.simulation.engine.streams import TILE_WORDS
@@ -26,9 +27,9 @@ SAMPLER = np.dtype(
     + [(name, "i8") for name in ("packed_site_count", "sparse_site_count", "event_capacity")]
     + [(name, "u8") for name in ("batch_key", "sparse_key", "packed_key")]
     + [(name, "i8") for name in ("shot_in_tile", "draw_count", "event_count")]
-    + [(name, "i8") for name in ("infidelity", "max_infidelity")]
+    + [(name, "i8") for name in ("erasures", "infidelity", "max_infidelity", "erased_pair_count")]
 )
-"""Addresses, sizes, stream keys, counters, and the two statistics that depend on errors.
+"""Addresses, sizes, stream keys, counters, and the statistics that depend on errors.
 
 `masks`, `site_offsets` and `site_events` point at the current tile, and `shot_in_tile` starts the
 current lane group. `masks` has the X and the Z bits of each packed site, lane group by lane group.
@@ -83,6 +84,12 @@ class ErrorSampler:
             row[name] = array.ctypes.data
         row["attempt_site_count"] = len(faults.attempt_sites)
         row["stored_pair_count"] = len(faults.stored_pairs)
+
+    def add_erasures(self, erasures: Erasures) -> None:
+        """Also draw `erasures`."""
+        row = self.initial_row
+        self._erasure_arrays = create_erasure_state(erasures, int(row["event_capacity"][0]))
+        row["erasures"] = self._erasure_arrays[0].ctypes.data
 
     def serialize_sites(self, packed: tuple[int, int], sparse: tuple[int, int]) -> Array:
         """Return the buffer (`engine.links`) for ranges of `packed` and `sparse` sites."""

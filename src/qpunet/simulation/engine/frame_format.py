@@ -61,6 +61,8 @@ MAX_BLOCK_SITES = 1 << 12
 
 OUTCOME_BITS = 4
 OUTCOME_COUNT = 1 << OUTCOME_BITS
+HERALD_BIT = 4
+"""Added to the Pauli of an outcome that flips a herald's record."""
 THRESHOLD_SCALE = 1 << 30
 """A channel's thresholds are its cumulative outcome probabilities, given that it occurs, times
 this."""

@@ -61,4 +61,5 @@ def summarize_totals(
         link_ebit_count=(counts[columns.EBITS] + direct_counts * shot_count).tolist(),
         link_attempt_count=counts[columns.ATTEMPTS].tolist(),
         link_expired_count=counts[columns.EXPIRED].tolist(),
+        erased_pair_count=int(sampler["erased_pair_count"]),
     )

@@ -17,6 +17,7 @@ import numpy as np
 
 from qpunet.simulation.engine import timeline_format as columns
 from qpunet.simulation.engine.attempt_log import AttemptLog
+from qpunet.simulation.engine.erasures import Erasures
 from qpunet.simulation.engine.error_samplers import SAMPLER, ErrorSampler
 from qpunet.simulation.engine.fault_format import AttemptFaults, LinkFaults
 from qpunet.simulation.engine.link_statistics import Constants, summarize_totals
@@ -49,6 +50,7 @@ class LinkProgram:
 
     Attributes:
         attempt_faults: None without `qpu.attempt_dephasing`.
+        erasures: None without heralded errors of the hardware.
         packed_offsets, sparse_offsets: each QPU's range of sites.
         site_digest: equal for programs with equal `idle_sites`.
         event_capacity: the sparse events of one tile for which a run allocates memory.
@@ -61,6 +63,8 @@ class LinkProgram:
         self.faults = LinkFaults(*(arrays[name] for name in LinkFaults._fields))
         attempt_arrays = [arrays[name] for name in AttemptFaults._fields if name in arrays]
         self.attempt_faults = AttemptFaults(*attempt_arrays) if attempt_arrays else None
+        erasure_arrays = [arrays[name] for name in Erasures._fields if name in arrays]
+        self.erasures = Erasures(*erasure_arrays) if erasure_arrays else None
         self.constants = Constants(*(arrays[name] for name in Constants._fields))
         self.packed_offsets: list[int] = arrays["packed_offsets"].tolist()
         self.sparse_offsets: list[int] = arrays["sparse_offsets"].tolist()
@@ -204,7 +208,7 @@ class LinkRun:
             constants = member.program.constants
             added = summarize_totals(timeline, self._totals, constants, sampler, shot_count)
             member.statistics = member.statistics.merge(added)
-        for sums in (*self._totals, samplers["infidelity"]):
+        for sums in (*self._totals, samplers["infidelity"], samplers["erased_pair_count"]):
             sums[:] = 0
 
     def _restart(self) -> None:
@@ -223,6 +227,8 @@ class LinkRun:
             )
             if program.attempt_faults:
                 member.sampler.add_attempt_faults(program.attempt_faults)
+            if program.erasures:
+                member.sampler.add_erasures(program.erasures)
         samplers = np.concatenate([member.sampler.initial_row for member in self._members])
         self._workspace = create_workspace(timeline, samplers, _NO_DRAW_LIMIT, self._log.row)
         self._totals = create_totals(timeline)

@@ -38,6 +38,7 @@ TILE_WORDS = TILE_SHOTS // 64
 
 # Disjoint ranges of stream numbers under one batch key.
 FRAME_STREAMS, NOISE_STREAMS, PAIR_STREAMS, IDLE_STREAMS = (index << 56 for index in range(4))
+ERASURE_STREAMS = 8 << 56
 
 Generator = tuple[Vector, Vector, Vector, Vector]
 """The state of `LINE_LANES` SFC64 generators. They need no multiplication, and so serve the long

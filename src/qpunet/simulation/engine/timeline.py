@@ -13,6 +13,7 @@ from qpunet.simulation.engine.decoherence import (
     sample_segment,
     start_lane_group,
 )
+from qpunet.simulation.engine.erasures import sample_erased_pairs, sample_failures, start_erasures
 from qpunet.simulation.engine.error_samplers import finish_tile
 from qpunet.simulation.engine.link_totals import flush_sums, sum_ticks, update_maximum
 from qpunet.simulation.engine.pools import record_end
@@ -167,6 +168,9 @@ def _run_steps(
         if traced_count:
             totals.envelopes[segment_index] += sum_ticks(envelope, LANE_COUNT)
         sample_segment(workspace.samplers, registers, segment_index, convert(envelope, np.float32))
+        for sampler in workspace.samplers:
+            if sampler.erasures:
+                sample_failures(sampler, registers, segment_index + 1)
     return True
 
 
@@ -204,6 +208,8 @@ def simulate_shots(
             store(workspace.registers, address, 0)
         for sampler in workspace.samplers:
             start_lane_group(sampler, shot)
+            if sampler.erasures:
+                start_erasures(sampler, workspace.registers, shot)
         shot_count = min(end_shot - shot, LANE_COUNT)
         key, log = derive_key(timeline_key, PAIR_STREAMS + shot), workspace.pairs.log[0]
         log.run_count = 0
@@ -221,6 +227,8 @@ def simulate_shots(
         next_shot = shot + shot_count
         is_tile_end = next_shot % TILE_SHOTS == 0 or (is_last and next_shot == end_shot)
         for sampler in workspace.samplers:
+            if sampler.erasures:
+                sample_erased_pairs(sampler, workspace.registers[:0], shot_count)
             accept_candidates(sampler, sampler.draw_count)
             flush_infidelities(sampler, shot_count)
             if is_tile_end and not finish_tile(sampler):

@@ -29,6 +29,8 @@ from qpunet.support.errors import RefusalError
 
 _MAX_RANK = 4
 _MAX_CASE_COUNT = 1 << _MAX_RANK
+_HERALD_CASE = 4
+"""Only heralded channels have rank 3, and their last generator is the record."""
 
 _CASE = np.dtype(
     [("probability", "f8"), ("set_id", "i4"), ("first_part", "i4"), ("pattern_count", "i8")]
@@ -119,6 +121,22 @@ def merge_fault_sites(
     circuit: Circuit, pool: SetPool, site_groups: list[FaultSites], *, should_decompose: bool
 ) -> ErrorModel:
     """Return the model of `build_error_model` for a result of `list_fault_sites`."""
+    sums = sum_fault_sites(circuit, pool, site_groups, should_decompose=should_decompose)
+    return select_possible_faults(circuit, *sums)
+
+
+def select_possible_faults(circuit: Circuit, pool: SetPool, probabilities: Array) -> ErrorModel:
+    """Return the model of the sets of `pool` whose probability is not 0."""
+    counts = len(circuit.detectors), len(circuit.observables)
+    return ErrorModel(*counts, get_table(pool), probabilities).select(
+        np.flatnonzero(probabilities > 0)
+    )
+
+
+def sum_fault_sites(
+    circuit: Circuit, pool: SetPool, site_groups: list[FaultSites], *, should_decompose: bool
+) -> tuple[SetPool, Array]:
+    """Return the grown pool, and by set id the probability that the sites flip that set."""
     detector_count = len(circuit.detectors)
     # The detector count that `_add_sites` sees is the length of `patterns`. With 0, nothing splits.
     patterns = np.zeros(detector_count * should_decompose, np.uint8)
@@ -133,8 +151,7 @@ def merge_fault_sites(
                 pool, position, sites, cases, counts, patterns, cache, probabilities
             )
     probabilities[EMPTY_SET] = 0
-    model = ErrorModel(detector_count, len(circuit.observables), get_table(pool), probabilities)
-    return model.select(np.flatnonzero(probabilities > 0))
+    return pool, probabilities
 
 
 def list_case_parts(pool: SetPool, sites: FaultSites, detector_count: int) -> tuple[SetPool, Array]:
@@ -217,6 +234,11 @@ def _find_first_parts(counts: Array, cases: Array, case_count: int) -> None:
                 part = first if counts[first] <= counts[second] else second
                 if 0 < counts[part] < counts[cases[first ^ second]["first_part"]]:
                     cases[first ^ second]["first_part"] = part
+    # A herald comes off alone. With a Pauli that flips only observables, it would take those from
+    # the edge of the other Pauli.
+    for pauli in range(1, _HERALD_CASE if case_count == 2 * _HERALD_CASE else 0):
+        if counts[_HERALD_CASE | pauli] - counts[pauli] == counts[_HERALD_CASE] > 0 < counts[pauli]:
+            cases[_HERALD_CASE | pauli]["first_part"] = _HERALD_CASE
 
 
 @inline_int64_kernel

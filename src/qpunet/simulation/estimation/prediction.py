@@ -6,12 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.simulation.circuit.model import HERALD, NOISE1, NOISE2, Circuit
+from qpunet.simulation.circuit.model import HERALD, NOISE1, NOISE2, PROTOCOL, Circuit
 from qpunet.simulation.error_model.decomposition import split_hyperedges
 from qpunet.simulation.error_model.detector_model import (
     ErrorModel,
     merge_fault_sites,
     propagate_deterministic,
+    select_possible_faults,
+    sum_fault_sites,
 )
 from qpunet.simulation.error_model.fault_sites import list_fault_sites
 from qpunet.simulation.error_model.graphs import BOUNDARY, find_logical_graphs, list_edge_ends
@@ -25,6 +27,7 @@ from qpunet.simulation.estimation.prediction_walks import (
     raise_to_exponent,
 )
 from qpunet.simulation.estimation.rate_bounds import compute_cut_bound, compute_union_bound
+from qpunet.simulation.kernels.set_pool import EMPTY_SET
 from qpunet.spec.plan_summary import LoweredDistance
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
@@ -169,10 +172,31 @@ def measure_distances(circuit: Circuit) -> dict[int, int]:
     return DetectorGraph(ends, model.pack_observables(), {}).distances
 
 
-def build_prediction_model(circuit: Circuit, sensitivities: Sensitivities) -> ErrorModel:
-    """Return the decomposed error model, computed alike on every processor."""
-    sites = list_fault_sites(circuit, sensitivities, should_factor=False)
-    return merge_fault_sites(circuit, *sites, should_decompose=True)
+def build_prediction_model(
+    circuit: Circuit, sensitivities: Sensitivities, *, uses_heralds: bool = True
+) -> ErrorModel:
+    """Return the decomposed error model, computed alike on every processor.
+
+    It omits the hardware's heralds. If the decoder `uses_heralds`, an edge that flips with p
+    without them and with h under them counts as `(sqrt(p) + h)^2`, which has the same
+    Bhattacharyya parameter and so the same weight in a walk.
+    """
+    pool, groups = list_fault_sites(circuit, sensitivities, should_factor=False)
+    kinds, flags = circuit.operations["kind"], circuit.operations["flags"]
+    if not (is_hardware := flags[kinds == HERALD] & PROTOCOL > 0).any():
+        return merge_fault_sites(circuit, pool, groups, should_decompose=True)
+    heralds = groups[-1]
+    heralds.generator_sets[is_hardware, -1] = EMPTY_SET
+    erasures = heralds._replace(
+        generator_sets=heralds.generator_sets[is_hardware], rows=heralds.rows[is_hardware]
+    )
+    pool, heralded = sum_fault_sites(circuit, pool, [erasures], should_decompose=True)
+    pool, probabilities = sum_fault_sites(circuit, pool, groups, should_decompose=True)
+    if uses_heralds:
+        heralded = np.pad(heralded, (0, len(probabilities) - len(heralded)))
+        roots = np.sqrt(np.maximum(probabilities - heralded, 0)) + heralded
+        probabilities = np.minimum(probabilities, roots * roots)
+    return select_possible_faults(circuit, pool, probabilities)
 
 
 def _sum_class_errors(
@@ -223,12 +247,15 @@ def predict_errors(
     distributed: Circuit,
     uncut: Circuit,
     get_distances: Callable[[Circuit], Mapping[int, int]] = measure_distances,
+    *,
+    uses_heralds: bool = True,
 ) -> Prediction:
-    """Return the prediction for a cut of `uncut`."""
+    """Return the prediction for a cut of `uncut`. See `build_prediction_model`."""
     if not len(uncut.observables) or (uncut.operations["kind"] == HERALD).any():
         return Prediction()
     try:
-        model = build_prediction_model(distributed, propagate_deterministic(distributed))
+        sensitivities = propagate_deterministic(distributed)
+        model = build_prediction_model(distributed, sensitivities, uses_heralds=uses_heralds)
         if not is_graphlike(model.count_detectors()):
             return Prediction()
         distances = get_distances(uncut)

@@ -52,6 +52,7 @@ from qpunet.simulation.planner.plan_files.reader import read_plan_file
 from qpunet.simulation.planner.plan_files.writer import write_plan_file
 from qpunet.simulation.planner.selection import Planner, SelectedPlan
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
+from qpunet.spec.decoder_options import DECODERS_WITHOUT_HERALDS
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plan_summary import PlanSummary
 from qpunet.support.arrays import Array, pack_arrays, unpack_arrays, write_arrays
@@ -207,8 +208,15 @@ class CompiledConfiguration:
 
     @locked_property
     def _prediction(self) -> Prediction:
-        distributed = self.plan.evaluation.distributed.circuit
-        return predict_errors(distributed, self.circuit, self._get_distances)
+        evaluation = self.plan.evaluation
+        if evaluation.erasures.failure_rates.any():  # Walks assume independent faults.
+            return Prediction()
+        return predict_errors(
+            evaluation.distributed.circuit,
+            self.circuit,
+            self._get_distances,
+            uses_heralds=self.configuration.decoder not in DECODERS_WITHOUT_HERALDS,
+        )
 
     def _check_matchable(self, circuit: Circuit) -> bool:
         return bool(call_cached(self.call_cache_directory, _store_matchability, circuit)["value"])
@@ -236,7 +244,10 @@ class CompiledConfiguration:
 
     @property
     def _record_qpus(self) -> Array:
-        return self.plan.evaluation.protocols.record_qpus[: self.circuit.output_record_count]
+        """The QPU of each output record of the input, and then of each herald."""
+        protocols, erasures = self.plan.evaluation.protocols, self.plan.evaluation.erasures
+        qpus = protocols.record_qpus[: self.circuit.output_record_count]
+        return np.append(qpus, erasures.list_herald_qpus(protocols))
 
     @locked_property
     def _sampling_files(self) -> SamplingFiles:

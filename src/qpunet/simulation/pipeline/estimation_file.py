@@ -4,8 +4,9 @@ from pathlib import Path
 
 import numpy as np
 
-from qpunet.simulation.circuit.model import LINK_SAMPLED, PAULI_Z
+from qpunet.simulation.circuit.model import LINK_SAMPLED, NOISE1, PAULI_Z
 from qpunet.simulation.compiler.evaluation import Evaluation
+from qpunet.simulation.decoding.readout import resolve_postselection
 from qpunet.simulation.estimation.fault_model import build_fault_model
 from qpunet.simulation.estimation.model_file import write_model_file
 from qpunet.simulation.estimation.timelines import TIMELINE_PREFIX, WAIT_TERM, LinkNoise
@@ -24,14 +25,14 @@ def write_estimation_file(compiled: CompiledConfiguration, directory: Path) -> N
     circuit = evaluation.distributed.circuit
     if not len(circuit.observables):
         raise RefusalError("the circuit has no observable, and so no logical error rate")
+    _check_heralded_errors(evaluation)
     decoder_model = map_arrays(directory / "decoder.bin")
     postselected = compiled.configuration.postselected_detectors
-    indices = np.array(
-        range(len(circuit.detectors)) if postselected == "all" else postselected, np.int32
-    )
+    indices = resolve_postselection(postselected, len(compiled.circuit.detectors))
     is_pair = np.zeros(len(circuit.operations), np.bool_)
     is_pair[evaluation.noisy.pair_positions] = True
-    sampled = np.flatnonzero(circuit.operations["flags"] & LINK_SAMPLED)
+    is_noise = circuit.operations["kind"] == NOISE1
+    sampled = np.flatnonzero(is_noise & (circuit.operations["flags"] & LINK_SAMPLED > 0))
     model, timeline_faults = build_fault_model(circuit, decoder_model, indices, is_pair[sampled])
     operation_faults = np.full((len(circuit.operations), 3), -1, np.int32)
     operation_faults[sampled] = timeline_faults.site_faults
@@ -44,6 +45,15 @@ def write_estimation_file(compiled: CompiledConfiguration, directory: Path) -> N
     program = evaluation.pilot.timeline._asdict() | evaluation.pilot.faults._asdict()
     link_arrays = noise._asdict() | {TIMELINE_PREFIX + name: program[name] for name in program}
     write_model_file(model, link_arrays, directory)
+
+
+def _check_heralded_errors(evaluation: Evaluation) -> None:
+    """Erased pairs are independent faults, which an estimate covers. The other two are not."""
+    if evaluation.erasures.failure_rates.any():
+        raise RefusalError(
+            "an estimate cannot cover qpu.failure_rate, because one failure erases many qubits "
+            "together; sample more shots instead"
+        )
 
 
 def _list_wait_terms(evaluation: Evaluation, operation_faults: Array) -> Array:

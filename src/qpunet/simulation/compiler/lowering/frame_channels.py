@@ -11,12 +11,15 @@ import numpy as np
 
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.model import Circuit
-from qpunet.simulation.engine.frame_format import DENSITY_BITS, OUTCOME_COUNT, THRESHOLD_SCALE
+from qpunet.simulation.engine.frame_format import (
+    DENSITY_BITS,
+    HERALD_BIT,
+    OUTCOME_COUNT,
+    THRESHOLD_SCALE,
+)
 from qpunet.simulation.engine.streams import TILE_SHOTS, compute_geometric_scales
 from qpunet.simulation.kernels.jit import kernel
 from qpunet.support.arrays import Array
-
-HERALD_BIT = 4
 
 _DIGIT_COST, _DEPOLARIZATION_COST = 3, 20
 """The time to depolarize a tile bit-sliced, per digit of the density and once, in sparse events."""
@@ -104,7 +107,10 @@ def collect_channels(circuit: Circuit) -> OperationChannels:
     channels, streams = np.full(len(kinds), -1, np.int32), np.arange(len(kinds), dtype=np.int32)
     supports = np.zeros(len(kinds), np.uint16)
     is_link_sampled = (operations["flags"] & model.LINK_SAMPLED) > 0
-    supports[is_link_sampled] = _compute_supports(circuit.channels1)[arguments[is_link_sampled]]
+    is_herald = kinds == model.HERALD
+    is_link_noise = is_link_sampled & ~is_herald
+    supports[is_link_noise] = _compute_supports(circuit.channels1)[arguments[is_link_noise]]
+    supports[is_link_sampled & is_herald] = (1 << 2 * HERALD_BIT) - 1
     is_flipped = ((kinds == model.MEASURE) | (kinds == model.PAD)) & (operations["b"] >= 0)
     is_local = (kinds == model.NOISE1) & ~is_link_sampled
     # A cat copy repeats the outcome of its primary qubit's channel, which must therefore be one
@@ -119,7 +125,7 @@ def collect_channels(circuit: Circuit) -> OperationChannels:
         (is_split, "argument", remainders, 0),
         (is_local & ~is_split, "argument", circuit.channels1, 0),
         (is_flipped, "b", circuit.channels1, 0),
-        (kinds == model.HERALD, "b", circuit.channels1, HERALD_BIT),
+        (is_herald & ~is_link_sampled, "b", circuit.channels1, HERALD_BIT),
         (kinds == model.NOISE2, "argument", circuit.channels2, 0),
     ):
         indices = np.flatnonzero(mask)

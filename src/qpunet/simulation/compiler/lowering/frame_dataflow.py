@@ -18,7 +18,7 @@ import numpy as np
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.gates import CONJUGATED_PAULI
 from qpunet.simulation.circuit.model import PAULI_X, PAULI_Z
-from qpunet.simulation.compiler.lowering.frame_channels import HERALD_BIT, OperationChannels
+from qpunet.simulation.compiler.lowering.frame_channels import OperationChannels
 from qpunet.simulation.compiler.protocols import DistributedCircuit
 from qpunet.simulation.engine import frame_format as opcodes
 from qpunet.simulation.kernels.intrinsics import get_pointers
@@ -170,9 +170,12 @@ def _add_noise(graph: _Graph, qpu: int, value: int, site: int, mask: int) -> int
 
 @int64_kernel
 def _add_depolarization(graph: _Graph, qubit: int, site: int) -> None:
-    """Apply a uniformly random Pauli with the probability that operation `site` has as density."""
+    """Apply a uniformly random Pauli with the density of operation `site`, or at its herald."""
     qpu = graph.qubit_qpus[qubit]
-    shots = _add_node(graph, (opcodes.BERNOULLI, 0, qpu, -1, -1, site))
+    if graph.link_sites[site] >= 0:
+        shots = _add_noise(graph, qpu, -1, site, opcodes.HERALD_BIT)
+    else:
+        shots = _add_node(graph, (opcodes.BERNOULLI, 0, qpu, -1, -1, site))
     for bit in range(2 * qubit, 2 * qubit + 2):
         value = _materialize_value(graph, qpu, graph.frames[bit])
         graph.frames[bit] = _add_node(graph, (opcodes.XOR_SUBSET, 0, qpu, value, shots, 0))
@@ -251,9 +254,12 @@ def _translate_result(graph: _Graph, operation: Row, index: int, output_count: i
         flip = _read_parity(graph, qubit, _get_anticommuting_mask(code))
     if kind == model.MEASURE:
         _collapse_qubit(graph, qubit, code, flip)
-    mask = HERALD_BIT if kind == model.HERALD else 1
+    elif kind == model.HERALD:  # Earlier sites may share the record: see `frame_heralds`.
+        flip = graph.records[record]
+    mask = opcodes.HERALD_BIT if kind == model.HERALD else 1
     graph.records[record] = _add_noise(graph, qpu, flip, index, mask)
-    if record < output_count:
+    shared_flags = model.LINK_SAMPLED | model.CONTINUES
+    if record < output_count and operation.flags & shared_flags != shared_flags:
         _add_output(graph, opcodes.RECORD, record, record)
 
 
@@ -266,6 +272,8 @@ def _translate_noise(graph: _Graph, operation: Row, site: int, site_qubit: int) 
     elif kind == model.NOISE_COPY:
         shift = 0 if operation.b == site_qubit else 2
         _add_qubit_noise(graph, a, site, (_get_anticommuting_mask(code) << shift, 0))
+    elif kind == model.HERALD and graph.link_sites[site] >= 0:
+        _add_depolarization(graph, a, site)
     elif kind != model.CORRELATED:
         _add_qubit_noise(graph, a, site, (1, 2))
         if kind == model.NOISE2:

@@ -35,10 +35,11 @@ def _assign_registers(
     return registers
 
 
-def reuse_registers(timeline: Timeline, sites: Array) -> Timeline:
+def reuse_registers(timeline: Timeline, sites: Array, failure_sites: Array) -> Timeline:
     """Return `timeline` with each clock's register reused after the last segment that reads it.
 
     The addresses in the `IDLE_SITE` rows `sites` are updated. They do not affect the result.
+    So are those of `failure_sites`. If there are any, stored pairs keep their heralds' registers.
     """
     timeline = Timeline(*(array.copy() for array in timeline))
     steps, requests, parameters = timeline.steps, timeline.requests, timeline.parameters[0]
@@ -46,6 +47,10 @@ def reuse_registers(timeline: Timeline, sites: Array) -> Timeline:
     segment_count = count_segments(timeline)
     request_segments = indices[steps["kind"] >= PLAIN_REQUEST]
     writes = [(steps["address"], indices)]
+    if len(failure_sites):
+        writes.append((requests["herald_address"], request_segments))
+    else:
+        requests["herald_address"] = HERALD
     reads = [
         (timeline.inputs["address"], indices.repeat(np.diff(steps["input_stop"], prepend=0))),
         (requests["trigger_address"], request_segments),
@@ -68,8 +73,9 @@ def reuse_registers(timeline: Timeline, sites: Array) -> Timeline:
     registers[:fixed_count] = np.arange(fixed_count)
     # A site runs from an input of a step to its clock, so both last until the segment ends.
     columns = [addresses for addresses, _ in (*writes, *reads)]
-    for addresses in (*columns, sites["start_address"], sites["stop_address"]):
+    for table in (sites, failure_sites):
+        columns += [table["start_address"], table["stop_address"]]
+    for addresses in columns:
         addresses[:] = registers[addresses // LANE_COUNT] * LANE_COUNT + addresses % LANE_COUNT
-    requests["herald_address"] = HERALD
     parameters["register_file_size"] = (registers.max() + 1) * LANE_COUNT
     return timeline

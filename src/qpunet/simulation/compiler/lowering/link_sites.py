@@ -5,7 +5,9 @@ from typing import NamedTuple
 import numpy as np
 import xxhash
 
+from qpunet.simulation.compiler.erasure_sites import find_herald_positions
 from qpunet.simulation.compiler.evaluation import Evaluation
+from qpunet.simulation.compiler.lowering.link_erasures import list_failure_sites, lower_erasures
 from qpunet.simulation.compiler.lowering.link_registers import reuse_registers
 from qpunet.simulation.compiler.pilot import Pilot
 from qpunet.simulation.engine.fault_format import (
@@ -96,9 +98,15 @@ def _build_segments(pilot: Pilot, sites: Array, site_steps: Array) -> Array:
 def _number_sites(
     evaluation: Evaluation, positions: Array, is_packed: Array
 ) -> tuple[Array, LinkSites]:
-    """Return the link program's packed or sparse site of the operations at `positions`."""
+    """Return the link program's packed or sparse site of the operations at `positions`.
+
+    Those of `evaluation.erasures` follow them.
+    """
     distributed, qpu_count = evaluation.distributed, evaluation.hardware.qpu_count
     operations = distributed.circuit.operations
+    if len(erasure_sites := evaluation.erasures.sites):
+        positions = np.append(positions, find_herald_positions(operations))
+        is_packed = np.append(is_packed, erasure_sites["request"] >= 0)
     global_sites, operation_sites = np.full((2, len(operations)), -1, np.int32)
     site_offsets: list[Array] = []
     for selected in (np.sort(positions[is_packed]), np.sort(positions[~is_packed])):
@@ -160,14 +168,16 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
         ],
         np.r_[is_packed, np.ones(len(pair_positions), bool), is_attempt_packed],
     )
+    numbers, erasure_numbers = np.split(numbers, [len(numbers) - len(evaluation.erasures.sites)])
     sites["site"], aged, pairs["site"][is_repeated], attempt_numbers = np.split(
         numbers, [len(sites), len(rows), len(rows) + len(pair_positions)]
     )
     pairs["site"][aged_requests] = aged
     pairs["site_kind"][aged_requests] = np.where(has_packed_age, PACKED_SITE, SPARSE_SITE)
     sites = sites.repeat(sites["repeat_count"])
+    failure_sites = list_failure_sites(evaluation, erasure_numbers)
     if not pilot.attempt_faults:
-        timeline = reuse_registers(timeline, sites)
+        timeline = reuse_registers(timeline, sites, failure_sites)
     faults = LinkFaults(segments, sites, pilot.faults.decay_classes, pairs)
 
     # Integers keep the program's digest independent of the order of summation.
@@ -188,4 +198,6 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
     arrays["packed_offsets"], arrays["sparse_offsets"] = link_sites[1:]
     arrays["site_digest"] = np.frombuffer(xxhash.xxh3_128_digest(sites.tobytes()), np.uint8)
     arrays["timeline_key_mask"] = np.zeros((), np.int64)
+    arrays |= lower_erasures(evaluation, erasure_numbers, failure_sites)
+    event_count += evaluation.erasures.event_count
     return arrays | {"expected_event_count": np.array(event_count)}, link_sites

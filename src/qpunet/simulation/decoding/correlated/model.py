@@ -28,6 +28,7 @@ from qpunet.simulation.circuit.model import Circuit
 from qpunet.simulation.decoding.correlated.propagation import BELIEF_MARGIN, MAX_PRIOR, MIN_DROP
 from qpunet.simulation.decoding.correlated.rows import MAX_WEIGHT
 from qpunet.simulation.decoding.correlations import FaultEdges, list_fault_edges
+from qpunet.simulation.decoding.detector_selection import find_cancelling_detectors
 from qpunet.simulation.decoding.ensemble.sectors import build_search_arrays, project_faults
 from qpunet.simulation.decoding.graph import MAX_WEIGHT as MAX_GRAPH_WEIGHT
 from qpunet.simulation.decoding.graph import WEIGHT_SCALE, remove_likely_faults
@@ -110,6 +111,8 @@ def build_weighted_model(
     is_matched = np.isin(components, components[ends[observables.any(axis=1), 0]])
     is_matched[-1] = False
     joints = _select_joints(graph, components, is_matched)
+    # As conditions, these would lower the edges' weights in the very shots without their errors.
+    joints = joints.select(~find_cancelling_detectors(circuit)[ends[joints.causes, 0]])
     is_propagated = np.isin(components, components[ends[joints.causes, 0]])
     is_used = (is_matched | is_propagated)[ends[:, 0]] | (ends[:, 0] < 0)
     graph = graph._replace(

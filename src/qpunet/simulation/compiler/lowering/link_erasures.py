@@ -1,0 +1,65 @@
+"""Lowers the sites of `compiler.erasure_sites` to the arrays of `engine.erasures`."""
+
+import numpy as np
+
+from qpunet.simulation.compiler.evaluation import Evaluation
+from qpunet.simulation.engine.erasures import ERASED_PAIR, FAILURE_BLOCK, FAILURE_SITE, Erasures
+from qpunet.simulation.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, count_segments
+from qpunet.support.arrays import Array
+
+
+def list_failure_sites(evaluation: Evaluation, numbers: Array) -> Array:
+    """Return the `FAILURE_SITE` rows in operation order, on the registers of the pilot.
+
+    Args:
+        numbers: the link program's site for each of `evaluation.erasures.sites`.
+    """
+    is_wait = evaluation.erasures.sites["request"] < 0
+    waits = evaluation.erasures.sites[is_wait]
+    sites = np.zeros(len(waits), FAILURE_SITE)
+    zero_address = evaluation.pilot.timeline.parameters[0]["zero_address"]
+    for end in ("start", "stop"):
+        sites[f"{end}_address"] = zero_address + waits[end] * LANE_COUNT
+        sites[f"{end}_offset"] = waits[f"{end}_offset"]
+    sites["site"], sites["herald"] = numbers[is_wait], waits["herald"] - np.count_nonzero(~is_wait)
+    return sites
+
+
+def _build_blocks(sites: Array, site_blocks: Array, block_count: int) -> tuple[Array, Array]:
+    """Return `failure_blocks` and `block_addresses` for sites that ascend by block."""
+    blocks, indices = np.zeros(block_count + 1, FAILURE_BLOCK), np.arange(block_count + 1)
+    keys = np.append(
+        2 * site_blocks << 32 | sites["start_address"],
+        2 * site_blocks + 1 << 32 | sites["stop_address"],
+    )
+    keys = np.unique(keys)
+    blocks["first_site"] = np.searchsorted(site_blocks, indices)
+    blocks["first_start"] = np.searchsorted(keys, 2 * indices << 32)
+    blocks["first_stop"] = np.searchsorted(keys, 2 * indices + 1 << 32)
+    np.minimum.at(blocks["min_offset"], site_blocks, sites["start_offset"])
+    np.maximum.at(blocks["max_offset"], site_blocks, sites["stop_offset"])
+    return blocks, keys.astype(np.int32)
+
+
+def lower_erasures(
+    evaluation: Evaluation, numbers: Array, failure_sites: Array
+) -> dict[str, Array]:
+    """Return the fields of `Erasures`, or nothing if the plan has no heralded error.
+
+    Args:
+        numbers: as for `list_failure_sites`.
+        failure_sites: its result, on the final registers.
+    """
+    erasures = evaluation.erasures
+    if not len(erasures.sites):
+        return {}
+    is_pair = erasures.sites["request"] >= 0
+    pairs, waits = np.zeros(np.count_nonzero(is_pair), ERASED_PAIR), erasures.sites[~is_pair]
+    pairs["request"], pairs["site"] = erasures.sites["request"][is_pair], numbers[is_pair]
+    pairs["probability"] = erasures.pair_probabilities[pairs["request"]]
+    qpus = evaluation.protocols.qubit_qpus[waits["qubit"]].astype(np.int32)
+    site_blocks = -(-waits["stop"].astype(np.int64) // SEGMENT_STEPS)
+    order, block_count = np.lexsort((qpus, site_blocks)), count_segments(evaluation.pilot.timeline)
+    sites = failure_sites[order]
+    blocks = _build_blocks(sites, site_blocks[order], block_count + 1)
+    return Erasures(pairs, sites, qpus[order], *blocks, np.cumsum(erasures.failure_rates))._asdict()

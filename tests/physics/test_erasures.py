@@ -1,0 +1,186 @@
+"""Erased pairs, late pairs and QPU failures against closed forms and against Stim."""
+
+import itertools
+import math
+
+import numpy as np
+import pytest
+import stim
+
+from qpunet.simulation.compiler import erasure_sites
+from qpunet.simulation.engine.links import LinkMember, LinkProgram, LinkRun, can_share_timeline
+from qpunet.simulation.engine.local import run_batch, run_batch_in_ranges
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.spec.batches import combine_digests
+from qpunet.support.arrays import map_arrays
+from qpunet.support.errors import RefusalError
+from tests.support.decoding import generate_memory
+from tests.support.distributions import append_pair_parities, assert_rate, assert_same_rates
+from tests.support.erasures import (
+    FAILING_QUBITS,
+    REMOTE_GATE,
+    sample_targets,
+    spell_erased_gate,
+    spell_failed_qubits,
+)
+from tests.support.simulation import build_configuration, compile_text, simulate_batch
+from tests.support.timelines import SHOT_COUNT, compute_mean_decay, simulate_cut
+
+MEMORY = generate_memory(distance=3, rounds=3, noise=0.002)
+MEMORY_NETWORK = {"network": {"qpu_count": 3, "data_qubits": 8}, "plan": {"effort": 0.1}}
+
+
+def get_heralds(batch):
+    return batch.get_samples("detectors")[:, batch.compiled.summary["detector_count"] :]
+
+
+def get_targets(batch):
+    return np.hstack([batch.get_samples("detectors"), batch.get_samples("observables")])
+
+
+def assert_same_bits(bits, expected_bits):
+    assert bits.shape == expected_bits.shape
+    assert_same_rates(append_pair_parities(bits), append_pair_parities(expected_bits))
+
+
+def test_erased_pair_is_the_heralded_twirl_of_its_gate():
+    batch = simulate_cut(REMOTE_GATE, [0, 0, 1, 1], link={"erasure_probability": 0.3})
+    targets = get_targets(batch)
+    assert_same_bits(targets, sample_targets(spell_erased_gate(0.3), SHOT_COUNT))
+    assert not targets[~targets[:, 0]].any()
+    assert batch.statistics.erased_pair_count == targets[:, 0].sum()
+
+
+def test_erased_pairs_of_unfinished_lane_groups_are_not_counted():
+    batch = simulate_cut(REMOTE_GATE, [0, 0, 1, 1], 4099, link={"erasure_probability": 1})
+    assert batch.statistics.erased_pair_count == get_heralds(batch).sum() == 4099
+
+
+@pytest.mark.parametrize(("hop_count", "round_count"), [(2, 0), (1, 2), (2, 1)])
+def test_pair_is_erased_with_any_of_its_elementary_pairs(hop_count, round_count):
+    link = {"erasure_probability": 0.05, "purification_rounds": round_count}
+    link["override"] = [{"qpus": [0, 1], "erasure_probability": 0.1}]
+    partition, network = [0, 0, hop_count, hop_count], {"topology": "line"}
+    batch = simulate_cut(REMOTE_GATE, partition, 50_000, link=link, network=network)
+    probability = 1 - (0.9 * 0.95 ** (hop_count - 1)) ** 2**round_count
+    expected = sample_targets(spell_erased_gate(probability), 50_000)
+    assert_same_bits(get_targets(batch), expected)
+
+
+def test_failure_depolarizes_all_qubits_of_its_qpu_together():
+    qpu = {"measurement_time": 0.1, "override": [{"qpus": [0], "failure_rate": 4}]}
+    detectors = simulate_cut(FAILING_QUBITS, [0, 0, 1], qpu=qpu).get_samples("detectors")
+    assert_same_bits(detectors, sample_targets(spell_failed_qubits(-math.expm1(-0.4)), SHOT_COUNT))
+    np.testing.assert_array_equal(detectors[:, 3], detectors[:, 4])
+
+
+def test_qpus_fail_independently_at_their_own_rates():
+    qpu = {"measurement_time": 1, "failure_rate": 0.1}
+    qpu["override"] = [{"qpus": [1], "failure_rate": 0}, {"qpus": [2], "failure_rate": 2}]
+    heralds = get_heralds(simulate_cut("M 0 1 2 3", [0, 1, 2, 3], qpu=qpu))
+    probabilities = -np.expm1([-0.1, -2, -0.1])
+    for herald, probability in zip(heralds.T, probabilities, strict=True):
+        assert_rate(herald, probability)
+    assert_rate(heralds.all(axis=1), probabilities.prod())
+
+
+def test_failures_occur_over_each_shots_own_wait():
+    """Both QPUs wait for one pair, so their failures are correlated through its time."""
+    batch = simulate_cut("M 0 1\nCX 0 1\nM 0 1", [0, 1], qpu={"failure_rate": 30})
+    heralds = get_heralds(batch)
+    assert heralds.shape[1] == 2
+    for herald in heralds.T:
+        assert_rate(~herald, compute_mean_decay(0.05, 1 / 30))
+    assert_rate(~heralds.any(axis=1), compute_mean_decay(0.05, 1 / 60))
+    assert not batch.get_samples("measurements")[~heralds.any(axis=1)].any()
+
+
+def test_reset_removes_an_earlier_failure():
+    qpu = {"reset_time": 1, "measurement_time": 0.1, "failure_rate": 1}
+    batch = simulate_cut("M 0\nR 0\nM 0", [0], qpu=qpu)
+    for results in batch.get_samples("measurements").T:
+        assert_rate(results, -math.expm1(-0.1) / 2)
+
+
+@pytest.mark.parametrize("remote_gate", ["gate", "state"])
+@pytest.mark.parametrize("prefetch_depth", [0, 4])
+def test_each_site_fires_at_the_rate_of_the_export(remote_gate, prefetch_depth):
+    """The export's means come from clocks that are not reused, through other code."""
+    plan = {"remote_gate": remote_gate, "prefetch_depth": prefetch_depth, "objective": "duration"}
+    effects = {"link": {"erasure_probability": 0.03}, "qpu": {"failure_rate": 1}}
+    compiled = compile_text(MEMORY, MEMORY_NETWORK, {"plan": plan}, effects)
+    assert compiled.plan.evaluation.pilot.problem.is_prefetched.any() == bool(prefetch_depth)
+    batch, text = simulate_batch(compiled, 20_000), compiled.export(should_order_faults=False)
+    assert get_heralds(batch).shape[1] == compiled.summary["herald_count"] > 100
+    heralds = sample_targets(text, 20_000)[:, compiled.summary["detector_count"] : -1]
+    assert_same_rates(get_heralds(batch), heralds)
+    assert batch.get_samples("measurements").shape[1] == stim.Circuit(MEMORY).num_measurements
+
+
+def test_failure_erases_a_stored_pair_at_either_end():
+    """The pair is heralded at once, and is stored until the qubits' reset ends after 1 s."""
+    batch = simulate_cut(
+        "M 0 1\nR 0 1\nCX 0 1\nM 0 1",
+        [0, 1],
+        link={"success_probability": 1, "attempt_time": 0.25},
+        qpu={"measurement_time": 1, "failure_rate": 0.5},
+        plan={"prefetch_depth": 1, "objective": "duration"},
+    )
+    sites = batch.compiled.plan.evaluation.erasures.sites
+    stored = sites[sites["start"] >= len(batch.compiled.plan.evaluation.schedule.clocks)]
+    age_s = batch.to_seconds(batch.get_mean("pair_age"))
+    assert len(stored) == 2
+    for herald in stored["herald"]:
+        assert_rate(get_heralds(batch)[:, herald], -math.expm1(-0.5 * age_s))
+
+
+def test_shared_herald_fires_if_any_of_its_waits_has_a_failure(monkeypatch):
+    monkeypatch.setattr(erasure_sites, "_MIN_FAILURE_HERALD_COUNT", 1)
+    qpu = {"one_qubit_gate_time": 0.1, "measurement_time": 0.1, "failure_rate": 2}
+    batch = simulate_cut("H 0\nS 0\nS_DAG 0\nH 0\nM 0\nDETECTOR rec[-1]", [0], qpu=qpu)
+    flips, heralds = batch.get_samples("detectors").T
+    assert_rate(heralds, -math.expm1(-1))
+    assert_rate(flips[heralds], 0.5)
+    assert not flips[~heralds].any()
+
+
+def test_shot_with_more_failures_than_the_capacity_runs_again(tmp_path):
+    compiled = simulate_cut("M 0", [0], 1, qpu={"measurement_time": 1, "failure_rate": 99}).compiled
+    compiled.write_programs(tmp_path)
+    programs = [LinkProgram(map_arrays(tmp_path / "link.bin")) for _ in range(2)]
+    programs[1].event_capacity = 1
+    np.testing.assert_array_equal(*(program.simulate(1, 0, 64).events[0] for program in programs))
+
+
+def test_bits_depend_on_neither_slices_nor_shared_timelines(tmp_path):
+    members, plan = [], compile_text(MEMORY, MEMORY_NETWORK, {"plan": {"prefetch_depth": 0}})
+    for index, (erasure, rate) in enumerate(itertools.product([0, 0.1], [0, 1])):
+        effects = {"link": {"erasure_probability": erasure}, "qpu": {"failure_rate": rate}}
+        configuration = build_configuration(MEMORY, MEMORY_NETWORK, effects)
+        compiled = compile_configuration(configuration, MEMORY, None, plan.serialized_plan)
+        assert compiled.timeline_digest == plan.timeline_digest
+        compiled.write_programs(directory := tmp_path / str(index))
+        members.append(
+            LinkMember(LinkProgram(map_arrays(directory / "link.bin")), compiled.stream_key)
+        )
+    assert can_share_timeline(members)
+    LinkRun(members, 0, 5000).advance(5000)
+    for member in members:
+        shared, alone = member.take_output(), member.program.simulate(member.batch_key, 0, 5000)
+        assert shared.statistics == alone.statistics
+        assert all(map(np.array_equal, shared.events, alone.events))
+    digest = combine_digests(record.digest for record in run_batch(directory, 1, 9000)[1])
+    assert run_batch_in_ranges(directory, 1, 9000, 4096, lambda *_: None) == digest
+
+
+@pytest.mark.parametrize(
+    ("sections", "message"),
+    [
+        ({"link": {"erasure_probability": 0.1}}, "link.erasure_probability = 0.1"),
+        ({"link": {"override": [{"qpus": [0, 1], "erasure_probability": 1}]}}, "probability = 1"),
+        ({"qpu": {"failure_rate": 1e9}}, "qpu.failure_rate up to 1e.09.*limit of 16,384"),
+    ],
+)
+def test_refusal_names_the_key(sections, message):
+    with pytest.raises(RefusalError, match=message):
+        simulate_cut(REMOTE_GATE, [0, 0, 1, 1], budget={"min_pair_fidelity": 0.9}, **sections)
