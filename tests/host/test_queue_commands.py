@@ -1,6 +1,7 @@
 """Priorities, tags, filters and downloads on a real cluster, through every interface."""
 
 import datetime
+import json
 import time
 
 import pytest
@@ -121,3 +122,31 @@ def test_downloaded_files_submit_the_same_sweep(shared_cluster, tmp_path):
     reply = read_json_output("submit", path, "--tag", "download", config=config)
     assert reply["sweep_id"] == sweep_id
     assert "already exists" in run_qpunet(*arguments, config=config, expected_code=2).stderr
+
+
+def test_waiting_sweeps_and_dry_runs_have_forecasts(shared_cluster, tmp_path):
+    user, client = shared_cluster.add_user()
+    sweeps = [create_sweep(name=user, shots=ENDLESS_SHOTS, batch_size=None, seed=seed) for seed in (73, 74)]
+    ids = list(map(client.submit, sweeps))
+
+    def are_in_order():
+        second, first = client.list_sweeps(user=user)
+        if first["seconds_until_start"] != 0 or not second["seconds_until_start"]:
+            return False
+        times = second["expected_start_at"], second["expected_finish_at"]
+        return first["expected_finish_at"] == pytest.approx(times[0], abs=30) and times[0] < times[1]
+
+    try:
+        wait_until(are_in_order)
+        wait_until(lambda: client.get_progress(ids[1])["remaining_seconds"])
+        last, first = (client.dry_run(sweeps[0], priority=priority) for priority in (0, 1))
+        assert first["seconds_until_start"] == 0 < last["seconds_until_start"]
+        assert first["cpu_seconds"] > 100
+    finally:
+        for sweep_id in ids:
+            assert client.cancel(sweep_id)["expected_finish_at"] is None
+    path = client.download(ids[0], tmp_path)
+    process = run_qpunet("submit", path, "--dry-run", config=shared_cluster.directory.client_file)
+    assert "Expected CPU time" in process.stderr
+    assert json.loads(process.stdout)["remaining_seconds"] > 0
+    assert len(client.list_sweeps(name=user)) == 2

@@ -2,11 +2,12 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import DEFAULT, AsyncMock, Mock
 
 import msgspec
 import pytest
 
+from qpunet.control.forecasts.forecaster import GET_FORECASTS
 from qpunet.control.ledger.entries import DiscardPlan, DisputeBatch, SupersedePlan
 from qpunet.control.scheduler.status import SchedulerStatus
 from qpunet.host.server import encoded_results, models, sweep_routes, views
@@ -24,6 +25,9 @@ def summarize_result(index, settings, state, *, engine_version, totals, **option
 @pytest.fixture(autouse=True)
 def prepare_host(ledger, monkeypatch):
     ledger.subscribe, ledger.call_leader = Mock(), AsyncMock(return_value=SchedulerStatus())
+    ledger.call_leader.side_effect = lambda method, *_, **__: (
+        {} if method is GET_FORECASTS else DEFAULT
+    )
     monkeypatch.setattr(encoded_results, "build_configuration_result", summarize_result)
 
 

@@ -90,8 +90,14 @@ def _describe_progress(progress: Mapping[str, Any]) -> str:
     if held_count := progress.get("held_shots"):
         text += f", {held_count:,} awaiting an audit"
     text += f"; {', '.join(counts)}"
-    if seconds := progress.get("remaining_seconds"):
-        text += f"; about {datetime.timedelta(seconds=math.ceil(min(seconds, 1e10)))} left"
+    for key, template in (
+        ("seconds_until_start", "starts in about {}"),
+        ("remaining_seconds", "about {} left"),
+    ):
+        if seconds := progress.get(key):
+            text += "; " + template.format(
+                datetime.timedelta(seconds=math.ceil(min(seconds, 1e10)))
+            )
     if count := progress.get("active_estimate_count"):
         text += f"; estimating {count}, {_count_runs(progress)[0]:,} runs committed"
     if reason := _find_wait_reason(progress):

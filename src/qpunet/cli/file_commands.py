@@ -19,7 +19,7 @@ from qpunet.cli.output import (
     print_results,
     print_rich,
 )
-from qpunet.cli.sweep_commands import IdempotencyKeyOption, print_sweep_id
+from qpunet.cli.sweep_commands import IdempotencyKeyOption, print_dry_run, print_sweep_id
 from qpunet.support.errors import InvalidInputError
 
 SweepFileArgument = Annotated[Path, typer.Argument(metavar="SWEEP_FILE", show_default=False)]
@@ -118,11 +118,18 @@ def submit_sweep(
     tags: Annotated[
         list[str] | None, typer.Option("--tag", help="For `list --tag`. It may be repeated.")
     ] = None,
+    is_dry_run: Annotated[
+        bool, typer.Option("--dry-run", help="Only print the expected CPU time and finish time.")
+    ] = False,
     output_format: FormatOption = Format.JSON,
 ) -> None:
     """Submit a sweep and print its ID once it is durable. The default key is its content."""
     sweep = qpunet.Sweep.from_file(sweep_file)
     with qpunet.Client() as client:
+        if is_dry_run:
+            forecast = client.dry_run(sweep, priority=priority or 0, tags=tags or ())
+            print_dry_run(forecast, output_format)
+            return
         if idempotency_key is None:
             sweep_id = client.submit_or_resume(sweep, priority=priority, tags=tags or ())
         else:

@@ -2,7 +2,8 @@
 
 import enum
 import json
-from datetime import datetime
+import math
+from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Annotated, Any
 from urllib.parse import quote
@@ -10,7 +11,7 @@ from urllib.parse import quote
 import typer
 
 import qpunet
-from qpunet.analysis.formatting import make_printable
+from qpunet.analysis.formatting import format_cpu_time, make_printable
 from qpunet.analysis.output_files import open_output_file
 from qpunet.cli.output import (
     Format,
@@ -24,6 +25,9 @@ from qpunet.cli.output import (
     print_rich,
 )
 from qpunet.support.errors import InvalidInputError, QpunetError
+
+_FORECAST_KEYS = ("seconds_until_start", "remaining_seconds")
+_MAX_SHOWN_SECONDS = 3650 * 86_400
 
 SweepIdArgument = Annotated[str, typer.Argument(metavar="ID", show_default=False)]
 IdempotencyKeyOption = Annotated[
@@ -59,6 +63,30 @@ def _format_state(summary: dict[str, Any]) -> str:
     return ", ".join([summary["state"], *notes])
 
 
+def _format_expected_time(seconds: float | None) -> str:
+    """The local clock gives the time, so that it agrees with the duration."""
+    if not seconds:
+        return "" if seconds is None else "now"
+    if seconds > _MAX_SHOWN_SECONDS:
+        return "in over 10 years"
+    duration = timedelta(seconds=math.ceil(seconds))
+    return f"{datetime.now() + duration:%Y-%m-%d %H:%M} (in {duration})"
+
+
+def print_dry_run(forecast: dict[str, Any], output_format: Format) -> None:
+    """Print the value of `Client.dry_run`. JSON comes with the same in words on stderr."""
+    start, finish = (_format_expected_time(forecast[key]) for key in _FORECAST_KEYS)
+    times = (
+        f"start: {start}; finish: {finish}" if finish else "finish: unknown, as no machine computes"
+    )
+    text = f"Not submitted. Expected CPU time: {format_cpu_time(forecast['cpu_seconds'])}; {times}"
+    if output_format == Format.JSON:
+        print_message(text)
+        print_json(forecast)
+    else:
+        print(text)
+
+
 def _format_summary(summary: dict[str, Any]) -> list[str]:
     return [
         summary["sweep_id"],
@@ -70,6 +98,7 @@ def _format_summary(summary: dict[str, Any]) -> list[str]:
         f"{summary['committed_shots']:,}",
         str(summary.get("priority", 0)),
         make_printable(", ".join(summary.get("tags", ()))),
+        *(_format_expected_time(summary.get(key)) for key in _FORECAST_KEYS),
     ]
 
 
@@ -77,7 +106,7 @@ def _print_summaries(summaries: list[dict[str, Any]]) -> None:
     from qpunet.analysis.tables import build_table
 
     headers = ("ID", "name", "user", "submitted", "state", "completed", "shots", "priority", "tags")
-    print_rich(build_table(headers, map(_format_summary, summaries)))
+    print_rich(build_table((*headers, "start", "finish"), map(_format_summary, summaries)))
 
 
 def _print_summary(summary: dict[str, Any], output_format: Format) -> None:

@@ -183,6 +183,11 @@ class Client:
             self._post_sweep(_build_submission(sweep, priority, tags), key).json()["sweep_id"]
         )
 
+    def dry_run(self, sweep: Sweep, *, priority: int = 0, tags: Iterable[str] = ()) -> Document:
+        """Return the `cpu_seconds` and the expected times of `submit`, and submit nothing."""
+        body = _build_submission(sweep, priority, tags).encode_json()
+        return dict(self.request("POST", "/v1/sweeps/dry-run", json=body).json())
+
     def _post_sweep(self, submission: Submission, key: str) -> httpx.Response:
         body = submission.model_copy(update={"idempotency_key": key}).encode_json()
         return self.request("POST", "/v1/sweeps", json=body)

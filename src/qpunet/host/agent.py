@@ -13,6 +13,7 @@ from qpunet.compute.gangs.node_options import NodeCounts, NodeOptions
 from qpunet.compute.gangs.node_pool import NodePool, NodeProcess
 from qpunet.compute.nodes.messages import NodeAddress, TlsFiles
 from qpunet.compute.worker.runtime import ComputeRuntime
+from qpunet.control.forecasts.forecaster import Forecaster
 from qpunet.control.ledger.entries import AddUser, RevokeUser
 from qpunet.control.ledger.model import hash_token
 from qpunet.control.replication.etcd.binary import DEGRADED
@@ -101,6 +102,7 @@ class Agent:
         self.subprocesses = self.runtime.subprocesses
         self._history = ProcessHistory(directory.get_log_file(name).with_suffix(".events"))
         self._dispatcher = Dispatcher(self.host)
+        self._forecaster = Forecaster(self.host, self._dispatcher.get_scheduler)
         self._gateway = Gateway(self.host)
         self.workers = WorkerEndpoint(self.host, self._gateway, self.runtime, self._dispatcher)
         self.host.register(_GET_STATUS, self._handle_get_status)
@@ -119,6 +121,7 @@ class Agent:
                 tasks.create_task(self._register_token())
                 tasks.create_task(serve_clients())
                 tasks.create_task(self._dispatcher.serve())
+                tasks.create_task(self._forecaster.serve())
                 tasks.create_task(self._gateway.serve())
                 tasks.create_task(self.workers.serve())
                 tasks.create_task(self._run_executor())

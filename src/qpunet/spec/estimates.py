@@ -181,7 +181,7 @@ def predict_estimate_cpu_seconds(
     fault_count: float = sum(plan_summary["expected_faults"].values())
     decades = -math.log10(min(max(1e-9 if rate is None else rate, RATE_FLOOR), 1e-3))
     run_s = 0.3 + decades * decades * fault_count / 10000
-    return run_s * _predict_run_count(precision)
+    return run_s * predict_run_count(precision)
 
 
 def predict_correlated_estimate_seconds(
@@ -197,10 +197,11 @@ def predict_correlated_estimate_seconds(
     decades = -math.log10(min(max(rate, RATE_FLOOR), 1e-3))
     decoding_s = plan_summary.get("cpu_s_per_shot", {}).get("decoding") or 0.0
     run_s: float = 100 * decades * decades * decoding_s**0.6
-    return run_s * _predict_run_count(precision)
+    return run_s * predict_run_count(precision)
 
 
-def _predict_run_count(precision: float) -> float:
+def predict_run_count(precision: float) -> float:
+    """Return how many runs a typical estimate needs."""
     run_count = _TYPICAL_RUN_COUNT * (math.log(1.3) / math.log(precision)) ** 2
     return min(max(run_count, MIN_RUN_COUNT), MAX_RUN_COUNT)
 

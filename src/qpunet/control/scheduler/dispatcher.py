@@ -202,6 +202,10 @@ class Dispatcher:
         else:
             await self._host.append(EndEstimate(key, *verdict, request_id=secrets.token_hex(16)))
 
+    def get_scheduler(self) -> Scheduler:
+        """Return the leader's scheduler, or raise `UnavailableError` on another host."""
+        return self._get_term().scheduler
+
     def _get_term(self) -> _Term:
         if not self._host.is_leader:
             raise UnavailableError(f"{self._host.name} is not the leader")

@@ -61,6 +61,7 @@ class LeaseTable:
         compilations: the plan and prepare leases.
         decoding: the leases with `decoded_shots`.
         batch_counts, cpu_seconds, recent_cpu_seconds: by user name.
+        productive_seconds: the CPU time of all leases but audits and copies. The owner resets it.
     """
 
     def __init__(self, queue: WorkQueue, machines: MachineTable, searches: SearchTable) -> None:
@@ -69,6 +70,7 @@ class LeaseTable:
         self.batch_counts: dict[str, int] = {}
         self.cpu_seconds: dict[str, float] = {}
         self.recent_cpu_seconds: dict[str, float] = {}
+        self.productive_seconds = 0.0
         self._queue = queue
         self._machines = machines
         self._searches = searches
@@ -131,6 +133,8 @@ class LeaseTable:
         if (seconds := usage.cpu_seconds - lease.cpu_seconds) > 0:
             lease.cpu_seconds, lease.progressed_at = usage.cpu_seconds, now
             sweep.cpu_seconds += seconds
+            is_overhead = lease.assignment.is_audit or lease.assignment.kind == "prepare"
+            self.productive_seconds += 0.0 if is_overhead else seconds
             budget.used_seconds += seconds * lease.assignment.is_urgent
             for totals in (self.cpu_seconds, self.recent_cpu_seconds):
                 totals[sweep.user.name] = totals.get(sweep.user.name, 0) + seconds
@@ -171,6 +175,8 @@ class LeaseTable:
     def record_compilation(self, lease: ActiveLease) -> None:
         """Refine the estimates with the CPU time of a compilation that has succeeded."""
         sweep = lease.sweep
+        if lease.assignment.kind == "plan" and lease.cpu_seconds:
+            self._queue.measurements.append((lease.works[0], lease.has_search, lease.cpu_seconds))
         if lease.has_search:
             sweep.search_seconds = update_cost_estimate(sweep.search_seconds, lease.cpu_seconds)
         elif not lease.is_cached and lease.cpu_seconds:

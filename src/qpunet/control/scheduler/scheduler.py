@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from qpunet.control.scheduler.audits import AuditTable
 from qpunet.control.scheduler.batch_policy import IsReusable
+from qpunet.control.scheduler.capacity import CapacityEstimate
 from qpunet.control.scheduler.failures import Restriction, Verdict, get_retry_delay
 from qpunet.control.scheduler.grants import Granter
 from qpunet.control.scheduler.lease_table import LeaseTable
@@ -84,6 +85,7 @@ class Scheduler:
         windows = WindowTable(queue, machines, seed=first_lease_id)
         self.audits = AuditTable(windows, machines, self._granter, self._reject_result)
         self.grants = self._granter.grants
+        self.capacity = CapacityEstimate()
         self.wake_holders = machines.wake_holders
         self.verdicts: dict[Work, Verdict] = {}
         self.supersessions: dict[Work, SupersessionCause] = {}
@@ -276,7 +278,10 @@ class Scheduler:
             self.supersessions[work] = cause
 
     def decay_recent_usage(self, now: float) -> None:
-        """Age the status's `recent_cpu_seconds`. Call it at least every few seconds."""
+        """Age the status's `recent_cpu_seconds` and `capacity`. Call it about every second."""
+        machines = self._machines.by_name.values()
+        self.capacity.record_period(machines, self._leases.productive_seconds, now)
+        self._leases.productive_seconds = 0.0
         factor = math.exp((self._decayed_at - now) / _RECENT_USAGE_DECAY_S)
         self._decayed_at = now
         for user in self._leases.recent_cpu_seconds:

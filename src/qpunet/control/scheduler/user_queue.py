@@ -22,7 +22,7 @@ from qpunet.control.scheduler.work import Family, Work
 MAX_PRIORITY_SWEEPS = 8
 """How many of a user's new sweeps get a first result ahead of the fair-share order."""
 
-_UNMEASURED_SHOT_SECONDS = 1e-3
+UNMEASURED_SHOT_SECONDS = 1e-3
 """Pessimistic, so that a started sweep counts as smaller than an equal one that has not started."""
 
 MAX_SIZE_RATIO = 0.02
@@ -219,7 +219,7 @@ class UserQueue:
             sweep = self._stale_sweeps.pop()
             self._by_size.discard(sweep)
             self._waiting_in_order.discard(sweep)
-            shot_seconds = min(sweep.shot_seconds or 1.0, _UNMEASURED_SHOT_SECONDS)
+            shot_seconds = min(sweep.shot_seconds or 1.0, UNMEASURED_SHOT_SECONDS)
             sweep.size_seconds = sweep.shot_count * shot_seconds
             if sweep.work_count:
                 self._by_size.add(sweep)

@@ -1,7 +1,7 @@
 """The leader's view of unfinished work: users, their sweeps, and the sweeps' configurations."""
 
 import math
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Iterable
 
 from qpunet.control.scheduler.fair_share import FairShare
@@ -12,6 +12,7 @@ from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.support.leases.cpu_costs import update_cost_estimate
 
 _PREDICTED_LINK_FRACTION = 0.3
+_MAX_MEASUREMENT_COUNT = 256
 
 
 class WorkQueue:
@@ -20,6 +21,8 @@ class WorkQueue:
     Attributes:
         get_virtual_time: returns a user's sort key in CPU seconds. The lowest is served first.
         lost_works: those that may have a lost batch, with the time of the loss.
+        measurements: for forecasts, the latest compilations, each with whether it searched and its
+            CPU time, and the latest measured works that have ended, each with False and 0.
     """
 
     def __init__(self) -> None:
@@ -27,6 +30,7 @@ class WorkQueue:
         self.sweeps: dict[str, SweepQueue] = {}
         self.works: dict[ConfigurationKey, Work] = {}
         self.lost_works: OrderedDict[Work, float] = OrderedDict()
+        self.measurements = deque[tuple[Work, bool, float]](maxlen=_MAX_MEASUREMENT_COUNT)
         self._shares = FairShare()
         self._reuse_groups: dict[str, ReuseGroup] = {}
         self.get_virtual_time = self._shares.get_virtual_time
@@ -70,6 +74,8 @@ class WorkQueue:
         sweep, user = work.sweep, work.sweep.user
         work.has_ended, work.batch_limit = True, 0
         self.lost_works.pop(work, None)
+        if work.is_measured:
+            self.measurements.append((work, False, 0.0))
         work.group.works.remove(work)
         if work.group.reuse_key and not work.group.works:
             del self._reuse_groups[work.group.reuse_key]

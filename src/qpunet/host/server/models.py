@@ -37,11 +37,31 @@ class PriorityRequest(FrozenModel):
     priority: Priority
 
 
-class SweepSummary(BaseModel):
+class ExpectedTimes(BaseModel):
+    """When a sweep gets its user's share, and when it and its estimates end.
+
+    Each is given in seconds from now, and as a Unix time. They assume that nobody submits more.
+    They are null once the sweep has ended, while no machine computes, and during an election.
+    """
+
+    seconds_until_start: float | None
+    remaining_seconds: float | None
+    expected_start_at: float | None
+    expected_finish_at: float | None
+
+
+class DryRunReply(ExpectedTimes):
+    """What a submission would take. `cpu_seconds` covers compilations, shots and estimates."""
+
+    configuration_count: int
+    requested_shots: int
+    cpu_seconds: float
+
+
+class SweepSummary(ExpectedTimes):
     """A sweep's state, which is `running` until its estimates have ended too.
 
     `submitted_at` is Unix time. `shots_per_second` covers about the last minute.
-    `remaining_seconds` forecasts the rest of the sampling from that minute's use of CPU time.
     `successor_ids` are the sweeps that run its superseded work again, and name it in their
     `predecessor_id`. `disputed_count` counts its disputed configurations.
     """
@@ -60,7 +80,6 @@ class SweepSummary(BaseModel):
     reused_shots: int
     remaining_shots: int
     shots_per_second: float | None
-    remaining_seconds: float | None
     active_estimate_count: int
     disputed_count: int
     predecessor_id: str | None

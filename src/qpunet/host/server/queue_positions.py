@@ -1,12 +1,11 @@
 """Explains why a configuration is queued."""
 
 from collections import Counter
-from collections.abc import Container, Sequence
+from collections.abc import Container, Mapping, Sequence
 
 import numpy as np
 
-from qpunet.control.ledger.model import ConfigurationKey, ConfigurationStatus, StoredSweep
-from qpunet.control.ledger.sweep_table import SweepTable
+from qpunet.control.ledger.model import ConfigurationKey, ConfigurationStatus
 
 
 def _interleave_queues(ranks: np.ndarray, queue_lengths: Sequence[int]) -> np.ndarray:
@@ -18,27 +17,29 @@ def _interleave_queues(ranks: np.ndarray, queue_lengths: Sequence[int]) -> np.nd
 
 
 def explain_queue(
-    sweep: StoredSweep,
     statuses: Sequence[ConfigurationStatus],
-    sweeps: SweepTable,
+    owner: str,
+    preceding_count: int,
+    queued_counts: Mapping[str, int],
     compiling: Container[ConfigurationKey],
 ) -> dict[int, tuple[int, str]]:
-    """Return the queue position, from 1, and the reason of each queued one of `statuses`.
+    """Return the queue position, from 1, and the reason of each queued one of a sweep's `statuses`.
 
-    Users take turns. The position assumes that all configurations cost the same, that a user's
-    other sweeps are equally long, and that all but the newest one wait for the older ones.
+    Users take turns. The position assumes that all configurations cost the same.
+
+    Args:
+        preceding_count: the queued configurations of the sweeps of `owner` that run earlier.
+        queued_counts: by user.
     """
     keys = [status.key for status in statuses if status.state == "queued"]
-    other_lengths = dict(sweeps.queued_counts)
-    own_count = other_lengths.pop(sweep.owner) - len(keys)
-    older_count, newer_count = sweeps.get_active_rank(sweep)
-    first_rank = own_count * older_count // (older_count + newer_count) if newer_count else 0
-    ranks = first_rank + _interleave_queues(np.arange(len(keys)), [own_count - first_rank])
-    ahead_counts = _interleave_queues(ranks, list(other_lengths.values())).tolist()
+    other_lengths = [count for user, count in queued_counts.items() if user != owner]
+    ahead_counts = _interleave_queues(
+        preceding_count + np.arange(len(keys)), other_lengths
+    ).tolist()
     return {
         key.configuration_index: (
             ahead_count + 1,
-            "compiling" if key in compiling else _describe_wait(ahead_count, sweep.owner),
+            "compiling" if key in compiling else _describe_wait(ahead_count, owner),
         )
         for key, ahead_count in zip(keys, ahead_counts, strict=True)
     }

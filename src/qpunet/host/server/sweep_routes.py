@@ -137,6 +137,17 @@ def _get_submission_lock(request: Request, user: User) -> asyncio.Lock:
     return locks.setdefault(user.name, asyncio.Lock())
 
 
+@contextlib.asynccontextmanager
+async def read_submission(
+    request: Request, agent: Agent, user: User
+) -> AsyncIterator[ParsedSubmission]:
+    """Yield the request's body. A large one waits for the user's earlier blocks."""
+    task = ParseTask(await read_body(request, MAX_SUBMISSION_BYTES), user.name)
+    is_large = len(task.body) > _MAX_CONCURRENT_BODY_BYTES
+    async with _get_submission_lock(request, user) if is_large else contextlib.nullcontext():
+        yield await _parse_body(agent, task)
+
+
 async def _append_sweep(
     agent: Agent,
     user: User,
@@ -179,10 +190,7 @@ async def submit_sweep(
     header_key: IdempotencyHeader = "",
 ) -> models.SubmitReply:
     """Add a sweep, and reply once it is durable. A repeated `idempotency_key` adds nothing."""
-    task = ParseTask(await read_body(request, MAX_SUBMISSION_BYTES), user.name)
-    is_large = len(task.body) > _MAX_CONCURRENT_BODY_BYTES
-    async with _get_submission_lock(request, user) if is_large else contextlib.nullcontext():
-        parsed = await _parse_body(agent, task)
+    async with read_submission(request, agent, user) as parsed:
         return await _append_sweep(agent, user, response, parsed.entry, header_key, parsed.blobs)
 
 
@@ -261,8 +269,9 @@ async def list_sweeps(
         search=search,
         since=parse_past_time("since", since, UTC) if since else -math.inf,
     )
-    summaries = []
-    async for sweep_id in iterate_cooperatively(sweeps.catalog.find_ids(query, offset, limit)):
+    summaries, sweep_ids = [], sweeps.catalog.find_ids(query, offset, limit)
+    await views.refresh_forecasts(sweep_ids)
+    async for sweep_id in iterate_cooperatively(sweep_ids):
         if (sweep := sweeps.get(sweep_id)) and sweep.state in query.states:
             summaries.append(views.summarize_sweep(sweep))
     return JsonResponse({"sweeps": summaries})
@@ -332,6 +341,7 @@ async def prioritize_sweep(
     options = parse_json(models.PriorityRequest, await read_body(request, _MAX_OPTIONS_BYTES))
     require_owner(user, sweep, "prioritize")
     await changes.append(SetPriority(sweep.sweep_id, options.priority), options.priority)
+    await views.refresh_forecasts([sweep.sweep_id])
     return JsonResponse(views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id]))
 
 
@@ -399,6 +409,7 @@ async def request_estimates(
     for (sweep_id, part_index), part in parts.items():
         entry = RequestEstimates(sweep_id, part, precision, revisions[sweep_id])
         await changes.append(entry, precision, sweep_id, part_index, *options.indices or ())
+    await views.refresh_forecasts([sweep.sweep_id])
     summary = views.summarize_sweep(agent.host.state.sweeps[sweep.sweep_id])
     return JsonResponse(summary | {"estimate_indices": indices})
 

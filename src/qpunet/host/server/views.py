@@ -69,6 +69,7 @@ class SweepViews:
         self._snapshots = SnapshotReader(host)
         self._results = ResultCache(host)
         self._forecasts = SweepForecasts(host)
+        self.refresh_forecasts = self._forecasts.refresh
         self._changes = weakref.WeakValueDictionary[str, asyncio.Event]()
         self._scheduler_status = SchedulerStatus()
         self._scheduler_status_time = -math.inf
@@ -76,7 +77,7 @@ class SweepViews:
         host.subscribe(self._notify_watchers)
 
     def summarize_sweep(self, sweep: StoredSweep) -> Document:
-        """Return the fields of a `SweepSummary`."""
+        """Return the fields of a `SweepSummary`. Call `refresh_forecasts` first."""
         remaining_shots = sweep.requested_shots - sweep.committed_shots - sweep.skipped_shots
         return {
             "sweep_id": sweep.sweep_id,
@@ -92,7 +93,7 @@ class SweepViews:
             "committed_shots": sweep.committed_shots,
             "reused_shots": sweep.reused_shots,
             "remaining_shots": remaining_shots if sweep.is_sampling else 0,
-            **self._forecasts.summarize_speed(sweep),
+            **self._forecasts.summarize_sweep(sweep),
             "active_estimate_count": sweep.active_estimate_count,
             "disputed_count": sweep.disputed_count,
             **_describe_succession(sweep),
@@ -151,7 +152,9 @@ class SweepViews:
     ) -> tuple[StoredSweep, list[ConfigurationRow], list[Document]]:
         """Return a sweep, its rows, and the `reason` and `queue_position` of each."""
         if "queued" in self._host.state.sweeps[sweep_id].state_counts:
-            await self._refresh_scheduler_status()
+            await asyncio.gather(
+                self._refresh_scheduler_status(), self.refresh_forecasts([sweep_id])
+            )
         elif self._host.state.sweeps[sweep_id].is_active:
             await self._refresh_scheduler_status(_UNCOMMITTED_SHOTS_AGE_S)
         rows = await self._snapshots.read_rows(sweep_id)
@@ -159,7 +162,12 @@ class SweepViews:
         sweep, queue = sweeps[sweep_id], dict[int, tuple[int | None, str]]()
         if "queued" in sweep.state_counts:
             compiling = self._scheduler_status.compiling
-            queue.update(explain_queue(sweep, statuses, sweeps, compiling))
+            preceding_count = self._forecasts.get_preceding_count(sweep_id)
+            queue.update(
+                explain_queue(
+                    statuses, sweep.owner, preceding_count, sweeps.queued_counts, compiling
+                )
+            )
         for status, _, estimate in rows:
             reason = self._scheduler_status.get_wait_reason(status.key, status.state == "queued")
             if reason and (status.is_active or (estimate and estimate.is_active)):
@@ -172,6 +180,8 @@ class SweepViews:
 
     async def build_progress(self, sweep_id: str) -> Document:
         """Return the fields of a `SweepProgress`."""
+        if "queued" not in self._host.state.sweeps[sweep_id].state_counts:
+            await self.refresh_forecasts([sweep_id])
         sweep, rows, explanations = await self._read_sweep(sweep_id)
         pending = self._scheduler_status
         configurations: list[Document] = [

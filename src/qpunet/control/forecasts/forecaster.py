@@ -1,0 +1,354 @@
+"""The leader's forecasts. It keeps each sweep's remaining cost, and runs the model of the queue."""
+
+import asyncio
+import bisect
+import contextlib
+import itertools
+import logging
+import math
+import sys
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+import cachetools
+import msgspec
+import numpy as np
+
+from qpunet.control.forecasts.costs import (
+    Cost,
+    CostInputs,
+    CostModel,
+    measure_circuit_size,
+    read_cost_inputs,
+    select_sample,
+    sum_costs,
+)
+from qpunet.control.forecasts.queue_model import COMMIT_LATENCY_S, UserBacklog, predict_times
+from qpunet.control.ledger.model import ConfigurationKey
+from qpunet.control.ledger.sweep_catalog import SweepFilter
+from qpunet.control.replication.host import LedgerHost
+from qpunet.control.scheduler.scheduler import Scheduler
+from qpunet.control.scheduler.time_slices import SLICE_S
+from qpunet.control.scheduler.user_queue import (
+    UNMEASURED_SHOT_SECONDS,
+    SweepQueue,
+    UserQueue,
+    get_order_key,
+)
+from qpunet.control.scheduler.work import Work
+from qpunet.support.errors import QpunetError, UnavailableError
+from qpunet.support.network.methods import Method
+
+_logger = logging.getLogger(__name__)
+
+_DUTY_CYCLE = 0.02
+"""The part of a core that the updates of the costs use, and as much for the model of the queue."""
+
+_UPDATE_INTERVAL_S = 0.5
+_MAX_REQUEST_S = 0.05
+"""After this long, a request assumes its user's mean cost for a sweep that has none yet."""
+
+_NEW_SWEEP_DUTY_CYCLE = 0.1
+_UPDATE_COUNT = 200
+"""Of the new sweeps in one update, and of those that wait."""
+
+_MAX_USED_FRACTION = 0.8
+"""Of its predicted cost, unfinished work has used at most this."""
+
+_MIN_MEASURED_NS = 50_000_000
+"""The cost of less than a batch is mostly overhead, unless it is this high."""
+
+_HISTORY_SWEEP_COUNT, _HISTORY_SAMPLE_SIZE = 32, 8
+_INPUT_CACHE_SIZE = 8192
+
+
+class Forecast(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The seconds until a sweep has its user's share, and until it and its estimates end.
+
+    `preceding_count` is the number of unplanned configurations in its user's earlier sweeps.
+    """
+
+    start_seconds: float
+    finish_seconds: float
+    preceding_count: int
+
+    def advance(self, seconds: float) -> "Forecast":
+        """Return the forecast `seconds` later, for a sweep that has not ended by then."""
+        start_seconds = max(self.start_seconds - seconds, min(self.start_seconds, COMMIT_LATENCY_S))
+        finish_seconds = max(self.finish_seconds - seconds, COMMIT_LATENCY_S)
+        return Forecast(start_seconds, finish_seconds, self.preceding_count)
+
+
+class DryRun(msgspec.Struct, frozen=True):
+    """A sweep that `owner` could submit. `sample` is `select_sample` of its configurations."""
+
+    owner: str
+    priority: int
+    configuration_count: int
+    shot_count: int
+    search_fraction: float
+    sample: list[CostInputs]
+
+
+GET_FORECASTS = Method("get_forecasts", list[str], dict[str, Forecast])
+FORECAST_DRY_RUN = Method("forecast_dry_run", DryRun, tuple[float, Forecast | None])
+"""Returns the CPU time too. There is no forecast while no machine computes."""
+
+
+class _SweepCost(NamedTuple):
+    """`cost` remained when the sweep's leases had used `used_seconds`."""
+
+    cost: Cost
+    used_seconds: float
+
+    def deduct_usage(self, used_seconds: float) -> Cost:
+        if used_seconds == self.used_seconds:
+            return self.cost
+        seconds = min(used_seconds - self.used_seconds, _MAX_USED_FRACTION * self.cost.cpu_seconds)
+        return Cost(self.cost.cpu_seconds - seconds, self.cost.latency_seconds)
+
+
+class Forecaster:
+    """Serves forecasts while `host` leads.
+
+    Args:
+        get_scheduler: returns the leader's scheduler, or raises `UnavailableError`.
+    """
+
+    def __init__(self, host: LedgerHost, get_scheduler: Callable[[], Scheduler]) -> None:
+        self._host, self._get_scheduler = host, get_scheduler
+        self._model = CostModel()
+        self._inputs = cachetools.LRUCache[ConfigurationKey, CostInputs](_INPUT_CACHE_SIZE)
+        self._circuit_sizes = cachetools.LRUCache[str, float](_INPUT_CACHE_SIZE)
+        self._costs: dict[SweepQueue, _SweepCost] = {}
+        self._forecasts: dict[str, Forecast] = {}
+        self._predicted_at, self._prediction_s = -math.inf, 0.0
+        self._has_history = False
+        self._slice_started_at = 0.0
+        self._lock = asyncio.Lock()
+        host.register(GET_FORECASTS, self._get_forecasts)
+        host.register(FORECAST_DRY_RUN, self._forecast_dry_run)
+
+    async def serve(self) -> None:
+        """Update the costs until cancelled."""
+        while True:
+            await asyncio.sleep(_UPDATE_INTERVAL_S)
+            try:
+                await self._update_costs(self._get_scheduler())
+            except UnavailableError:
+                self._costs.clear()
+            except Exception:  # Forecasts are not worth a host.
+                _logger.exception("cannot update the forecasts")
+
+    async def _pause(self, duty_cycle: float) -> None:
+        """End a time slice that is used up."""
+        if (used_s := time.thread_time() - self._slice_started_at) > SLICE_S:
+            await asyncio.sleep(min(used_s, 4 * SLICE_S) * (1 / duty_cycle - 1))
+            self._slice_started_at = time.thread_time()
+
+    async def _update_costs(self, scheduler: Scheduler) -> None:
+        """Sweeps without a cost come first, and those that wait have their turn less often."""
+        queue, self._slice_started_at = scheduler.queue, time.thread_time()
+        await self._learn_history()
+        measurements = list(queue.measurements)
+        queue.measurements.clear()
+        for work, has_search, seconds in measurements:
+            if inputs := await self._get_inputs(work.key):
+                if seconds:
+                    self._model.record_compilation(work.key, inputs, has_search, seconds)
+                self._learn_shots(work.key, inputs)
+                self._learn_estimate(work, inputs)
+            await self._pause(_DUTY_CYCLE)
+        for regression in self._model.regressions:
+            regression.fit()
+            await self._pause(_DUTY_CYCLE)
+        for sweep in [sweep for sweep in self._costs if not sweep.work_count]:
+            del self._costs[sweep]
+        new_sweeps = (s for s in queue.sweeps.values() if s not in self._costs)
+        sweeps = [
+            *itertools.islice(new_sweeps, _UPDATE_COUNT),
+            *(sweep for user in queue.users.values() for sweep in user.list_foreground()),
+            *itertools.islice(self._costs, _UPDATE_COUNT),
+        ]
+        for sweep in dict.fromkeys(sweeps):
+            await self._update_cost(scheduler, sweep, _DUTY_CYCLE)
+
+    async def _learn_history(self) -> None:
+        """A new leader begins with the measurements that the ledger has."""
+        if self._has_history:
+            return
+        self._has_history, sweeps = True, self._host.state.sweeps
+        sweep_ids = sweeps.catalog.find_ids(SweepFilter(), 0, _HISTORY_SWEEP_COUNT)
+        for sweep in filter(None, map(sweeps.get, reversed(sweep_ids))):
+            for index in select_sample(range(sweep.configuration_count), _HISTORY_SAMPLE_SIZE):
+                if inputs := await self._get_inputs(key := ConfigurationKey(sweep.sweep_id, index)):
+                    self._learn_shots(key, inputs)
+                await self._pause(1)
+
+    async def _get_inputs(self, key: ConfigurationKey) -> CostInputs | None:
+        """Return None for a configuration that is deleted, or too malformed to run."""
+        if key not in self._inputs:
+            with contextlib.suppress(QpunetError, KeyError, TypeError, ValueError):
+                spec = self._host.state.get_spec(key)
+                if (digest := spec.circuit_digest or "") and digest not in self._circuit_sizes:
+                    text = await self._host.get_blob(digest)
+                    self._circuit_sizes[digest] = measure_circuit_size(text)
+                size = self._circuit_sizes.get(digest, 0.0)
+                self._inputs[key] = read_cost_inputs(self._host.state, key, spec, size)
+        return self._inputs.get(key)
+
+    def _learn_shots(self, key: ConfigurationKey, inputs: CostInputs) -> tuple[int, int, float]:
+        """Return the errors, the shots, and the CPU time of a shot or 0, that the ledger has."""
+        status = self._host.state.get_status(key)
+        if status is None or not status.committed_shots:
+            return 0, 0, 0.0
+        totals, shot_seconds = self._host.state.get_packed_totals(key), 0.0
+        self._model.record_errors(key, inputs, totals.tally.errors, status.committed_shots)
+        cpu_ns = sum(cost for name, cost in totals.costs.items() if name.endswith("_cpu_ns"))
+        if cpu_ns and (sampled_count := status.committed_shots - status.reused_shots):
+            shot_seconds = cpu_ns / 1e9 / sampled_count
+            if sampled_count >= status.batch_size or cpu_ns > _MIN_MEASURED_NS:
+                self._model.record_shots(key, inputs, shot_seconds)
+        return totals.tally.errors, status.committed_shots, shot_seconds
+
+    def _learn_estimate(self, work: Work, inputs: CostInputs) -> None:
+        if work.phase == "estimate" and work.is_measured:
+            estimate = self._host.state.get_estimate(work.key)
+            if estimate and estimate.state in ("queued", "running", "completed"):
+                seconds = work.batch_seconds * max(estimate.target_run_count, estimate.run_count)
+                self._model.record_estimate(work.key, inputs, estimate.precision, seconds)
+
+    def _predict_cost(self, work: Work, inputs: CostInputs, search_fraction: float) -> Cost:
+        model, estimate = self._model, self._host.state.active_estimates.get(work.key)
+        errors, shots, shot_seconds = self._learn_shots(work.key, inputs)
+        seconds = latency_s = 0.0
+        if work.phase == "sample" and work.batch_size:
+            shot_seconds = shot_seconds or max(
+                model.predict_shot_seconds(inputs), work.batch_seconds / work.get_shot_count(0)
+            )
+            seconds = (model.predict_shot_count(inputs, errors, shots) - shots) * shot_seconds
+        elif work.phase == "sample":
+            seconds, latency_s = model.predict_unplanned_cost(inputs, search_fraction)
+            leases = (x for machine in work.machines for x in machine.compilations)
+            used_s = max((x.cpu_seconds for x in leases if x.works[0] is work), default=0.0)
+            used_s = min(used_s, _MAX_USED_FRACTION * latency_s)
+            seconds, latency_s = seconds - used_s, latency_s - used_s
+        if estimate and work.phase == "estimate" and work.is_measured:
+            self._learn_estimate(work, inputs)
+            run_count = estimate.target_run_count - work.group.committed_count
+            return Cost(max(run_count, 1) * work.batch_seconds, work.batch_seconds)
+        if estimate and (
+            not estimate.is_conditional
+            or model.is_estimate_needed(inputs, estimate.precision, errors, shots)
+        ):
+            seconds += model.predict_estimate_seconds(inputs, estimate.precision)
+        return Cost(seconds, latency_s)
+
+    async def _update_cost(
+        self, scheduler: Scheduler, sweep: SweepQueue, duty_cycle: float
+    ) -> None:
+        """Extrapolate from one sample of the planned configurations, and one of the others."""
+        if (stored := self._host.state.sweeps.active.get(sweep.sweep_id)) is None:
+            return
+        used_seconds, indices = sweep.cpu_seconds, range(stored.configuration_count)
+        keys = (ConfigurationKey(sweep.sweep_id, index) for index in indices)
+        works = list(filter(None, map(scheduler.queue.works.get, keys)))
+        unplanned = [work for work in works if not work.batch_size]
+        searches = {w.traits.search_key for w in unplanned if scheduler.searches.needs_search(w)}
+        search_fraction, parts = len(searches) / max(len(unplanned), 1), []
+        unplanned_count = max(len(unplanned), stored.state_counts.get("queued", 0))
+        planned = [work for work in works if work.batch_size]
+        for stratum, count in ((planned, len(planned)), (unplanned, unplanned_count)):
+            costs = []
+            for work in select_sample(stratum):
+                if inputs := await self._get_inputs(work.key):
+                    costs.append(self._predict_cost(work, inputs, search_fraction))
+                await self._pause(duty_cycle)
+            parts.append(sum_costs(costs, count))
+        self._costs.pop(sweep, None)
+        self._costs[sweep] = _SweepCost(sum_costs(parts, len(parts)), used_seconds)
+
+    def _read_backlog(self, user: UserQueue) -> tuple[list[SweepQueue], list[Cost]]:
+        """A sweep that has no cost yet gets the mean of the others."""
+        sweeps, costs = user.list_first(user.sweep_count), list[Cost | None]()
+        for sweep in sweeps:
+            known = self._costs.get(sweep)
+            costs.append(known and known.deduct_usage(sweep.cpu_seconds))
+        mean_cost = sum_costs(list(filter(None, costs)), 1)
+        return sweeps, [cost or mean_cost for cost in costs]
+
+    async def _predict_queue(
+        self, scheduler: Scheduler, dry_run: DryRun | None = None
+    ) -> dict[str, Forecast]:
+        """Return the forecasts by sweep ID, which is empty for `dry_run`."""
+        queue, core_count = scheduler.queue, scheduler.capacity.effective_core_count
+        users = {name: (user, queue.get_virtual_time(user)) for name, user in queue.users.items()}
+        if dry_run and dry_run.owner not in users:
+            first_time = min((virtual_time for _, virtual_time in users.values()), default=0.0)
+            users[dry_run.owner] = UserQueue(dry_run.owner), first_time
+        ids, preceding_counts, backlogs = [], list[int](), []
+        for user, virtual_time in users.values():
+            sweeps, costs = self._read_backlog(user)
+            new_sweeps = set(user.priority_sweeps)
+            if dry_run and dry_run.owner == user.name:
+                sweep = SweepQueue("", user, sys.maxsize, dry_run.priority)
+                sweep.size_seconds = dry_run.shot_count * UNMEASURED_SHOT_SECONDS
+                index = bisect.bisect(sweeps, get_order_key(sweep), key=get_order_key)
+                sweeps.insert(index, sweep)
+                costs.insert(index, self._predict_dry_run_cost(dry_run))
+                new_sweeps.add(sweep)
+            if sweeps:
+                ids += [sweep.sweep_id for sweep in sweeps]
+                preceding_counts += itertools.accumulate(
+                    (s.unplanned_count for s in sweeps[:-1]), initial=0
+                )
+                columns = zip(
+                    *((s.priority, s.size_seconds, s in new_sweeps) for s in sweeps), strict=True
+                )
+                arrays = map(np.array, (*columns, *zip(*costs, strict=True)))
+                backlogs.append(UserBacklog(virtual_time, *arrays))
+            await self._pause(1)
+        if not (core_count and backlogs):
+            return {}
+        starts, finishes = predict_times(backlogs, core_count)
+        return dict(
+            zip(
+                ids,
+                map(Forecast, starts.tolist(), finishes.tolist(), preceding_counts),
+                strict=True,
+            )
+        )
+
+    async def _get_forecasts(self, sweep_ids: list[str]) -> dict[str, Forecast]:
+        scheduler = self._get_scheduler()
+        async with self._lock:
+            started_at, self._slice_started_at = time.monotonic(), time.thread_time()
+            sweeps = list(filter(None, map(scheduler.queue.sweeps.get, sweep_ids)))
+            for sweep in sweeps:
+                if sweep not in self._costs and time.monotonic() < started_at + _MAX_REQUEST_S:
+                    await self._update_cost(scheduler, sweep, 1)
+            has_all = all(sweep.sweep_id in self._forecasts for sweep in sweeps)
+            max_age_s = self._prediction_s / (_DUTY_CYCLE if has_all else _NEW_SWEEP_DUTY_CYCLE)
+            if (now := time.monotonic()) > self._predicted_at + max_age_s:
+                cpu_time = time.thread_time()
+                self._forecasts = await self._predict_queue(scheduler)
+                self._predicted_at, self._prediction_s = now, time.thread_time() - cpu_time
+        age_s = time.monotonic() - self._predicted_at
+        forecasts = ((i, self._forecasts.get(i)) for i in sweep_ids)
+        return {i: forecast.advance(age_s) for i, forecast in forecasts if forecast}
+
+    def _predict_dry_run_cost(self, dry_run: DryRun) -> Cost:
+        costs = []
+        for inputs in dry_run.sample:
+            cost = self._model.predict_unplanned_cost(inputs, dry_run.search_fraction)
+            if inputs.estimate_precision:
+                seconds = self._model.predict_estimate_seconds(inputs, inputs.estimate_precision)
+                cost = cost._replace(cpu_seconds=cost.cpu_seconds + seconds)
+            costs.append(cost)
+        return sum_costs(costs, dry_run.configuration_count)
+
+    async def _forecast_dry_run(self, dry_run: DryRun) -> tuple[float, Forecast | None]:
+        async with self._lock:
+            forecasts = await self._predict_queue(self._get_scheduler(), dry_run)
+        return self._predict_dry_run_cost(dry_run).cpu_seconds, forecasts.get("")
