@@ -126,7 +126,10 @@ def test_downloaded_files_submit_the_same_sweep(shared_cluster, tmp_path):
 
 def test_waiting_sweeps_and_dry_runs_have_forecasts(shared_cluster, tmp_path):
     user, client = shared_cluster.add_user()
-    sweeps = [create_sweep(name=user, shots=ENDLESS_SHOTS, batch_size=None, seed=seed) for seed in (73, 74)]
+    sweeps = [
+        create_sweep(name=user, shots=ENDLESS_SHOTS, batch_size=None, seed=seed)
+        for seed in (73, 74)
+    ]
     ids = list(map(client.submit, sweeps))
 
     def are_in_order():
@@ -134,7 +137,9 @@ def test_waiting_sweeps_and_dry_runs_have_forecasts(shared_cluster, tmp_path):
         if first["seconds_until_start"] != 0 or not second["seconds_until_start"]:
             return False
         times = second["expected_start_at"], second["expected_finish_at"]
-        return first["expected_finish_at"] == pytest.approx(times[0], abs=30) and times[0] < times[1]
+        return (
+            first["expected_finish_at"] == pytest.approx(times[0], abs=30) and times[0] < times[1]
+        )
 
     try:
         wait_until(are_in_order)

@@ -44,7 +44,9 @@ class SweepForecasts:
 
     def __init__(self, host: LedgerHost) -> None:
         self._host = host
-        self._entries: MutableMapping[str, _Entry] = cachetools.TTLCache(_MAX_SWEEP_COUNT, _MAX_AGE_S)
+        self._entries: MutableMapping[str, _Entry] = cachetools.TTLCache(
+            _MAX_SWEEP_COUNT, _MAX_AGE_S
+        )
         self._shot_counts: MutableMapping[str, deque[tuple[float, int]]] = cachetools.TTLCache(
             _MAX_SWEEP_COUNT, _WINDOW_S
         )
