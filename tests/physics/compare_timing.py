@@ -2,6 +2,7 @@
 
 python -m tests.physics.compare_timing --count 10000
 python -m tests.physics.compare_timing --reduce SEED
+python -m tests.physics.compare_timing --switches --count 5000
 """
 
 import argparse
@@ -16,8 +17,12 @@ from qpunet.support.errors import InvalidInputError, RefusalError
 from tests.support.engine_times import EngineRun, describe_policy
 from tests.support.event_simulator.draws import Draws
 from tests.support.event_simulator.simulation import Simulation
-from tests.support.timing_cases import generate_case
-from tests.support.timing_features import EXPECTED_FEATURES, list_plan_features
+from tests.support.timing_cases import generate_case, generate_switch_case
+from tests.support.timing_features import (
+    EXPECTED_FEATURES,
+    EXPECTED_SWITCH_FEATURES,
+    list_plan_features,
+)
 
 SHOT_COUNT = 3
 """Shots of each circuit."""
@@ -59,6 +64,8 @@ def compare_case(case):
         )
         for pair, time in controller.herald_times.items():
             assert time == run.herald_times[pair, lane], f"shot {lane}: herald of pair {pair}"
+        late_pairs = {pair for pair, mask in enumerate(run.late_masks) if mask >> lane & 1}
+        assert late_pairs == controller.late_pairs, f"shot {lane}: late pairs"
         features |= set(controller.log.event_counts)
     if "borrow" in features:
         features.add(f"borrow at depth {simulation.policy.borrow_depth}")
@@ -112,23 +119,26 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--reduce", type=int, metavar="SEED", help="print a reduced failing case")
+    parser.add_argument("--switches", action="store_true", help="add switches and deadlines")
     arguments = parser.parse_args()
+    generate = generate_switch_case if arguments.switches else generate_case
+    expected = EXPECTED_SWITCH_FEATURES if arguments.switches else EXPECTED_FEATURES
     if arguments.reduce is not None:
-        case = reduce_case(generate_case(arguments.reduce))
+        case = reduce_case(generate(arguments.reduce))
         pprint.pprint(case)
         compare_case(case)
         return
     counts = collections.Counter()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with multiprocessing.Pool(arguments.processes) as pool:
-        results = pool.imap(_try_case, map(generate_case, seeds))
+        results = pool.imap(_try_case, map(generate, seeds))
         for seed, (features, failure) in zip(seeds, results, strict=True):
             counts.update(features)
             if failure:
                 print(f"seed {seed}: {failure.splitlines()[-1]}", flush=True)
     for feature, count in sorted(counts.items()):
         print(f"{count:6} {feature}")
-    missing = sorted(EXPECTED_FEATURES - set(counts))
+    missing = sorted(expected - set(counts))
     if counts["FAILED"] or missing:
         sys.exit(f"{counts['FAILED']} circuits failed, and these features are missing: {missing}")
 

@@ -13,22 +13,30 @@ from tests.support.engine_times import describe_policy
 from tests.support.event_simulator.draws import Draws
 from tests.support.event_simulator.simulation import Simulation
 from tests.support.simulation import compile_plan_file
-from tests.support.timing_cases import generate_case
-from tests.support.timing_features import EXPECTED_FEATURES
+from tests.support.timing_cases import generate_case, generate_switch_case
+from tests.support.timing_features import EXPECTED_FEATURES, EXPECTED_SWITCH_FEATURES
 
-CIRCUIT_COUNT = 800
+CIRCUIT_COUNT, SWITCH_CIRCUIT_COUNT = 800, 400
 MICROSECOND = 10**6
 
 
-def test_engine_and_simulator_agree_on_every_feature():
+@pytest.mark.parametrize(
+    ("generate", "count", "expected", "option"),
+    [
+        (generate_case, CIRCUIT_COUNT, EXPECTED_FEATURES, ""),
+        (generate_switch_case, SWITCH_CIRCUIT_COUNT, EXPECTED_SWITCH_FEATURES, "--switches"),
+    ],
+    ids=["links", "switches"],
+)
+def test_engine_and_simulator_agree_on_every_feature(generate, count, expected, option):
     features = set()
-    for seed in range(CIRCUIT_COUNT):
+    for seed in range(count):
         try:
-            features |= compare_generated_case(generate_case(seed))
+            features |= compare_generated_case(generate(seed))
         except Exception as error:
-            error.add_note(f"python -m tests.physics.compare_timing --reduce {seed}")
+            error.add_note(f"python -m tests.physics.compare_timing --reduce {seed} {option}")
             raise
-    assert not EXPECTED_FEATURES - features
+    assert not expected - features
 
 
 def test_example_of_the_physical_model():

@@ -46,6 +46,8 @@ class PlainPolicy:
     preparation_limit: int
     timers: dict
     prefetch_timers: dict
+    analyzer_counts: list
+    analyzer_share: int
 
 
 def _list_timers(timers):
@@ -66,6 +68,8 @@ def describe_policy(evaluation):
         policy.preparation_limit,
         timers,
         _list_timers(policy.prefetch_timers),
+        policy.analyzer_counts.tolist(),
+        policy.analyzer_share,
     )
 
 
@@ -92,6 +96,7 @@ class EngineRun:
         end_times: shape (operation_count, LANE_COUNT): when each operation ends, or -1 for one that
             takes no part in timing. A `PAIR` ends when it is consumed.
         herald_times: shape (pair_count, lanes): each consumed pair's herald in the first lanes.
+        late_masks: by pair, the lanes in which it is late.
     """
 
     def __init__(self, evaluation, seed):
@@ -108,6 +113,7 @@ class EngineRun:
         self.end_times = sampler.clocks[starts["clock"]].astype(np.int64) * pilot.tick
         self.end_times += (starts["offset"] + graph.operation_offsets)[:, None]
         self.end_times[graph.operation_tasks < 0] = -1
+        self.late_masks = sampler.late_masks[self._requests].tolist()
         heralds = sampler.totals.trace[self._requests, TRACE_HERALD]
         self.herald_times = heralds.astype(np.int64) * pilot.tick
 

@@ -218,3 +218,27 @@ def generate_case(seed):
         schedule["prefetch_depth"] = generator.choice([1, 2, 4, "inf"])
         sections["decoder"] = "none"
     return TimingCase(seed, lines, sections, schedule)
+
+
+def _draw_switch(generator, qpu_count):
+    switch = {
+        "analyzer_count": generator.choice([1, 1, 2, 2, 3, 4, 6, 100]),
+        "reconfiguration_time": generator.choice(["0ms", "200us", "200us", "1ms", "4ms"]),
+    }
+    if generator.random() < 0.4:
+        switch["qpus"] = generator.sample(range(qpu_count), generator.randint(2, qpu_count))
+    return switch | (_draw_link(generator) if generator.random() < 0.2 else {})
+
+
+def generate_switch_case(seed):
+    """Return `generate_case(seed)` with switches, deadlines or both."""
+    case, generator = generate_case(seed), random.Random(f"switch {seed}")
+    network, link = case.sections["network"], case.sections["link"]
+    switch_count = generator.choice([0, 1, 1, 1, 1, 2, 3])
+    network["switch"] = [_draw_switch(generator, network["qpu_count"]) for _ in range(switch_count)]
+    if generator.random() < 0.3:  # Pairs expire only if they are made long before their gates.
+        link["cutoff"] = generator.choice(["1ms", "2ms", "4ms"])
+        case.schedule["prefetch_depth"] = 4
+    if "plan" not in case.sections and generator.random() < 0.6:
+        case.schedule["analyzer_share"] = generator.choice([1, 1, 2, 3])
+    return case

@@ -24,6 +24,13 @@ EXPECTED_FEATURES = {
     *(f"prefetch at depth {depth}" for depth in (1, 2, 4)),
     *(f"borrow at depth {depth}" for depth in (1, 2, 4, 16)),
 }
+EXPECTED_SWITCH_FEATURES = {
+    *("reconfiguration", "configured analyzer", "wait for an analyzer", "turn on an analyzer"),
+    *("wait for the link's own analyzer", "recall", "request interrupted by a recall"),
+    *("borrow", "yield", "preemption", "prefetch"),
+    *("swap", "segment expiry", "purification", "routed expiry by cutoff", "instant attempts"),
+    *("planner's routing", "random order", "random timers"),
+}
 
 
 def list_plan_features(evaluation, simulation, exchange_count):

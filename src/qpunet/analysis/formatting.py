@@ -88,9 +88,9 @@ def _describe_switches(switches: Sequence[Mapping[str, Any]], is_complete: bool)
     """Return a text such as `2 analyzers, 1 ms on 0..3 4..7`, or `... on 2 switches`."""
 
     def describe_switch(switch: Mapping[str, Any]) -> str:
-        count, seconds = switch["analyzer_count"], switch.get("reconfiguration_time")
+        count, seconds = switch.get("analyzer_count"), switch.get("reconfiguration_time")
         parts = [
-            f"{count} analyzer{'s' * (count != 1)}",
+            count and f"{count} analyzer{'s' * (count != 1)}",
             seconds and _format_exact_time(seconds),
             _describe_settings(switch, ("qpus", "analyzer_count", "reconfiguration_time")),
         ]
@@ -100,7 +100,7 @@ def _describe_switches(switches: Sequence[Mapping[str, Any]], is_complete: bool)
     for text, group in itertools.groupby(switches, describe_switch):  # Their order matters.
         ranges = [_describe_ranges(switch.get("qpus") or ()) or "all QPUs" for switch in group]
         count_text = f"{len(ranges):,} switch{'es' * (len(ranges) != 1)}"
-        texts.append(f"{text} on {' '.join(ranges) if is_complete else count_text}")
+        texts.append(f"{text} on {' '.join(ranges) if is_complete else count_text}".lstrip())
     return "; ".join(texts)
 
 

@@ -10,6 +10,7 @@ from typing import Any
 from qpunet.spec.configuration import GENERATOR_NAMES, Configuration
 from qpunet.spec.parameters import get_parameters
 from qpunet.spec.series import CONTINUOUS_KEYS, SIZE_SETTINGS
+from qpunet.spec.sweep_keys import SWITCH_KEYS
 
 DISTANCE_KEY = "circuit.distance"
 NOISE_KEY = "circuit.noise"
@@ -47,7 +48,10 @@ DEFAULT_PARAMETERS: dict[str, Any] = get_parameters(_EXAMPLE) | dict.fromkeys(
 )
 """In the canonical order of keys. A result from before a key existed has the key's default."""
 
-FLOAT_KEYS = {*CONTINUOUS_KEYS, "plan.effort", "plan.max_imbalance"} | {
+_SWITCH_FLOAT_KEYS = {*SWITCH_KEYS} - {
+    f"network.switch.{x}" for x in ("qpus", "analyzer_count", "pair_bias")
+}
+FLOAT_KEYS = {*CONTINUOUS_KEYS, "plan.effort", "plan.max_imbalance", *_SWITCH_FLOAT_KEYS} | {
     key for key in DEFAULT_PARAMETERS if key.startswith("budget.")
 }
 _UNORDERED_KEYS = (*INDEX_LIST_KEYS, "link.override", "qpu.override", "qpus")
@@ -66,6 +70,12 @@ def _normalize_nested_value(key: str, value: Any) -> Any:
 def normalize_parameters(parameters: Mapping[str, Any]) -> dict[str, Any]:
     """Return `parameters` with defaults, and independent of how a JSON writer spelled them."""
     normalized = dict(DEFAULT_PARAMETERS)
+    if switches := parameters.get("network.switch"):  # A value of all switches has its own key.
+        switches = [
+            {name: value for name, value in x.items() if f"network.switch.{name}" not in parameters}
+            for x in switches
+        ]
+        parameters = {**parameters, "network.switch": switches}
     for key, value in sorted((normalized | dict(parameters)).items()):
         if type(value) is list:
             normalized[key] = _normalize_nested_value(key, value)

@@ -30,6 +30,8 @@ MAX_SHOTS = 10**12
 MAX_BATCH_SIZE = 1 << 24
 MAX_BATCH_COUNT = 1_000_000
 """Applies where `batch_size` is given."""
+MAX_ANALYZER_COUNT = 1_000_000
+MAX_SWITCH_COUNT = 4096
 MAX_BORROW_DEPTH = 16
 MAX_PREFETCH_DEPTH = 1000
 DEFAULT_DATA_QUBITS = 50
@@ -219,8 +221,20 @@ class LinkValues(FrozenModel):
     erasure_probability: Probability | None = None
 
 
+class Switch(LinkValues):
+    """An optical switch, and values for the links through it. `qpus` is None for all QPUs."""
+
+    qpus: Annotated[tuple[_Index, ...], Field(min_length=2, fail_fast=True)] | None = None
+    analyzer_count: Annotated[int, Field(ge=1, le=MAX_ANALYZER_COUNT), NOT_BOOLEAN] = 1
+    reconfiguration_time: Duration = 0.0
+
+
 class Network(FrozenModel):
-    """The QPUs, their sizes and which of them are linked."""
+    """The QPUs, their sizes and which of them are linked.
+
+    Attributes:
+        switch: a link goes through the first of them that has both of its QPUs.
+    """
 
     qpu_count: Annotated[int, Field(ge=1, le=MAX_QPU_COUNT), NOT_BOOLEAN]
     data_qubits: _QubitCounts = DEFAULT_DATA_QUBITS
@@ -230,6 +244,7 @@ class Network(FrozenModel):
         | Annotated[tuple[tuple[_Index, _Index], ...], _FAIL_FAST, _LIST],
         _SCALAR_OR_LIST,
     ] = "all_to_all"
+    switch: Annotated[tuple[Switch, ...], Field(max_length=MAX_SWITCH_COUNT, fail_fast=True)] = ()
 
     @model_validator(mode="after")
     def _check_lists(self) -> Self:
@@ -240,6 +255,12 @@ class Network(FrozenModel):
                 )
         if isinstance(self.topology, tuple):
             _check_qpu_pairs("topology", list(self.topology), self.qpu_count)
+        for index, qpus in enumerate(switch.qpus for switch in self.switch):
+            if qpus and (max(qpus) >= self.qpu_count or len(set(qpus)) < len(qpus)):
+                raise ValueError(
+                    f"switch[{index}].qpus = {format_value(list(qpus))}: expected different QPU "
+                    f"indices below qpu_count = {self.qpu_count}"
+                )
         return self
 
 

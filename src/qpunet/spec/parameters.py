@@ -16,7 +16,8 @@ def hash_partition(qpus: Sequence[int | None]) -> str:
 def get_parameters(configuration: Configuration | Mapping[str, Any]) -> dict[str, Any]:
     """Return JSON values by dotted key. Times are seconds, and infinity is "inf".
 
-    `circuit` is the name of the file or generator, and so is `plan.partition` for a file.
+    `circuit` is the name of the file or generator, and so is `plan.partition` for a file. A value
+    that all switches have is also under `network.switch.` and its name.
 
     Args:
         configuration: or its JSON dump, which a host reads five times faster than it validates it.
@@ -39,6 +40,10 @@ def get_parameters(configuration: Configuration | Mapping[str, Any]) -> dict[str
         parameters["plan.partition"] = partition_name
     if plan_file := parameters.get("plan.file"):
         parameters |= {"plan.file": plan_file["name"], "plan.file_digest": plan_file["digest"]}
+    if switches := parameters.get("network.switch"):
+        for name, value in switches[0].items():
+            if name != "qpus" and value is not None and all(x[name] == value for x in switches):
+                parameters[f"network.switch.{name}"] = value
     if "estimate" in parameters:
         parameters["estimate.precision"] = parameters.pop("estimate")
     return parameters

@@ -30,10 +30,11 @@ def describe_search_inputs(configuration: Document) -> Document:
     That is the real one if purification, a budget or another link's is weighed against it.
     """
     values, link = describe_plan_inputs(configuration), configuration["link"]
+    switches = configuration["network"].get("switch", ())
     uses_fidelity = (
         link["purification_rounds"]
         or configuration["budget"]["min_pair_fidelity"]
-        or any(entry["fidelity"] for entry in link["override"])
+        or any(entry["fidelity"] for entry in (*link["override"], *switches))
     )
     fidelities = (
         _NOISY_SEARCH_FIDELITIES if link["fidelity"] < NOISY_FIDELITY else _SEARCH_FIDELITIES

@@ -17,6 +17,7 @@ from qpunet.spec.configuration import (
     PlanOptions,
     Qpu,
     QpuOverride,
+    Switch,
 )
 from qpunet.spec.decoder_options import DecoderOptions
 from qpunet.spec.validation import FrozenModel, format_value, suggest_nearest
@@ -38,10 +39,14 @@ _TABLES: dict[str, type[FrozenModel]] = {
 _OVERRIDES: dict[str, type[FrozenModel]] = {
     "link.override": LinkOverride,
     "qpu.override": QpuOverride,
+    "network.switch": Switch,
 }
+SWITCH_KEYS = tuple(f"network.switch.{name}" for name in Switch.model_fields)
+"""Each sets a value of every switch, or makes one switch if there is none."""
 CONFIGURATION_KEYS = (
     *Configuration.model_fields,
     *(f"{table}.{key}" for table, model in _TABLES.items() for key in model.model_fields),
+    *SWITCH_KEYS,
     "circuit.path",
     "circuit.name",
     "circuit.basis",
@@ -56,7 +61,7 @@ _UNMODELLED_EFFECTS = {
         "Classical messages take no time in the model: add a herald's round trip to "
         "link.attempt_time, and a correction's delay to qpu.measurement_time"
     ),
-    r"length|^link\.distance|_km|fib(er|re)|attenuat|transmi|efficien|^link\..*loss": (
+    r"length|^link\.distance|_km|fib(er|re)|attenuat|transmi|efficien|^(link|network)\..*loss": (
         "Fibres and photon loss are not modelled: derive link.success_probability and "
         "link.attempt_time from them"
     ),
@@ -108,7 +113,7 @@ def _iterate_settings(table: Mapping[str, Any], prefix: str) -> Iterator[tuple[s
         check_key(key, CONFIGURATION_KEYS + SWEEP_WIDE_KEYS)
         if key == "estimate" and value == {}:
             yield "estimate.precision", DEFAULT_PRECISION
-        elif key in _TABLES and isinstance(value, Mapping):
+        elif key in (*_TABLES, "network.switch") and isinstance(value, Mapping):
             yield from _iterate_settings(value, f"{key}.")
         elif key == "circuit":
             yield "circuit.path", value
@@ -141,4 +146,7 @@ def nest_settings(settings: Settings) -> dict[str, Any]:
     for key, value in settings.items():
         table, _, name = key.rpartition(".")
         (tables.setdefault(table, {}) if table else tables)[name] = value
+    shared, switches = tables.pop("network.switch", None), tables["network"].get("switch") or [{}]
+    if shared and isinstance(switches, list):
+        tables["network"]["switch"] = [x | shared if isinstance(x, dict) else x for x in switches]
     return tables

@@ -11,6 +11,7 @@ import math
 
 from tests.support.event_simulator.generation import DirectGeneration, RoutedGeneration
 from tests.support.event_simulator.shot_log import ShotLog
+from tests.support.event_simulator.switches import Switches
 
 _QUEUE, _SOURCE, _DESTINATION, _DONE = range(4)
 """What a request that tries to borrow waits for."""
@@ -31,22 +32,24 @@ class Controller:
     Attributes:
         end_times: by `Operation`, except for preparations.
         herald_times: by pair, for the one that was consumed.
+        late_pairs: those on which their request gave up.
     """
 
     def __init__(self, graph, requests, network, policy, draws):
         self._network, self._policy, self.log = network, policy, ShotLog()
-        self._states = []
+        self._states, self.late_pairs = [], set()
+        self._switches = Switches(requests, network, policy, self.log)
         self._holdings = collections.defaultdict(list)
         for request in requests:
             generation_class = DirectGeneration if request.is_direct else RoutedGeneration
-            generation = generation_class(request, network, draws, self.log)
+            generation = generation_class(request, network, draws, self.log, self._switches)
             self._states.append(_RequestState(request, generation))
             for holding in request.holdings:
                 self._holdings[holding.qpu].append(holding)
         self._unknown = [operation for operation in graph.operations if operation.pair is None]
         self.end_times, self.herald_times = {}, {}
         self._free_times, self._consumption_times = {}, {-1: 0}
-        self._now, self._wake_times = -policy.notice, []
+        self._now, self._wake_times = -policy.notice, [0]
 
     def run(self):
         self._propagate_times()
@@ -54,6 +57,7 @@ class Controller:
             # No request waits for a later one, so one pass in order settles an instant.
             claims, demands = collections.Counter(), collections.Counter()
             next_time = math.inf
+            self._switches.start_pass()
             for state in active:
                 self._advance_request(state, claims, demands)
                 if state.request.pair not in self.herald_times:
@@ -100,6 +104,7 @@ class Controller:
     def _advance_request(self, state, claims, demands):
         """`claims` and `demands` are earlier requests' claimed and needed attempt slots."""
         request, generation, now = state.request, state.generation, self._now
+        self._switches.advance(request, now, is_started=False)
         is_consumed = state.start_time <= now and self._generate_pair(state, claims, demands)
         if not is_consumed and state.own_time == math.inf:
             self._allocate_qubits(state, now + self._policy.notice)
@@ -132,6 +137,8 @@ class Controller:
             return False
         assert now - generation.herald_time <= self._network.cutoff, "a pair is used past cutoff"
         self.herald_times[request.pair] = generation.herald_time
+        self.late_pairs |= {request.pair} if generation.is_late else set()
+        self._switches.report_consumption(request, now)
         self._consumption_times[request.pair] = self.end_times[request.consumption] = now
         self._propagate_times()
         return True

@@ -10,13 +10,19 @@ def to_picoseconds(seconds):
 
 
 class Hop(NamedTuple):
-    """`errors` is a fresh pair's (i, x, y, z), and `parallel_count` the pairs attempted at once."""
+    """`errors` is a fresh pair's (i, x, y, z), and `parallel_count` the pairs attempted at once.
+
+    `first_turn` is the position of the first hop with which this one shares an analyzer, or None.
+    """
 
     qpus: tuple
     attempt_time: int
     errors: tuple
     round_count: int
     parallel_count: int
+    deadline: float
+    switch: int | None
+    first_turn: int | None = None
 
 
 class Network:
@@ -36,6 +42,12 @@ class Network:
         self.cutoff = to_picoseconds(link.cutoff)
         self.memory_t1, self.memory_t2 = link.memory_t1 * 1e12, link.memory_t2 * 1e12
         self.min_pair_fidelity = hardware.min_pair_fidelity
+        self.can_expire = self.cutoff < math.inf or self.min_pair_fidelity > 0
+        switches = hardware.switch_table
+        self.analyzer_counts = switches["analyzer_count"].tolist()
+        self.reconfiguration_times = [
+            *map(to_picoseconds, switches["reconfiguration_time"].tolist())
+        ]
 
     def list_hops(self, route):
         """Return the hops of `route`, a list of QPUs from the source to the destination."""
@@ -48,5 +60,24 @@ class Network:
             parallel_count = 2 if round_count and has_capacity else 1
             attempt_time = to_picoseconds(float(link["attempt_time"]))
             errors = (1 - x - y - z, x, y, z)
-            hops.append(Hop(qpus, attempt_time, errors, round_count, parallel_count))
+            deadline, switch = (
+                to_picoseconds(float(link["deadline"])),
+                int(self._hardware.link_switches[qpus]),
+            )
+            switch = switch if switch >= 0 else None
+            hops.append(
+                Hop(qpus, attempt_time, errors, round_count, parallel_count, deadline, switch)
+            )
+        for switch, count in enumerate(self.analyzer_counts):
+            members = [position for position, hop in enumerate(hops) if hop.switch == switch]
+            if sum(hops[position].parallel_count for position in members) > count:
+                first_turn = (
+                    min(members, key=lambda position: position % 2)
+                    if len(members) > count
+                    else None
+                )
+                for position in members:
+                    hops[position] = hops[position]._replace(
+                        parallel_count=1, first_turn=first_turn
+                    )
         return hops

@@ -15,9 +15,15 @@ class _Segment(NamedTuple):
 
 
 class RouteRun:
-    """Call `advance` at each `next_time`, until it returns the end-to-end pair's errors."""
+    """Call `advance` at each `next_time`, until it returns the end-to-end pair's errors.
 
-    def __init__(self, request, start_time, network, draws, log):
+    `turns` has by `first_turn` the hop that last used a shared analyzer, and outlasts a run.
+    """
+
+    def __init__(self, request, start_time, network, draws, log, switches, turns):
+        self._analyzers = [switches.list_analyzers(request, hop) for hop in request.hops]
+        self._turns, self.is_late = turns, False
+        self._deadline = start_time + min(hop.deadline for hop in request.hops)
         self._pair, self._hops = request.pair, request.hops
         self._network, self._draws, self._log = network, draws, log
         self._now, self._due_time, self._segments = start_time, 0, []
@@ -33,17 +39,24 @@ class RouteRun:
         unit = math.gcd(*(hop.attempt_time for hop in self._hops))
         if any(hop.round_count for hop in self._hops):
             unit = math.gcd(unit, protocol_time)
+        turn_switches = [hop.switch for hop in self._hops if hop.first_turn is not None]
+        unit = math.gcd(unit, *(network.reconfiguration_times[x] for x in turn_switches))
+        self._is_queued = network.max_parallel_attempts == 1 or bool(turn_switches)
         self._lifetime = _round_down(network.cutoff, unit if all(self._min_times) else 0)
         self._start_hops(range(len(self._hops)))
 
     @property
-    def next_time(self):
+    def _next_event_time(self):
         expiry_times = [segment.creation_time + self._lifetime for segment in self._segments]
         return min([*self._step_times.values(), *expiry_times])
 
+    @property
+    def next_time(self):
+        return min(self._next_event_time, self._deadline)
+
     def advance(self, now):
         self._now = now
-        while self.next_time == now:
+        while self._next_event_time == now:
             while now in self._step_times.values():
                 self._step_hop(min(self._step_times, key=self._step_times.get))
             self._swap_segments()
@@ -56,10 +69,11 @@ class RouteRun:
                     self._segments.remove(segment)
                     self._start_hops(range(segment.first_hop, segment.last_hop + 1))
                     break
-        return None
+        self.is_late = now == self._deadline
+        return (1, 0, 0, 0) if self.is_late else None
 
     def _start_hops(self, indices):
-        if self._network.max_parallel_attempts == 1:
+        if self._is_queued:
             self._queue += sorted(indices, key=lambda index: index % 2)
             self._start_queued_hops()
             return
@@ -72,9 +86,16 @@ class RouteRun:
             self._log.count("delayed hop", start_time > self._now)
             self._processes[index], self._step_times[index] = self._run_hop(index), start_time
 
+    def _is_conflicting(self, index, other):
+        first_turn = self._hops[index].first_turn
+        is_adjacent = self._network.max_parallel_attempts == 1 and abs(index - other) == 1
+        return is_adjacent or (
+            first_turn is not None and first_turn == self._hops[other].first_turn
+        )
+
     def _start_queued_hops(self):
         for position, index in enumerate(self._queue):
-            is_blocked = bool({index - 1, index + 1} & set(self._queue[:position]))
+            is_blocked = any(self._is_conflicting(index, other) for other in self._queue[:position])
             self._log.count("queued hop", is_blocked)
             if index not in self._processes and not is_blocked:
                 self._processes[index], self._step_times[index] = self._run_hop(index), self._now
@@ -118,8 +139,9 @@ class RouteRun:
         while attempting:
             start_time = self._now
             yield start_time + hop.attempt_time
-            for qpu in hop.qpus:
-                self._log.record_attempts(qpu, len(attempting), start_time, self._now)
+            self._log.record_attempts(
+                hop, len(attempting), start_time, self._now, self._analyzers[index]
+            )
             self._log.complete_attempts(hop, len(attempting), self._now)
             self._attempt_ends[index] += [self._now] * len(attempting)
             attempting = [source for source in attempting if not source.complete_attempt()]
@@ -134,6 +156,10 @@ class RouteRun:
     def _run_hop(self, index):
         hop, network, stored_pairs = self._hops[index], self._network, {}
         protocol_errors = [network.protocol_errors[qpu] for qpu in hop.qpus]
+        if hop.first_turn is not None and self._turns.get(hop.first_turn, hop.first_turn) != index:
+            self._log.count("turn on an analyzer")
+            self._turns[hop.first_turn] = index
+            yield self._now + network.reconfiguration_times[hop.switch]
         while True:
             arrival_time = yield from self._generate_pairs(index)
             if hop.parallel_count == 2:

@@ -14,6 +14,7 @@ class ShotLog:
 
     def __init__(self):
         self.event_counts, self.is_marginal = collections.Counter(), False
+        self._analyzer_uses = collections.defaultdict(list)
         self._changes = collections.defaultdict(collections.Counter)
         self.attempt_ends, self.arrival_times = collections.defaultdict(list), {}
 
@@ -30,8 +31,13 @@ class ShotLog:
             self._changes[key][start_time] += count
             self._changes[key][end_time] -= count
 
-    def record_attempts(self, qpu, count, start_time, end_time):
-        self._record_interval(("max_parallel_attempts", qpu), count, start_time, end_time)
+    def record_attempts(self, hop, count, start_time, end_time, analyzers):
+        for qpu in hop.qpus:
+            self._record_interval(("max_parallel_attempts", qpu), count, start_time, end_time)
+        if hop.switch is not None:
+            self._record_interval(("analyzer_count", hop.switch), count, start_time, end_time)
+        for analyzer in analyzers[:count]:
+            self._analyzer_uses[analyzer].append((start_time, end_time, sorted(hop.qpus)))
 
     def record_qubits(self, qpu, count, start_time, end_time):
         self._record_interval(("comm_qubits", qpu), count, start_time, end_time)
@@ -40,12 +46,20 @@ class ShotLog:
         self._record_interval(("prefetch_depth", qpu), 1, start_time, ready_time)
 
     def check_limits(self, network, prefetch_depth):
-        for (name, qpu), changes in self._changes.items():
-            count, limit = 0, {
-                "max_parallel_attempts": network.max_parallel_attempts,
-                "comm_qubits": network.comm_qubits[qpu],
-                "prefetch_depth": prefetch_depth,
-            }[name]  # fmt: skip
+        limits = {
+            "max_parallel_attempts": lambda qpu: network.max_parallel_attempts,
+            "comm_qubits": network.comm_qubits.__getitem__,
+            "prefetch_depth": lambda qpu: prefetch_depth,
+            "analyzer_count": network.analyzer_counts.__getitem__,
+        }
+        for (name, index), changes in self._changes.items():
+            count, limit = 0, limits[name](index)
             for time, change in sorted(changes.items()):
                 count += change
-                assert count <= limit, f"QPU {qpu} uses {count} at {time} ps, but {name} = {limit}"
+                assert count <= limit, f"{index} uses {count} at {time} ps, but {name} = {limit}"
+        for analyzer, uses in self._analyzer_uses.items():
+            free_time, link = 0, None
+            for start_time, end_time, qpus in sorted(uses):
+                free_time += network.reconfiguration_times[analyzer.switch] * (qpus != link)
+                assert start_time >= free_time, f"link {qpus} has no analyzer at {start_time} ps"
+                free_time, link = end_time, qpus

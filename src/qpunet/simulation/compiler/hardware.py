@@ -192,8 +192,8 @@ def _list_links(network: Network) -> Array:
     return np.array(links, np.int32).reshape(-1, 2)
 
 
-def _classify_links(network: Network, link: Link) -> tuple[Array, Array]:
-    """Return each QPU pair's row in the table of link values (-1: no link), and the table."""
+def _classify_links(network: Network, link: Link) -> tuple[Array, Array, Array]:
+    """Return by QPU pair its row of link values and its switch (-1: none), and those rows."""
     classes = np.full((network.qpu_count,) * 2, -1, np.int32)
     if network.topology == "all_to_all":
         classes[~np.eye(network.qpu_count, dtype=bool)] = 0
@@ -201,7 +201,12 @@ def _classify_links(network: Network, link: Link) -> tuple[Array, Array]:
         first, second = _list_links(network).T
         classes[first, second] = classes[second, first] = 0
     defaults = link.model_dump(exclude={"override"})
-    rows = [defaults]
+    rows, switches = [defaults], np.full_like(classes, -1)
+    for index, switch in reversed([*enumerate(network.switch)]):
+        switches[np.ix_(*[switch.qpus or range(network.qpu_count)] * 2)] = index
+    switches[classes < 0] = -1
+    rows += [defaults | switch.model_dump(exclude_none=True) for switch in network.switch]
+    classes += switches + 1
     for override in link.override:
         if classes[override.qpus] < 0:
             raise InvalidInputError(
@@ -209,14 +214,14 @@ def _classify_links(network: Network, link: Link) -> tuple[Array, Array]:
                 "does not link"
             )
         classes[override.qpus] = classes[override.qpus[::-1]] = len(rows)
-        rows.append(defaults | override.model_dump(exclude_none=True))
+        rows.append(rows[switches[override.qpus] + 1] | override.model_dump(exclude_none=True))
     table = np.zeros(len(rows), LINK_CLASS)
     for name in ("success_probability", "attempt_time", "fidelity", "erasure_probability"):
         table[name] = [row[name] for row in rows]
     table["deadline"] = [row.get("deadline", math.inf) for row in rows]
     x, y, z = np.array([row["pair_bias"] for row in rows]).T
     table["pair_errors"] = (np.stack([x, z, y]) / (x + y + z) * (1 - table["fidelity"])).T
-    return classes, table
+    return classes, switches, table
 
 
 def _check_erasure_budget(table: Array, min_pair_fidelity: float | None) -> None:
@@ -315,7 +320,7 @@ class Hardware:
     def from_configuration(cls, configuration: Configuration) -> Self:
         """Build the arrays. With `purification_rounds = "auto"`, no link purifies yet."""
         network, link = configuration.network, configuration.link
-        classes, table = _classify_links(network, link)
+        classes, switches, table = _classify_links(network, link)
         _check_erasure_budget(table, configuration.budget.min_pair_fidelity)
         rounds = 0 if link.purification_rounds == "auto" else link.purification_rounds
         return cls(
@@ -328,8 +333,8 @@ class Hardware:
             classes,
             table,
             (classes >= 0) * np.int8(rounds),
-            np.full_like(classes, -1),
-            np.zeros(0, SWITCH),
+            switches,
+            np.array([(x.analyzer_count, x.reconfiguration_time) for x in network.switch], SWITCH),
         )
 
     def with_purification(self, rows: Array) -> Self:

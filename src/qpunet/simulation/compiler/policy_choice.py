@@ -17,14 +17,14 @@ from qpunet.simulation.compiler.lowering.link_resources import list_max_ages
 from qpunet.simulation.compiler.lowering.link_timeline import TimingProblem
 from qpunet.simulation.compiler.pilot import sample_clocks
 from qpunet.simulation.compiler.protocols import DistributedCircuit
-from qpunet.simulation.compiler.routes import Routes, order_routes
-from qpunet.simulation.compiler.schedule import ORDER_NAMES, PolicyVariant, ScheduleOptions, timers
+from qpunet.simulation.compiler.routes import Routes, list_link_durations, order_routes
+from qpunet.simulation.compiler.schedule import PolicyVariant, ScheduleOptions, timers
 from qpunet.simulation.compiler.schedule.clocks import assign_clocks
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS, get_operation_times
 from qpunet.simulation.compiler.schedule.grouping import group_steps
-from qpunet.simulation.compiler.schedule.order import simulate_orders, sort_requests
+from qpunet.simulation.compiler.schedule.order import simulate_order, sort_requests
 from qpunet.simulation.compiler.schedule.policy import Policy, create_timers
-from qpunet.simulation.compiler.schedule.slots import choose_notice, size_pools
+from qpunet.simulation.compiler.schedule.slots import choose_notice, count_analyzers, size_pools
 from qpunet.simulation.compiler.schedule.tasks import TaskGraph, find_tasks
 from qpunet.simulation.compiler.schedule.user_policy import UserTimers, find_timer_operations
 from qpunet.support.arrays import Array
@@ -33,6 +33,8 @@ from qpunet.support.threads import ThreadPool, locked_property
 _PREPARATION_SHARE = 1 / 8
 """A preparation can delay its use by its own length, so it is short against a pair's time."""
 _MAX_RELATIVE_RESOLUTION = 1 / 50
+_MAX_DEADLINE_TICKS = 10**5
+"""An attempt that a deadline cuts short is a float32 fraction, which must round to exact ticks."""
 _MAX_PLANNED_EXPIRY_COUNT = 100
 """A timer whose pair would expire more often on average does not predict when it is needed."""
 
@@ -47,9 +49,11 @@ def _choose_preparation_limit(routes: Routes, hardware: Hardware) -> int:
 
 def _find_time_unit(graph: TaskGraph, routes: Routes, hardware: Hardware, delays: Array) -> int:
     """Return the largest power of ten of picoseconds that divides 1 s, durations and `delays`."""
-    attempt_times = hardware.link_table["attempt_time"][np.unique(routes.hop_classes)]
     times = [*get_operation_times(hardware), hardware.link.cutoff * PICOSECONDS]
-    times += [np.gcd.reduce(graph.dependencies["offset"]), *attempt_times * PICOSECONDS]
+    times += [
+        np.gcd.reduce(graph.dependencies["offset"]),
+        *list_link_durations(routes, hardware) * PICOSECONDS,
+    ]
     times += [np.gcd.reduce(graph.tasks["lead"]), np.gcd.reduce(delays)]
     divisor, unit = math.gcd(PICOSECONDS, *(round(time) for time in times if time < math.inf)), 1
     while divisor % (10 * unit) == 0:
@@ -66,7 +70,8 @@ def _choose_resolution(routes: Routes, hardware: Hardware, time_unit: int) -> in
     attempt_times, probabilities = links["attempt_time"] * PICOSECONDS, links["success_probability"]
     deviations = attempt_times * np.sqrt(1 - probabilities) / probabilities
     limit = max(deviations.min() * _MAX_RELATIVE_RESOLUTION if len(links) else 0, 1)
-    while time_unit > limit:
+    deadline = links["deadline"][np.isfinite(links["deadline"])].max(initial=0)
+    while time_unit > max(limit, deadline * PICOSECONDS / _MAX_DEADLINE_TICKS):
         time_unit //= 10
     return time_unit
 
@@ -88,8 +93,7 @@ class _ProblemBuilder:
     def build_problem(self, policy: Policy, *, should_group: bool = False) -> TimingProblem:
         schedule = assign_clocks(self.graph, policy)
         if should_group:
-            anchors = policy.prefetch_timers["pair"].copy()
-            schedule = group_steps(schedule, self.graph, self.routes, anchors)
+            schedule = group_steps(schedule, self.graph, self.routes, policy)
         pairs = schedule.request_pairs
         routes = order_routes(self.routes.offsets, self.routes.qpus, pairs, self.hardware)._replace(
             pair_times=self.routes.pair_times[pairs],
@@ -133,6 +137,11 @@ class _Trial:
     def duration(self) -> float:
         return float(self.means.task_starts[-self.builder.hardware.qpu_count :].max())
 
+    @property
+    def cost(self) -> tuple[float, float]:
+        """Reconfigurations can lengthen a shot in which no state waits for them."""
+        return self.total_wait, self.duration * self.policy.analyzer_counts.any()
+
     def with_policy(self, **changes: Any) -> "_Trial":
         return _Trial(self.builder, self.policy._replace(**changes))
 
@@ -156,6 +165,7 @@ class _Choices(NamedTuple):
     has_open_order: bool
     has_open_timers: bool
     has_open_prefetch_timers: bool
+    has_open_share: bool
     can_reorder: bool
 
 
@@ -164,9 +174,9 @@ def _select_least_wait(
 ) -> _Trial:
     """Return the best trial of `indices`, with its index in `field` of its `PolicyVariant`."""
 
-    def run_trial(index: int) -> tuple[float, _Trial]:
+    def run_trial(index: int) -> tuple[tuple[float, ...], _Trial]:
         trial = create_trial(index).with_variant(**{field: index})
-        return trial.total_wait if indices[1:] else 0.0, trial
+        return trial.cost if indices[1:] else (), trial
 
     return min(pool.map_items(run_trial, indices), key=operator.itemgetter(0))[1]
 
@@ -177,18 +187,39 @@ def _list_indices(selected: int, count: int) -> Sequence[int]:
 
 def _choose_order(trial: _Trial, order_graph: TaskGraph, pool: ThreadPool) -> _Trial:
     """Take the order of an event simulation on `order_graph`, which has the user's timers."""
-    slot_counts = trial.policy.slot_counts
-    indices = _list_indices(
-        trial.policy.variant.order, len(ORDER_NAMES) if slot_counts.any() else 1
+    policy, switches = trial.policy, trial.builder.hardware.switch_table.copy()
+    switches["analyzer_count"] = policy.analyzer_counts
+    has_choice = policy.slot_counts.any() or policy.analyzer_counts.any()
+    can_group = (switches["reconfiguration_time"] * policy.analyzer_counts).any()
+    indices = _list_indices(policy.variant.order, 4 if can_group else 2 if has_choice else 1)
+    simulate = partial(
+        simulate_order, order_graph, trial.builder.routes, policy.slot_counts, switches
     )
-    names = [ORDER_NAMES[index] for index in indices]
-    simulated = simulate_orders(order_graph, trial.builder.routes, slot_counts, pool, names)
-    orders = dict(zip(indices, simulated.values(), strict=True))
-    if min(map(len, orders.values())) < len(trial.policy.order):  # A user's timer blocks it.
+    orders = dict(zip(indices, pool.map_items(simulate, indices), strict=True))
+    if min(map(len, orders.values())) < len(policy.order):  # A user's timer blocks it.
         return trial
-    if np.array_equal(orders[indices[0]], orders[indices[-1]]):
-        indices = indices[:1]
+    indices = sorted({orders[index].tobytes(): index for index in reversed(indices)}.values())
     return _select_least_wait("order", indices, lambda x: trial.with_policy(order=orders[x]), pool)
+
+
+def _find_max_share(hardware: Hardware, analyzer_counts: Array) -> int:
+    """Return the highest `analyzer_share` that can shorten a wait."""
+    is_slow = hardware.switch_table["reconfiguration_time"] > 0
+    link_capacity = min(hardware.comm_qubits.max(), hardware.link.max_parallel_attempts or math.inf)
+    return int(max(min(analyzer_counts[is_slow].max(initial=1), link_capacity), 1))
+
+
+def _choose_analyzer_share(trial: _Trial, pool: ThreadPool) -> _Trial:
+    """Compare the policy's share with the powers of two below it."""
+    share, selected = trial.policy.analyzer_share, trial.policy.variant.share_exponent
+    if share == 1:
+        return trial
+    return _select_least_wait(
+        "share_exponent",
+        _list_indices(selected, (share - 1).bit_length() + 1),
+        lambda exponent: trial.with_policy(analyzer_share=min(1 << exponent, share)),
+        pool,
+    )
 
 
 def _add_prefetching(trial: _Trial, choices: _Choices) -> _Trial:
@@ -251,10 +282,12 @@ def _complete_policy(
     trial = _Trial(builder, policy)
     if choices.has_open_order:
         trial = _choose_order(trial, order_graph, pool)
+    if choices.has_open_share:
+        trial = _choose_analyzer_share(trial, pool)
     trial = _add_prefetching(trial, choices)
     if choices.has_open_timers:
         trial = _postpone_ancillas(_postpone_fresh_tasks(trial, choices, pool))
-    names = ("order", "task_timers", "prefetch_timers", "variant")
+    names = ("order", "task_timers", "prefetch_timers", "analyzer_share", "variant")
     return {name: np.asarray(getattr(trial.policy, name)) for name in names}
 
 
@@ -298,7 +331,7 @@ def schedule_circuit(
     borrow_depth = borrow_depth if slot_counts.any() else 0
     if notice := choose_notice(graph, hardware) if borrow_depth else 0:
         slot_counts = size_pools(*arguments, notice, prefetch=prefetch)
-    prefetch_depth = options.prefetch_depth
+    prefetch_depth, analyzer_counts = options.prefetch_depth, count_analyzers(routes, hardware)
     policy = Policy(
         user_timers.find_order(options.order, slot_counts),
         slot_counts,
@@ -307,6 +340,8 @@ def schedule_circuit(
         int(hardware.comm_qubits.max()) if prefetch_depth is None else prefetch_depth,
         preparation_limit,
         *user_timers.build_timers(),
+        analyzer_counts,
+        options.analyzer_share or _find_max_share(hardware, analyzer_counts),
         options.variant,
     )
     if user_timers.entries["is_prefetch"].any():
@@ -320,6 +355,7 @@ def schedule_circuit(
         has_pairs and options.order == "ready",
         options.timers is None,
         has_pairs and policy.prefetch_depth > 0 and options.prefetch_timers is None,
+        options.analyzer_share is None,
         options.order == "ready" and len(user_timers.entries) == 0,
     )
     fields: dict[str, Any] = call_cached(
@@ -331,4 +367,5 @@ def schedule_circuit(
         choices,
     )
     fields = fields | {"variant": PolicyVariant(*fields["variant"].tolist())}
+    fields["analyzer_share"] = int(fields["analyzer_share"])
     return builder.build_problem(policy._replace(**fields), should_group=True)

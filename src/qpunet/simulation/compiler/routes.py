@@ -29,6 +29,9 @@ class Routes(NamedTuple):
         hop_entries: the entry at which each hop starts.
         hop_rounds: each hop's purification rounds.
         hop_attempt_counts: the pairs that each hop attempts at once.
+        hop_switches: each hop's switch, or -1.
+        hop_leaders: for hops that take turns on one analyzer, the position in the route of the
+            first in turn. Otherwise -1.
         is_direct: by request, whether it has one hop and no purification.
         pair_times: the mean seconds that each request takes to deliver its pair. Unless it is
             direct, `order_routes` only guesses this, and `measure_routes` samples it.
@@ -47,6 +50,8 @@ class Routes(NamedTuple):
     hop_entries: Array
     hop_rounds: Array
     hop_attempt_counts: Array
+    hop_switches: Array
+    hop_leaders: Array
     is_direct: Array
     pair_times: Array
     pair_deviations: Array
@@ -54,6 +59,47 @@ class Routes(NamedTuple):
     @property
     def hop_counts(self) -> Array:
         return np.diff(self.offsets) - 1
+
+    @property
+    def hop_positions(self) -> Array:
+        """Each hop's index in its route."""
+        return np.asarray(self.hop_entries - self.offsets[self.hop_requests])
+
+    @property
+    def hop_analyzer_counts(self) -> Array:
+        """The analyzers that each hop takes from its switch."""
+        takes_own = (self.hop_leaders < 0) | (self.hop_leaders == self.hop_positions)
+        return np.asarray(self.hop_attempt_counts * (takes_own & (self.hop_switches >= 0)))
+
+    def list_resources(self, analyzer_counts: Array, qpu_count: int) -> tuple[Array, Array]:
+        """Return as offsets and entries what serves each request in the policy's order.
+
+        That is its QPUs, and `qpu_count` plus each of its switches that has `analyzer_counts`.
+        """
+        hops = np.flatnonzero(np.append(analyzer_counts, 0)[self.hop_switches])
+        ends, counts = self.offsets[self.hop_requests[hops] + 1], np.zeros_like(self.offsets)
+        np.add.at(counts, self.hop_requests[hops] + 1, 1)
+        resources = np.insert(self.qpus, ends, qpu_count + self.hop_switches[hops])
+        return self.offsets + np.cumsum(counts), resources
+
+
+def _share_analyzers(
+    requests: Array, positions: Array, switches: Array, attempt_counts: Array, hardware: Hardware
+) -> Array:
+    """Return `hop_leaders`, and set `attempt_counts` to 1 where a route's switch is too small.
+
+    The arrays are by hop.
+    """
+    leaders, hops = np.full(len(switches), -1), np.flatnonzero(switches >= 0)
+    hops = hops[np.argsort(positions[hops] % 2, kind="stable")]
+    keys = requests[hops].astype(np.int64) * len(hardware.switch_table) + switches[hops]
+    _, first_rows, groups = np.unique(keys, return_index=True, return_inverse=True)
+    sizes = hardware.switch_table["analyzer_count"][switches[hops]]
+    attempt_counts[hops[np.bincount(groups, attempt_counts[hops])[groups] > sizes]] = 1
+    leaders[hops] = np.where(
+        np.bincount(groups)[groups] > sizes, positions[hops[first_rows[groups]]], -1
+    )
+    return leaders
 
 
 def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) -> Routes:
@@ -69,6 +115,10 @@ def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) 
     limit = hardware.link.max_parallel_attempts or 4
     has_capacity = limit >= np.where(lengths[hop_requests] > 2, 4, 2)
     hop_attempt_counts = np.where(has_capacity & (rounds > 0), 2, 1)
+    switches = hardware.link_switches[first, second]
+    leaders = _share_analyzers(
+        hop_requests, positions[hop_entries], switches, hop_attempt_counts, hardware
+    )
     entry_counts = np.zeros((2, len(qpus)), np.int64)
     for entries in (hop_entries, hop_entries + 1):
         entry_counts[:, entries] += [rounds + 1, hop_attempt_counts]
@@ -90,9 +140,20 @@ def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) 
         hop_entries,
         rounds,
         hop_attempt_counts,
+        switches,
+        leaders,
         (lengths == 2) & (entry_counts[0, offsets[:-1]] == 1),
         pair_times,
         pair_deviations,
+    )
+
+
+def list_link_durations(routes: Routes, hardware: Hardware) -> Array:
+    """Return the seconds of the attempts, deadlines and reconfigurations that `routes` use."""
+    links = hardware.link_table[np.unique(routes.hop_classes)]
+    switches = hardware.switch_table[np.unique(routes.hop_switches[routes.hop_switches >= 0])]
+    return np.concatenate(
+        [links["attempt_time"], links["deadline"], switches["reconfiguration_time"]]
     )
 
 

@@ -324,6 +324,30 @@ def _check_request_ranks(evaluation: Evaluation) -> None:
         _reject_any(anchors != NO_TIMER, "pair {} is prefetched at prefetch_depth = 0")
 
 
+def _check_analyzers(evaluation: Evaluation) -> None:
+    """Check that each switch serves its requests in the policy's order, and can serve each."""
+    hardware, policy, routes = evaluation.hardware, evaluation.policy, evaluation.routes
+    table, counts = hardware.switch_table, policy.analyzer_counts
+    _reject_any(counts > table["analyzer_count"], "the pool of switch {} exceeds analyzer_count")
+    ends = routes.qpus[routes.hop_entries], routes.qpus[routes.hop_entries + 1]
+    switches, ranks = hardware.link_switches[ends], np.argsort(policy.order)
+    for switch in np.unique(switches[switches >= 0]):
+        is_member, name = switches == switch, f"switch {switch}"
+        requests, demands = routes.hop_requests[is_member], routes.hop_analyzer_counts[is_member]
+        if counts[switch]:
+            pairs = evaluation.request_pairs[requests]
+            problem = f"wait cycle: {name} serves pair {{}} ahead of the policy's order"
+            _reject_any(np.diff(ranks[pairs]) < 0, problem, pairs)
+            problem = f"wait cycle: request {{}} needs more analyzers than {name} has"
+            _reject_any(np.bincount(requests, demands) > counts[switch], problem)
+            continue
+        slot_counts = hardware.comm_qubits[np.unique([end[is_member] for end in ends])]
+        slot_count = slot_counts.clip(max=hardware.link.max_parallel_attempts).sum()
+        analyzer_count, reconfiguration_time = table[switch].item()
+        if reconfiguration_time or analyzer_count < min(demands.sum(), slot_count // 2):
+            raise _build_error(f"{name} can delay a request, but the policy has no pool for it")
+
+
 def _check_reservations(evaluation: Evaluation, release_requests: Array) -> None:
     """Check that the slots which earlier requests still hold leave enough for each request."""
     protocols, hardware, pairs = evaluation.protocols, evaluation.hardware, evaluation.request_pairs
@@ -360,4 +384,5 @@ def verify_plan(evaluation: Evaluation) -> None:
     _check_states(evaluation, is_ignored)
     request_clocks = _check_request_order(evaluation)
     _check_request_ranks(evaluation)
+    _check_analyzers(evaluation)
     _check_reservations(evaluation, _check_operation_order(evaluation, request_clocks))

@@ -25,6 +25,7 @@ class ClockSampler:
         clocks: ticks, shape (clock_count, LANE_COUNT), of the latest run.
         pair_errors: float32, shape (repeated requests, 3, LANE_COUNT): the probabilities of X, Z
             and Y at consumption in the latest run.
+        late_masks: uint64, by request: the lanes in which its pair was late in the latest run.
         totals: the sums over all runs.
         sampler_row: the `SAMPLER` row with the sums of infidelities over all runs.
         attempt_sums: the probability of each attempt site's error, summed over all runs and lanes.
@@ -48,7 +49,7 @@ class ClockSampler:
             self._sampler.add_attempt_faults(sites, self.attempt_sums)
         rows = self._sampler.initial_row
         self._workspace = create_workspace(timeline, rows, max_draw_count, self._log.row)
-        self.sampler_row = rows[0]
+        self.sampler_row, self.late_masks = rows[0], self._workspace.late_masks
         traced_lane_count = min(_TRACE_SIZE // (len(timeline.steps) + 1) + 1, LANE_COUNT)
         self.totals = create_totals(timeline, traced_lane_count)
         zero_address = timeline.parameters[0]["zero_address"]

@@ -4,6 +4,7 @@ from typing import Any
 
 import numpy as np
 
+from qpunet.simulation.engine.analyzers import find_resumption
 from qpunet.simulation.engine.attempt_log import record_attempts
 from qpunet.simulation.engine.link_totals import (
     AGE_MAXIMUM,
@@ -55,10 +56,25 @@ def to_ticks(hop: Row, attempts: Vector, time_type: Any) -> Vector:
 
 
 @inline_kernel
+def limit_attempts(hop: Row, attempts: Vector, late_mask: Array) -> Vector:
+    """Return a direct request's `attempts` up to its deadline, and mark the lanes that it cuts.
+
+    `late_mask` has one word. Its bits stay in the lanes without attempts.
+    """
+    if hop.attempt_limit > 0:
+        late_mask[0] = late_mask[0] & pack_mask(attempts <= 0) | pack_mask(
+            attempts > hop.attempt_limit
+        )
+        return min(attempts, hop.attempt_limit)
+    return attempts
+
+
+@inline_kernel
 def subtract_attempts(hop: Row, attempts: Vector, elapsed: Vector) -> Vector:
     """Return how many of `attempts` are left if they are interrupted after `elapsed` ticks."""
+    last_attempt = hop.cut_attempt if hop.cut_attempt > 0 else np.float32(1)
     scale = np.float32(1) / max(hop.attempt_ticks, np.float32(1))
-    return max(attempts - floor((convert(max(elapsed, 0), np.float32) + 0.5) * scale), 1)
+    return max(attempts - floor((convert(max(elapsed, 0), np.float32) + 0.5) * scale), last_attempt)
 
 
 @inline_kernel
@@ -104,7 +120,7 @@ def run_attempts(
         remainder = select(herald > end, subtract_attempts(hop, attempts, end - time), 0)
         remainder = select(is_active & (interruption > time), remainder, attempts)
         if log.capacity:
-            count = attempts - remainder
+            count = floor(attempts - remainder)
             last_end = time + to_ticks(hop, count, registers.dtype)
             record_attempts(log, hop, last_end, count, registers.dtype)
         attempts = remainder
@@ -115,12 +131,18 @@ def run_attempts(
 
 @inline_kernel
 def age_pairs(
-    times: Array, attempt_pools: tuple[Array, Claims], hop: Row, key: Any, sums: Array, log: Row
+    times: Array,
+    attempt_pools: tuple[Array, Claims],
+    hop: Row,
+    key: Any,
+    outputs: tuple[Array, Row, Array],
 ) -> Vector:
     """Regenerate the pairs that outlive the cutoff, and add the ages of all pairs to `sums`.
 
-    `times` holds the registers `READY` and `HERALD`. Returns the ages as float32.
+    `times` holds the registers `READY` and `HERALD`, and `outputs` is (sums, log, late mask).
+    Returns the ages as float32.
     """
+    sums, log, late_mask = outputs
     ready, herald, (registers, claims) = load(times, READY), load(times, HERALD), attempt_pools
     retry_count = 0
     while pack_mask(ready - herald > hop.cutoff):
@@ -129,12 +151,15 @@ def age_pairs(
         is_expired = excess > hop.purification_time * min(retry_count + 1, _MAX_TOLERANCE_FACTOR)
         herald += select(is_expired, 0, max(excess, 0))
         attempts = count_attempts(hop, to_coarse_exponential(draw_words(key, retry_count)))
-        attempts = select(is_expired, attempts, 0)
-        interval = (herald + hop.cutoff, get_max_time(times, herald))
+        attempts = limit_attempts(hop, select(is_expired, attempts, 0), late_mask)
+        start = herald + hop.cutoff
+        if hop.can_recall and retry_count == 0:
+            start = find_resumption(registers, hop, start)
+        interval = (start, get_max_time(times, herald))
         next_herald, _ = run_attempts(registers, claims, hop, interval, attempts, log)
         herald = select(is_expired, max(next_herald, herald + 1), herald)
-        add_to_row(sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
-        add_to_row(sums, get_link_row(hop.link, EXPIRED_SUM), min(attempts, 1))
+        add_to_row(sums, get_link_row(hop.link, ATTEMPT_SUM), floor(attempts))
+        add_to_row(sums, get_link_row(hop.link, EXPIRED_SUM), select(is_expired, 1, attempts))
         retry_count += 1
     store(times, HERALD, herald)
     age = convert(max(ready - herald, 0), np.float32)

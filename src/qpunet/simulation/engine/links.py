@@ -57,9 +57,7 @@ class LinkProgram:
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
-        self.timeline = Timeline(
-            **{name: arrays[name] for name in Timeline._fields if name in arrays}
-        )
+        self.timeline = columns.read_timeline(arrays)
         self.faults = LinkFaults(*(arrays[name] for name in LinkFaults._fields))
         attempt_arrays = [arrays[name] for name in AttemptFaults._fields if name in arrays]
         self.attempt_faults = AttemptFaults(*attempt_arrays) if attempt_arrays else None

@@ -24,6 +24,7 @@ from qpunet.simulation.engine.pair_states import (
     complete_pair,
     purify_pairs,
 )
+from qpunet.simulation.engine.pools import get_max_time
 from qpunet.simulation.engine.streams import (
     compute_decay,
     compute_hazards,
@@ -50,6 +51,7 @@ from qpunet.simulation.kernels.simd import (
     allocate_aligned,
     broadcast,
     convert,
+    floor,
     get_lane_indices,
     load,
     max_lanes,
@@ -67,8 +69,10 @@ from qpunet.support.arrays import Array, Row
 _X, _Z, _Y, _AGE, _SLOT_SIZE = range(SLOT_TIME, SLOT_TIME + 5)
 # Its integer rows. Hop h's pair is a segment of the hops from h to below `_STOP`, made at `_TIME`
 # (-1 if the slot is empty). The hop itself attempts until `_BUSY_UNTIL`, and has made the draws
-# that the next two rows count. Only slot 0 has a `_DUE_TIME`, which is the route's.
-_TIME, _STOP, _BUSY_UNTIL, _PAIR_DRAWS, _ROUND_DRAWS, _DUE_TIME, _INTEGER_COUNT = range(7)
+# that the next two rows count. If hops share its analyzer, `_TURN` is the latest of them.
+# Only slot 0 has a `_DUE_TIME` and a `_DEADLINE`, which are the route's.
+_TIME, _STOP, _BUSY_UNTIL, _PAIR_DRAWS, _ROUND_DRAWS, _TURN = range(6)
+_DUE_TIME, _DEADLINE, _INTEGER_COUNT = range(6, 9)
 
 _STATE = np.dtype(
     [
@@ -78,6 +82,8 @@ _STATE = np.dtype(
         ("max_draw_count", "i8"),
         ("outcome_row_count", "i8"),
         ("lifetime", "i8"),
+        ("is_queued", "i8"),
+        ("late_mask", "u8"),
         ("hop_start", "i8"),
         ("log_address", "i8"),
         ("hop_dephasing_address", "i8"),
@@ -131,7 +137,7 @@ def create_route(timeline: Timeline, max_draw_count: int, log: Array) -> Route:
         log.ctypes.data,
         timeline.hop_dephasing.ctypes.data * any(timeline.hop_dephasing.shape),
     )
-    values = (*timeline.parameters.item(), 0, 0, max_draw_count, row_count, 0, 0, *addresses)
+    values = (*timeline.parameters.item(), 0, 0, max_draw_count, row_count, *[0] * 4, *addresses)
     state = np.array([values], _STATE)
     counts = allocate_aligned(_FAILURE_HAZARD + LANE_COUNT, np.int32)
     return Route(state, slots, integers, slots[:0], counts, timeline.hops[:0])
@@ -152,6 +158,12 @@ def _load_field(route: Route, slot: int, field: int) -> Vector:
 @inline_int64_kernel
 def _load_integer(route: Route, slot: int, field: int) -> Vector:
     return load(route.integers, (slot * _INTEGER_COUNT + field) * LANE_COUNT)
+
+
+@inline_kernel
+def _is_in_time(route: Route, time: Vector) -> Vector:
+    """Return the lanes in which the request has not given up before `time`."""
+    return time <= _load_integer(route, 0, _DEADLINE)
 
 
 @inline_int64_kernel
@@ -218,7 +230,8 @@ def flush_counts(route: Route, shot_count: int, slot_time: int, link_totals: Arr
 
 @inline_int64_kernel
 def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
-    """Return when attempts from `start` succeed, or `start` outside `mask`."""
+    """Return when attempts from `start` succeed or pass the deadline, or `start` outside `mask`."""
+    link, mask = route.hops[hop], mask & _is_in_time(route, start)
     sample = to_coarse_exponential(_draw_next_bits(route, hop, _PAIR_DRAWS, mask))
     if route.state[0].draw_count == 1:
         sample = load(route.first_draws, 0)
@@ -232,12 +245,19 @@ def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
         for row in range(first_row, min(max_lanes(select(mask, counts, 0)) + 1, row_count)):
             sample = select(counts == row, load(route.first_draws, row * LANE_COUNT), sample)
         store(route.pair_counts, 0, select(mask, counts + 1, counts))
-    attempts = count_attempts(route.hops[hop], sample)
-    _add_count(route, hop, ATTEMPTS, mask, attempts)
-    duration = convert(attempts, route.integers.dtype) * route.hops[hop].attempt_time
-    log, count = to_pointer(route.state[0].log_address, LOG)[0], select(mask, attempts, 0)
-    record_attempts(log, route.hops[hop], start + duration, count, route.integers.dtype)
-    return select(mask, start + duration, start)
+    count = attempts = count_attempts(link, sample)
+    if link.deadline and link.attempt_time:
+        time_left = _load_integer(route, 0, _DEADLINE) - start
+        count = min(
+            count, convert(floor(convert(time_left, np.float64) / link.attempt_time), np.float32)
+        )
+    _add_count(route, hop, ATTEMPTS, mask, count)
+    log = to_pointer(route.state[0].log_address, LOG)[0]
+    end = start + convert(count, route.integers.dtype) * link.attempt_time
+    record_attempts(log, link, end, select(mask, count, 0), route.integers.dtype)
+    return select(
+        mask, select(attempts > count, _load_integer(route, 0, _DEADLINE) + 1, end), start
+    )
 
 
 @inline_int64_kernel
@@ -294,7 +314,7 @@ def _purify_fresh_pair(
 
     Returns the lanes in which it passed the top level, the time, and the pair in those lanes.
     """
-    state, link = route.state[0], route.hops[hop]
+    state, link, mask = route.state[0], route.hops[hop], mask & _is_in_time(route, time)
     for level in range(link.purification_rounds):
         slot = len(route.hops) + level
         stored_time = _load_integer(route, slot, _TIME)
@@ -316,6 +336,7 @@ def _purify_fresh_pair(
         _add_count(route, hop, EBITS, mask, 2.0 * (level == 0))
         _store_integer(route, slot, _TIME, mask, -1)
         time = select(mask, time + link.purification_time, time)
+        mask &= _is_in_time(route, time)
         mask &= _draw_outcome(route, hop, mask, success)
     return mask, time, pair
 
@@ -336,6 +357,7 @@ def _compute_lifetime(hops: Array) -> int:
         if _compute_min_duration(link) == 0:  # With a lifetime of 0, time would not advance.
             return max(int(hops[0].cutoff), 1)
         unit = math.gcd(math.gcd(unit, link.attempt_time), link.purification_time)
+        unit = math.gcd(unit, link.reconfiguration_time if link.shared_hop else 0)
     return int(hops[0].cutoff // unit * unit)
 
 
@@ -348,13 +370,14 @@ def _replace_expired_pairs(
     The earlier pair is generated again after the other's last attempt that could have been in time.
     """
     link = route.hops[hop]
+    lifetime = link.cutoff - link.cutoff % max(link.attempt_time, 1)
     while True:
         first_time, time = min(time, other_time), max(time, other_time)
-        mask &= (time - first_time > link.cutoff) & ~is_abandoned(route, time)
+        mask &= (time - first_time > lifetime) & ~is_abandoned(route, time)
+        mask &= _is_in_time(route, first_time + lifetime)
         if not pack_mask(mask):
             return first_time, time
         _add_count(route, hop, EXPIRED, mask, 1.0)
-        lifetime = link.cutoff // link.attempt_time * link.attempt_time
         other_time = _herald_pair(route, hop, mask, select(mask, first_time + lifetime, first_time))
 
 
@@ -378,9 +401,22 @@ def _purify_hop(route: Route, hop: int, mask: Vector, time: Vector) -> None:
             attempts = _load_field(route, hop, ATTEMPTS) - later_attempts
             _store_field(route, first_level, _AGE, needs_two, attempts)
         is_finished, time, pair = _purify_fresh_pair(route, hop, mask, time, fresh)
-        is_finished |= mask & is_abandoned(route, time)
+        is_finished |= mask & (is_abandoned(route, time) | ~_is_in_time(route, time))
         _store_pair(route, hop, is_finished, time, pair)
         mask &= ~is_finished
+
+
+@inline_int64_kernel
+def _wait_for_turn(route: Route, hop: int, mask: Vector, time: Vector) -> Vector:
+    """Return when the analyzer that the hop shares is free from `time`, and configured for it."""
+    link = route.hops[hop]
+    for other in range(len(route.hops)):
+        if route.hops[other].shared_hop == link.shared_hop:
+            time = max(time, _load_integer(route, other, _BUSY_UNTIL))
+    is_in_time = _is_in_time(route, time)
+    is_configured = _load_integer(route, link.shared_hop - 1, _TURN) == hop
+    _store_integer(route, link.shared_hop - 1, _TURN, mask & is_in_time, hop)
+    return select(is_in_time & ~is_configured, time + link.reconfiguration_time, time)
 
 
 @inline_int64_kernel
@@ -389,6 +425,8 @@ def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> Non
     if route.state[0].has_serial_hops:
         for neighbour in range(max(hop - 1, 0), min(hop + 2, len(route.hops))):
             time = max(time, _load_integer(route, neighbour, _BUSY_UNTIL))
+    if route.hops[hop].shared_hop:
+        time = _wait_for_turn(route, hop, mask, time)
     if route.hops[hop].purification_rounds:
         _purify_hop(route, hop, mask, time)
     else:
@@ -421,7 +459,7 @@ def _generate_segments(route: Route, first_hop: Vector, stop: Vector, time: Vect
     """Generate from `time` a new pair on each hop from `first_hop` to below `stop`."""
     keep_code_compact()
     state = route.state[0]
-    if not state.has_serial_hops:
+    if not state.is_queued:
         time = _advance_due_time(route, first_hop, stop, time)
     for parity in range(2):
         for hop in range(parity, len(route.hops), 2):
@@ -489,16 +527,24 @@ def _swap_segments(route: Route, mask: Vector, swap: tuple[Vector, Vector, Vecto
 
 @inline_kernel
 def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vector, Vector]:
-    """Return the time and total age of an end-to-end pair that is requested at `start`.
+    """Return the time and total age of a segment that spans the route, which starts at `start`.
 
     The route is a chain of segments. The next event is the earliest swap of two neighbours, unless
-    the oldest segment expires before it.
+    the oldest segment expires before it. Any time after the deadline means that there is none.
     """
-    hop_count, cutoff, state = len(route.hops), route.hops[0].cutoff, route.state[0]
-    zero = _broadcast_integer(route, 0)
-    for hop in range(hop_count * state.has_serial_hops):
+    hop_count, state = len(route.hops), route.state[0]
+    zero, max_age = _broadcast_integer(route, 0), min(state.lifetime, route.hops[0].cutoff)
+    for hop in range(hop_count * state.is_queued):
         _store_integer(route, hop, _BUSY_UNTIL, mask, 0)
     _store_integer(route, 0, _DUE_TIME, mask, 0)
+    deadline = route.hops[0].deadline
+    _store_integer(
+        route,
+        0,
+        _DEADLINE,
+        mask,
+        start + deadline if deadline else get_max_time(route.integers, start),
+    )
     _generate_segments(route, zero, select(mask, hop_count, zero), start)
     time = _load_integer(route, 0, _TIME)
     if hop_count == 1:
@@ -509,12 +555,16 @@ def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vec
             break
         swap, (oldest_time, oldest) = _find_next_events(route)
         time = select(mask, swap[0], time)
-        is_expired = mask & (time - oldest_time > cutoff) & ~is_abandoned(route, time)
+        is_expired = (time - oldest_time > max_age) & ~is_abandoned(route, time)
+        is_late = mask & ~_is_in_time(route, select(is_expired, oldest_time + state.lifetime, time))
+        _store_integer(route, 0, _TIME, is_late, time)
+        mask &= ~is_late
+        is_expired &= mask
         if pack_mask(is_expired):
             _replace_segment(route, is_expired, oldest, oldest_time + state.lifetime)
         if pack_mask(mask & ~is_expired):
             _swap_segments(route, mask & ~is_expired, swap)
-    return time + state.protocol_time, _load_field(route, 0, _AGE) + state.protocol_time
+    return time, _load_field(route, 0, _AGE)
 
 
 @inline_kernel
@@ -562,14 +612,22 @@ def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, Pa
 
     The other results are its `purified` and its `age` at consumption, for `complete_pair`.
     """
-    mask, route.state[0].lifetime = start >= 0, _compute_lifetime(route.hops)
+    mask, state = start >= 0, route.state[0]
+    state.lifetime, state.is_queued = _compute_lifetime(route.hops), state.has_serial_hops
+    swap_time = state.protocol_time * (len(route.hops) > 1)
     for hop in range(len(route.hops)):
+        state.is_queued |= route.hops[hop].shared_hop > 0
+        _store_integer(route, hop, _TURN, mask, hop)
         _store_integer(route, hop, _PAIR_DRAWS, mask, 0)
         _store_integer(route, hop, _ROUND_DRAWS, mask, 0)
     while True:
         # The slots of a lane outside `mask` keep the pair that it has accepted.
-        herald, age = _generate_route_pair(route, mask, start)
-        purified, wait = _multiply_purified_hops(route), max(ready - herald, 0)
+        time, age = _generate_route_pair(route, mask, start)
+        is_late, (x, z, y) = ~_is_in_time(route, time), _multiply_purified_hops(route)
+        herald = select(is_late, _load_integer(route, 0, _DEADLINE), time + swap_time)
+        purified = select(is_late, 0, x), select(is_late, 0, z), select(is_late, 0, y)
+        age, wait = select(is_late, 0, age + swap_time), max(ready - herald, 0)
+        state.late_mask = pack_mask(is_late)
         mask &= ~_is_usable(route, purified, age, wait)
         if not pack_mask(mask) or pack_mask(is_abandoned(route, herald)):
             return herald, purified, age + convert(wait, np.float32)

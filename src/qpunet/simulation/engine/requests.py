@@ -6,9 +6,17 @@ import numpy as np
 
 from qpunet.simulation.engine import stored_pairs
 from qpunet.simulation.engine import timeline_format as columns
+from qpunet.simulation.engine.analyzers import (
+    find_attempt_windows,
+    free_direct_analyzer,
+    free_route_analyzers,
+    take_analyzer,
+    take_route_analyzers,
+)
 from qpunet.simulation.engine.attempt_log import record_attempts
 from qpunet.simulation.engine.heralding import (
     count_attempts,
+    limit_attempts,
     reserve_slots,
     run_attempts,
     subtract_attempts,
@@ -38,6 +46,7 @@ from qpunet.simulation.kernels.simd import (
     SHORT_LANES,
     Vector,
     allocate_aligned,
+    floor,
     get_rows,
     load,
     load_short,
@@ -69,6 +78,7 @@ class Workspace(NamedTuple):
             stream's exponential samples for its first elementary pairs.
         samplers: a `SAMPLER` row for each configuration.
         route: a `Route` without hops.
+        late_masks: uint64, by request: the lanes in which it gave up on the pair that is consumed.
     """
 
     registers: Array
@@ -77,6 +87,7 @@ class Workspace(NamedTuple):
     samplers: Array
     pairs: PairScratch
     route: Route
+    late_masks: Array
 
 
 def create_workspace(
@@ -94,6 +105,7 @@ def create_workspace(
         samplers,
         stored_pairs.create_pair_scratch(timeline, log),
         create_route(timeline, max_draw_count, log),
+        np.zeros(len(timeline.requests), np.uint64),
     )
 
 
@@ -114,7 +126,8 @@ def prepare_draws(timeline: Timeline, workspace: Workspace, stream: tuple[Any, i
 def _draw_attempts(workspace: Workspace, hop: Row, index: int) -> Vector:
     """Return the attempts for the first pair of direct request `index`, and count them."""
     attempts = count_attempts(hop, load(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT))
-    add_to_row(workspace.pairs.sums, get_link_row(hop.link, ATTEMPT_SUM), attempts)
+    attempts = limit_attempts(hop, attempts, get_rows(workspace.late_masks, index, 1))
+    add_to_row(workspace.pairs.sums, get_link_row(hop.link, ATTEMPT_SUM), floor(attempts))
     return attempts
 
 
@@ -139,8 +152,8 @@ def _store_direct_pair(
         return herald
     store(scratch.times, READY, ready)
     store(scratch.times, HERALD, herald)
-    pools = (workspace.registers, claims)
-    stored_pairs.store_direct_pair(scratch, workspace.samplers, pools, hop, stream)
+    pools, late_mask = (workspace.registers, claims), get_rows(workspace.late_masks, stream[1], 1)
+    stored_pairs.store_direct_pair(scratch, workspace.samplers, pools, hop, stream, late_mask)
     return load(scratch.times, HERALD)
 
 
@@ -152,7 +165,8 @@ def _log_plain_attempts(log: Row, hop: Row, times: Array, draws: Array) -> None:
     remainder = subtract_attempts(hop, attempts, load(times, BORROW_STOP) - start)
     first_end = start + to_ticks(hop, attempts - remainder, times.dtype)
     record_attempts(log, hop, first_end, attempts - remainder, times.dtype)
-    record_attempts(log, hop, load(times, HERALD), remainder, times.dtype)
+    cut_time = to_ticks(hop, remainder - floor(remainder), times.dtype)
+    record_attempts(log, hop, load(times, HERALD) - cut_time, floor(remainder), times.dtype)
 
 
 @inline_kernel
@@ -237,13 +251,16 @@ def _herald_direct_pair(
     start, stop, own_time = reserve_slots(registers, comm_claims, trigger, ready, notice)
     claims = claims[_get_claim_rows(request, columns.ATTEMPT_POOL)]
     attempts = remainder = _draw_attempts(workspace, hop, stream[1])
-    interval, first_herald = (start, stop), start
+    max_time, log = get_max_time(registers, start), workspace.pairs.log[0]
+    begin, recall, resumption, first_herald = start, max_time, start, start
+    if hop.analyzer_count:
+        take_analyzer(registers, hop, 0)
+        begin, recall, resumption = find_attempt_windows(registers, hop, start)
     while pack_mask(remainder > 0):
-        is_active = remainder > 0
-        time, remainder = run_attempts(
-            registers, claims, hop, interval, remainder, workspace.pairs.log[0]
-        )
-        interval = (own_time, get_max_time(registers, start))
+        is_active, end = remainder > 0, min(stop, recall)
+        time, remainder = run_attempts(registers, claims, hop, (begin, end), remainder, log)
+        begin = max(begin, select(stop == end, own_time, resumption))
+        stop, recall = select(stop == end, max_time, stop), select(stop == end, recall, max_time)
         first_herald = select(is_active, time, first_herald)
     herald = _store_direct_pair(workspace, claims, hop, stream, (ready, first_herald))
     record_claims(registers, claims, start, first_herald)
@@ -252,6 +269,8 @@ def _herald_direct_pair(
     if pack_mask(is_expired):
         expiry, end = select(is_expired, first_herald + hop.cutoff, 0), max(herald, ready)
         record_claims(registers, claims, expiry, select(is_expired, end, 0))
+    if hop.analyzer_count:
+        free_direct_analyzer(registers, hop, first_herald, is_expired, max(herald, ready))
     return start, first_herald - to_ticks(hop, attempts, registers.dtype), herald
 
 
@@ -282,6 +301,7 @@ def _herald_repeated_pair(
         route, times, index, workspace.samplers, totals, shot_count
     ):
         totals.scalars[columns.ABANDONED] = index + 1
+    workspace.late_masks[index] = state[0].late_mask
     return load(times, HERALD)
 
 
@@ -312,10 +332,13 @@ def serve_request(
         )
     else:
         start = wait_for_own_slots(registers, comm_claims, trigger)
-        attempt_start = wait_for_own_slots(registers, route_claims, start)
+        hops = timeline.hops[request.hop_start : request.hop_stop]
+        attempt_start = take_route_analyzers(registers, hops, start)
+        attempt_start = wait_for_own_slots(registers, route_claims, attempt_start)
         herald = _herald_repeated_pair(
             timeline, workspace, stream, attempt_start, totals, shot_count
         )
+        free_route_analyzers(registers, hops, herald, ready)
         attempt_claims = claims[_get_claim_rows(request, columns.ATTEMPT_POOL)]
         record_claims(registers, attempt_claims, attempt_start, max(herald, ready))
     record_claims(registers, comm_claims, start, max(herald, ready))

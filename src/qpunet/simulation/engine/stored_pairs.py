@@ -121,6 +121,7 @@ def store_direct_pair(
     attempt_pools: tuple[Array, Array],
     hop: Row,
     stream: tuple[Any, int],
+    late_mask: Array,
 ) -> None:
     """Keep the pair of `stream` = (key, request) from `HERALD` until `READY`, and draw its ageing.
 
@@ -128,7 +129,9 @@ def store_direct_pair(
     """
     keep_code_compact()
     key, request_index = derive_key(stream[0], -1 - stream[1]), stream[1]
-    age = age_pairs(scratch.times, attempt_pools, hop, key, scratch.sums, scratch.log[0])
+    age = age_pairs(
+        scratch.times, attempt_pools, hop, key, (scratch.sums, scratch.log[0], late_mask)
+    )
     times, sites = get_pointers(scratch.times), scratch.ageing_site.ctypes.data
     dephasing_rate, dephasing = np.float32(0), age * 0
     for sampler in samplers:

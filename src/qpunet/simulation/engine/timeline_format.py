@@ -4,8 +4,9 @@ It holds nothing else, because its digest keys the random streams of those times
 configurations share them. The errors are in `engine.fault_format`.
 
 Times are ticks. A register holds one time for each of `LANE_COUNT` shots, and its address is the
-offset of that row in the register file. The file holds two scratch registers, the pools, the start
-of the shot, and the other clocks. It has the program's time type, which is int32 or int64.
+offset of that row in the register file. The file holds two scratch registers, the pools, the
+analyzers, the start of the shot, and the other clocks. It has the program's time type, which is
+int32 or int64.
 
 The program is a list of steps. A step takes the latest of its inputs, may serve a request or
 release a slot, and writes one clock. After each segment of `SEGMENT_STEPS` steps, the errors of the
@@ -15,9 +16,10 @@ waits that ended in it are drawn.
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.recfunctions import require_fields
 
 from qpunet.simulation.kernels.simd import VECTOR_LANES
-from qpunet.support.arrays import Array
+from qpunet.support.arrays import Array, ArrayBundle
 
 LANE_COUNT = VECTOR_LANES
 """Shots simulated together. Draws are numbered within a lane group, so this affects the bits."""
@@ -71,6 +73,24 @@ CLAIM = np.dtype(
 that are kept for now, and the request's earlier claims of this pool. `borrow_rank` is `rank` if it
 may borrow, and otherwise `rank + depth`. A `hold_time` of -1 keeps the slot until a release."""
 
+ANALYZER_SIZE, ANALYZER_COPY_SIZE = 4 * LANE_COUNT, 5 * LANE_COUNT
+"""The elements of an analyzer, and of a request's copy of one; see `engine.analyzers`."""
+
+_OPTIONAL_HOP_FIELDS = (
+    [(name, "i8") for name in ("deadline", "reconfiguration_time", "recall_time")]
+    + [(name, "f4") for name in ("attempt_limit", "cut_attempt")]
+    + [(name, "i4") for name in ("analyzer_address", "analyzer_count", "analyzer_share")]
+    + [(name, "i4") for name in ("copy_address", "shared_hop", "can_recall")]
+)
+"""All are 0 without a deadline or a switch.
+
+`deadline` is the ticks of the whole route, and at least 1. A direct request gives up after
+`attempt_limit` attempts instead, of which `cut_attempt` is the fractional part.
+
+The hop takes its analyzers from the `analyzer_count` at `analyzer_address`, and copies them to
+`copy_address`. `recall_time` is the reconfiguration after a recall. Hops that take turns on one
+analyzer have as `shared_hop` the position in the route of the one that takes it, plus 1."""
+
 HOP = np.dtype(
     [
         ("cutoff", "i8"),
@@ -84,6 +104,7 @@ HOP = np.dtype(
         ("errors", "f4", 3),
         ("protocol_errors", "f4", 2),
         ("route_errors", "f4", 3),
+        *_OPTIONAL_HOP_FIELDS,
     ]
 )
 """One link of a route. Row i serves the direct requests on link i, and the routes of repeated
@@ -92,7 +113,7 @@ a repeated request uses.
 `purification_time` is the protocol time of a purified hop, rounded as its attempts are. In a row
 for direct requests it is instead the ticks by which rounding can overstate a stored pair's age.
 
-The last three fields are 0 unless they affect times. A purified hop has a fresh pair's
+The three kinds of errors are 0 unless they affect times. A purified hop has a fresh pair's
 `PairErrors` and the `protocol_error` at each end. With a `min_pair_fidelity`, the first hop of a
 route has the `errors` of the request's `PAIR` as `route_errors`."""
 
@@ -139,9 +160,18 @@ class Timeline(NamedTuple):
 
 
 def list_timeline_arrays(timeline: Timeline) -> dict[str, Array]:
-    """Return the arrays by name. An empty optional one is omitted, so it changes no digest."""
+    """Return the arrays by name. Unused optional data is omitted, so it changes no digest."""
     arrays, optional = timeline._asdict(), Timeline._field_defaults
+    if not any(timeline.hops[name].any() for name, _ in _OPTIONAL_HOP_FIELDS):
+        fields = HOP.descr[: -len(_OPTIONAL_HOP_FIELDS)]
+        arrays["hops"] = require_fields(timeline.hops, np.dtype(fields))
     return {name: array for name, array in arrays.items() if len(array) or name not in optional}
+
+
+def read_timeline(arrays: ArrayBundle) -> Timeline:
+    """Invert `list_timeline_arrays`."""
+    timeline = Timeline(**{name: arrays[name] for name in Timeline._fields if name in arrays})
+    return timeline._replace(hops=require_fields(timeline.hops, HOP))
 
 
 def get_time_type(timeline: Timeline) -> type:

@@ -6,7 +6,7 @@ from fractions import Fraction
 import numpy as np
 
 from qpunet.simulation.compiler.attempt_hazards import bound_direct_hazard
-from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.hardware import Hardware, compute_attempt_limits
 from qpunet.simulation.compiler.routes import Routes
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS, get_protocol_time
 from qpunet.simulation.engine.fault_format import NO_SITE, PACKED_SITE, PAIR
@@ -136,6 +136,26 @@ def list_max_ages(hardware: Hardware, tick_s: float, cutoff: int) -> Array:
     return np.array([find_max_age(rates, x, hardware.min_pair_fidelity, cutoff) for x in errors])
 
 
+def _set_deadlines(
+    hops: Array, links: Array, requests: Array, tick_s: float, max_ticks: int
+) -> None:
+    """Set the deadlines of `HOP` rows, given each one's `LINK_CLASS` row and route, or -1."""
+    is_direct, links = requests < 0, links.copy()
+    deadlines = np.full(requests.max(initial=0) + 1, np.inf)
+    np.minimum.at(deadlines, requests[~is_direct], links["deadline"][~is_direct])
+    links["deadline"][~is_direct] = deadlines[requests[~is_direct]]
+    limits = compute_attempt_limits(links)
+    # A route's deadline follows the rounding of its attempts, so that the last one ends in time.
+    whole_counts = np.where(limits == np.floor(limits), limits, 0).clip(max=max_ticks)
+    ticks = np.maximum(np.rint(links["deadline"] / tick_s), whole_counts * hops["attempt_time"])
+    deadlines[:] = 1
+    np.maximum.at(deadlines, requests[~is_direct], ticks[~is_direct])
+    ticks[~is_direct] = deadlines[requests[~is_direct]]
+    hops["deadline"] = np.where(np.isfinite(ticks), ticks.clip(1, max_ticks - 1), 0)
+    hops["attempt_limit"] = np.where(is_direct & (limits < 1 << 31), limits, 0)
+    hops["cut_attempt"] = hops["attempt_limit"] % 1
+
+
 def build_hops(
     routes: Routes,
     hardware: Hardware,
@@ -177,6 +197,8 @@ def build_hops(
     route_hops["protocol_errors"] = hardware.qpu_table["protocol_error"][ends] * is_purified
     route_hops["purification_rounds"] = routes.hop_rounds[repeated]
     route_hops["parallel_attempts"] = routes.hop_attempt_counts[repeated]
+    requests = np.append(np.full(link_count, -1), routes.hop_requests[repeated])
+    _set_deadlines(hops, table[classes], requests, tick_s, max_ticks)
     row_counts = np.where(routes.is_direct, 0, routes.hop_counts)
     first_links = routes.hop_links[routes.offsets[:-1] - np.arange(len(row_counts))]
     route_starts = link_count + np.cumsum(row_counts) - row_counts

@@ -7,13 +7,14 @@ import numpy as np
 
 from qpunet.simulation.compiler.attempt_hazards import build_hop_dephasing
 from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.lowering.link_analyzers import assign_analyzers
 from qpunet.simulation.compiler.lowering.link_claims import allocate_pools, build_claims
 from qpunet.simulation.compiler.lowering.link_resources import (
     build_hops,
     build_pairs,
     choose_max_infidelity,
 )
-from qpunet.simulation.compiler.routes import Routes
+from qpunet.simulation.compiler.routes import Routes, list_link_durations
 from qpunet.simulation.compiler.schedule.clocks import TIME, Schedule
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS, get_protocol_time
 from qpunet.simulation.compiler.schedule.policy import NO_TIMER, Policy
@@ -65,6 +66,12 @@ class TimingProblem:
         return np.asarray(self.policy.prefetch_timers["pair"][self.request_pairs] != NO_TIMER)
 
     @property
+    def can_be_late(self) -> Array:
+        """By request, whether a hop of its route has a deadline."""
+        is_finite = np.isfinite(self.hardware.link_table["deadline"][self.routes.hop_classes])
+        return np.bincount(self.routes.hop_requests, is_finite, len(self.request_pairs)) > 0
+
+    @property
     def herald_clocks(self) -> Array:
         """By request, or -1 unless it prefetches."""
         clocks = len(self.schedule.clocks) + np.cumsum(self.is_prefetched) - 1
@@ -85,7 +92,7 @@ class TimingProblem:
 def _run_serially(
     schedule: Schedule, routes: tuple[Array, Array, Array], pair_times: Array
 ) -> Array:
-    """Return the clocks for constant `pair_times`, with one request at a time on each QPU."""
+    """Return the clocks for constant `pair_times`, with one request at a time on each resource."""
     offsets, qpus, destinations = routes
     times, qpu_times = np.zeros(len(schedule.clocks)), np.zeros(qpus.max() + 1 if len(qpus) else 0)
     request = 0
@@ -109,8 +116,7 @@ def _run_serially(
 
 def _bound_duration(problem: TimingProblem, pair_times: Array) -> float:
     routes = (
-        problem.routes.offsets,
-        problem.routes.qpus,
+        *problem.routes.list_resources(problem.policy.analyzer_counts, problem.hardware.qpu_count),
         problem.graph.requests["qpus"][:, 1].copy(),
     )
     finish_times, times = problem.finish_times, _run_serially(problem.schedule, routes, pair_times)
@@ -136,7 +142,10 @@ def choose_sum_unit(problem: TimingProblem) -> int:
     np.maximum.at(slowest, problem.routes.requests, problem.hold_times.astype(float))
     # A purification round that overflowed the clock would escape the pilot's check.
     round_times = problem.routes.hop_rounds * float(get_protocol_time(problem.hardware))
-    slowest += np.bincount(problem.routes.hop_requests, round_times, len(slowest))
+    # A request reconfigures its analyzer at its start, and after a recall.
+    switch_times = np.append(problem.hardware.switch_table["reconfiguration_time"], 0) * PICOSECONDS
+    hop_times = round_times + 2 * switch_times[problem.routes.hop_switches]
+    slowest += np.bincount(problem.routes.hop_requests, hop_times, len(slowest))
     slowest += problem.routes.pair_times * (_MAX_EXPONENTIAL * PICOSECONDS)
     bound, unit = _bound_duration(problem, slowest), problem.resolution
     while bound > unit * MAX_INT32_TICKS:
@@ -156,10 +165,9 @@ def choose_tick(problem: TimingProblem, sum_unit: int) -> int:
     hardware, routes = problem.hardware, problem.routes
     if len(routes.links) == 0:  # Every wait is then a constant, which no clock measures.
         return sum_unit
-    link_times = hardware.link_table["attempt_time"][np.unique(routes.hop_classes)]
     tasks = problem.graph.tasks
     exact_times = (tasks["duration"], tasks["lead"], [get_protocol_time(hardware)])
-    durations = np.append(link_times, hardware.link.cutoff) * PICOSECONDS
+    durations = np.append(list_link_durations(routes, hardware), hardware.link.cutoff) * PICOSECONDS
     durations = np.concatenate([np.rint(durations), *exact_times])
     durations = durations[(durations > 0) & (durations < np.inf)]
     tick, shortest = problem.resolution, durations.min(initial=np.inf)
@@ -252,7 +260,7 @@ def _add_pair_errors(timeline: Timeline, faults: LinkFaults, problem: TimingProb
             parameters[name] = faults.decay_classes[PAIR_CLASS][name]
 
 
-def _classify_steps(problem: TimingProblem, requests: Array) -> Array:
+def _classify_steps(problem: TimingProblem, requests: Array, hops: Array) -> Array:
     """Return the kind of each step."""
     clocks = problem.schedule.clocks[1:]
     kinds = np.where(
@@ -261,6 +269,7 @@ def _classify_steps(problem: TimingProblem, requests: Array) -> Array:
     kinds[clocks["released_pair"] >= 0] = formats.RELEASE
     stops = requests["claim_stops"]
     is_plain = (stops[:, formats.COMM_POOL] == stops[:, -1]) & problem.routes.is_direct
+    is_plain &= hops["analyzer_count"][requests["hop_start"]] == 0
     kinds[clocks["pair"] >= 0] = np.select(
         [is_plain, problem.routes.is_direct],
         [formats.PLAIN_REQUEST, formats.DIRECT_REQUEST],
@@ -275,7 +284,22 @@ def lower_timeline(
     """Return a link program without waiting sites, in which every clock has its own register."""
     max_ticks = sum_unit // tick * MAX_INT32_TICKS
     schedule, routes, hardware = problem.schedule, problem.routes, problem.hardware
-    pools, zero_address = allocate_pools(problem.policy, routes)
+    protocol_time, notice = (
+        min(int(to_ticks(time, tick)), max_ticks)
+        for time in (get_protocol_time(hardware), problem.policy.notice)
+    )
+    hops, first_hops = build_hops(
+        routes,
+        hardware,
+        tick / PICOSECONDS,
+        max_ticks,
+        protocol_time,
+        prefetch=problem.policy.can_prefetch,
+    )
+    pools, address = allocate_pools(problem.policy, routes)
+    switch_times = hardware.switch_table["reconfiguration_time"] * PICOSECONDS
+    switch_ticks = to_ticks(switch_times.clip(max=float(max_ticks * tick)), tick)
+    zero_address = assign_analyzers(hops, routes, hardware, problem.policy, switch_ticks, address)
 
     def lower_times(times: Array) -> Array:
         inputs = np.zeros(len(times), formats.INPUT if tick == sum_unit else formats.WIDE_INPUT)
@@ -290,10 +314,6 @@ def lower_timeline(
     pair_release_steps = np.zeros(len(request_steps), np.int64)
     pair_release_steps[released_pairs] = release_steps
 
-    protocol_time, notice = (
-        min(int(to_ticks(time, tick)), max_ticks)
-        for time in (get_protocol_time(hardware), problem.policy.notice)
-    )
     hold_times = np.where(problem.hold_times < 0, -1, to_ticks(problem.hold_times, tick))
     requests, is_prefetched = np.zeros(len(request_steps), formats.REQUEST), problem.is_prefetched
     claims, owners, requests["claim_stops"] = build_claims(
@@ -304,15 +324,7 @@ def lower_timeline(
         (request_steps, pair_release_steps[problem.request_pairs]),
     )
     claim_order = np.argsort(np.append(request_steps[owners], release_steps), kind="stable")
-    hops, requests["hop_start"] = build_hops(
-        routes,
-        hardware,
-        tick / PICOSECONDS,
-        max_ticks,
-        protocol_time,
-        prefetch=bool(is_prefetched.any()),
-    )
-    requests["hop_stop"] = requests["hop_start"] + routes.hop_counts
+    requests["hop_start"], requests["hop_stop"] = first_hops, first_hops + routes.hop_counts
     herald_addresses = zero_address + problem.herald_clocks * LANE_COUNT
     requests["herald_address"] = np.where(is_prefetched, herald_addresses, formats.HERALD)
     triggers = _list_triggers(problem)
@@ -323,7 +335,7 @@ def lower_timeline(
     requests["trigger_offset"][is_prefetched] = triggers["offset"]
 
     steps = np.zeros(len(clocks), formats.STEP)
-    steps["kind"] = _classify_steps(problem, requests)
+    steps["kind"] = _classify_steps(problem, requests, hops)
     steps["address"] = zero_address + np.arange(1, len(steps) + 1) * LANE_COUNT
     steps["input_stop"] = clocks["input_stop"]
     register_file_size = zero_address + (len(schedule.clocks) + len(triggers)) * LANE_COUNT

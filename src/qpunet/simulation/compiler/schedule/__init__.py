@@ -22,17 +22,19 @@ class PolicyVariant(NamedTuple):
     """Which of the alternatives that `schedule_circuit` compares. -1 selects the best one.
 
     Attributes:
-        order: an index into `ORDER_NAMES`.
+        order: the `variant` of `simulate_order`.
         postponement: an index into `list_postponements`. A higher one selects its last.
         ancilla_timers: 1 if ancillas are postponed, else 0.
+        share_exponent: `analyzer_share` is 2 to this power, or the highest that is useful.
     """
 
     order: int = -1
     postponement: int = -1
     ancilla_timers: int = -1
+    share_exponent: int = -1
 
 
-ORDER_NAMES, OPEN_VARIANT = ("time", "layers"), PolicyVariant()
+OPEN_VARIANT = PolicyVariant()
 
 
 @dataclass(frozen=True)
@@ -48,7 +50,7 @@ class ScheduleOptions:
         order: "ready" for that of an event simulation, "circuit", or every pair once.
         borrow_depth: None for `link.borrow_depth`.
         preparation_limit: picoseconds, or None for the planner's.
-        timers, prefetch_timers: None for the planner's.
+        timers, prefetch_timers, analyzer_share: None for the planner's.
         variant: a stored plan has that of its policy, so that a rebuild compares no alternatives.
     """
 
@@ -58,6 +60,7 @@ class ScheduleOptions:
     preparation_limit: int | None = None
     timers: tuple[Timer, ...] | None = None
     prefetch_timers: tuple[Timer, ...] | None = None
+    analyzer_share: int | None = None
     variant: PolicyVariant = OPEN_VARIANT
 
 

@@ -1,7 +1,7 @@
 """Orders the link program's steps for the processor's caches and its branch predictor.
 
 Steps are grouped by region of the network, and then by shape. Every clock still follows its inputs,
-and every QPU keeps its order of requests and releases, so no simulated time changes.
+and every QPU and switch keeps its order of requests and releases, so no simulated time changes.
 """
 
 from collections import deque
@@ -10,6 +10,7 @@ import numpy as np
 
 from qpunet.simulation.compiler.routes import Routes
 from qpunet.simulation.compiler.schedule.clocks import Schedule, select_clocks
+from qpunet.simulation.compiler.schedule.policy import Policy
 from qpunet.simulation.compiler.schedule.tasks import TaskGraph
 from qpunet.simulation.kernels.jit import kernel
 from qpunet.support.arrays import Array
@@ -78,16 +79,13 @@ def _find_shapes(schedule: Schedule) -> Array:
     return np.where(is_binary, 0, 2 * sizes + (other_counts > 0))
 
 
-def group_steps(schedule: Schedule, graph: TaskGraph, routes: Routes, anchors: Array) -> Schedule:
-    """Return `schedule` with its clocks renumbered.
-
-    Args:
-        routes: in the order of pairs.
-        anchors: by pair, a pair whose request must stay before its own, or a negative number.
-    """
+def group_steps(schedule: Schedule, graph: TaskGraph, routes: Routes, policy: Policy) -> Schedule:
+    """Return `schedule` with its clocks renumbered. `routes` is in the order of pairs."""
+    anchors = policy.prefetch_timers["pair"].copy()
+    resources = routes.list_resources(policy.analyzer_counts, policy.slot_counts.shape[1])
 
     def group_by_class(schedule: Schedule, classes: Array, distance: int) -> Schedule:
-        runs = _assign_runs(schedule, (routes.offsets, routes.qpus), anchors, classes, distance)
+        runs = _assign_runs(schedule, resources, anchors, classes, distance)
         return select_clocks(schedule, np.argsort(runs, kind="stable"))
 
     if len(anchors) == 0:

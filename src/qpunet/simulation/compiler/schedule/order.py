@@ -7,6 +7,9 @@ among the requests that can start.
 Where requests queue, one that runs ahead first waits for those of a higher priority; see
 `_announce_request`. In a shot it can still borrow their idle qubits.
 
+An analyzer is a slot too. One order also groups the requests of a link: an analyzer that was not
+recently configured for a request's link is free for it only after the reconfiguration.
+
 A request that keeps a communication qubit overtakes earlier ones of the circuit only if each of
 those still has enough qubits. The first request of the circuit that is left can therefore always
 start, and every order is free of deadlock.
@@ -17,6 +20,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from qpunet.simulation.compiler.hardware import SWITCH
 from qpunet.simulation.compiler.routes import Routes
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS
 from qpunet.simulation.compiler.schedule.slots import list_hold_times
@@ -24,18 +28,19 @@ from qpunet.simulation.compiler.schedule.tasks import TaskGraph
 from qpunet.simulation.engine.pools import replace_earliest
 from qpunet.simulation.engine.streams import draw_words, to_coarse_exponential
 from qpunet.simulation.engine.timeline_format import LANE_COUNT
-from qpunet.simulation.kernels.jit import inline_int64_kernel, int64_kernel, kernel
+from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel, kernel
 from qpunet.simulation.kernels.simd import Vector, convert, load, store, sum_lanes
 from qpunet.simulation.kernels.sorting import sort_by_key
-from qpunet.support.arrays import Array
-from qpunet.support.threads import ThreadPool
+from qpunet.support.arrays import Array, Row
 
 _CLAIM = np.dtype(
-    [("hold_time", "f4"), *((name, "i4") for name in ("pair", "pool", "count", "row"))]
+    [("hold_time", "f4"), ("reconfiguration_time", "f4")]
+    + [(name, "i4") for name in ("pair", "pool", "count", "row", "link")]
 )
 """The slots that a request takes from a pool, and its row of `ranked_pairs`. A negative `hold_time`
-keeps one of them."""
+keeps one of them. Only a claim of analyzers has a `link` and a `reconfiguration_time`."""
 _FREE_TIME_TYPE = np.float32
+_NO_SWITCHES = np.zeros(0, SWITCH)
 _DEFERRAL_SHARE, _MAX_DEFERRAL_FACTOR = 0.75, 4
 """A deferral is this share of a request's lag, and at most this many times the time of the queue.
 A QPU without a queue thus defers nothing. See journal/request-order.md."""
@@ -56,6 +61,9 @@ class _Pools(NamedTuple):
         loads: by row of `ranked_pairs`, the sum of earlier rows' seconds per slot of their pool.
         first_rows: by pool, its first row of `ranked_pairs` whose request may not have started.
         queue_lengths: by pool, the slots for the announced requests that have not started.
+        reconfiguration_counts: by pool.
+        link_stamps: by link, that count of its pool after its latest reconfiguration.
+        groups_links: whether a request that needs a reconfiguration lets others go first.
     """
 
     offsets: Array
@@ -72,6 +80,9 @@ class _Pools(NamedTuple):
     first_rows: Array
     queue_lengths: Array
     is_started: Array
+    reconfiguration_counts: Array
+    link_stamps: Array
+    groups_links: bool
 
 
 @inline_int64_kernel
@@ -141,11 +152,22 @@ def _announce_request(pools: _Pools, pair: int) -> float:
     return min(_DEFERRAL_SHARE * lag, _MAX_DEFERRAL_FACTOR * queue_time)
 
 
+@inline_kernel
+def _get_reconfiguration_time(pools: _Pools, claim: Row) -> float:
+    """A link keeps its analyzer until every other one of the pool has been reconfigured."""
+    age = pools.reconfiguration_counts[claim.pool] - pools.link_stamps[claim.link]
+    size = pools.offsets[claim.pool + 1] - pools.offsets[claim.pool]
+    return float(claim.reconfiguration_time * (age >= size))
+
+
 @int64_kernel
 def _find_start_time(pools: _Pools, pair: int) -> float:
     time = 0.0
     for claim in pools.claims[_get_claim_rows(pools, pair)]:
-        time = max(time, sum_lanes(_load_free_time(pools, claim.pool, claim.count)) / LANE_COUNT)
+        delay = _get_reconfiguration_time(pools, claim) * pools.groups_links
+        time = max(
+            time, sum_lanes(_load_free_time(pools, claim.pool, claim.count)) / LANE_COUNT + delay
+        )
     return time
 
 
@@ -153,9 +175,14 @@ def _find_start_time(pools: _Pools, pair: int) -> float:
 def _start_request(pools: _Pools, pair: int, times: Array, mean: float, deviation: float) -> None:
     """Replace the samples `times` of when the request is ready by those of its consumption."""
     start, draws = load(times, 0), to_coarse_exponential(draw_words(np.uint64(0), pair))
+    delay = 0.0
     for claim in pools.claims[_get_claim_rows(pools, pair)]:
         start = max(start, _load_free_time(pools, claim.pool, claim.count))
-    end = start + (draws * (LANE_COUNT / sum_lanes(draws)) - 1) * deviation + mean
+        if _get_reconfiguration_time(pools, claim):
+            delay = max(delay, claim.reconfiguration_time)
+            pools.reconfiguration_counts[claim.pool] += 1
+            pools.link_stamps[claim.link] = pools.reconfiguration_counts[claim.pool]
+    end = start + (draws * (LANE_COUNT / sum_lanes(draws)) - 1) * deviation + (mean + delay)
     store(times, 0, convert(end, _FREE_TIME_TYPE))
     pools.is_started[pair] = True
     for claim in pools.claims[_get_claim_rows(pools, pair)]:
@@ -279,10 +306,28 @@ def _simulate_requests(
     return order[:count]
 
 
+def _list_analyzer_claims(routes: Routes, switches: Array, first_pool: int) -> Array:
+    """Return a `_CLAIM` for each request and limited switch. `switches` has `SWITCH` rows."""
+    hops = np.flatnonzero(np.isin(routes.hop_switches, np.flatnonzero(switches["analyzer_count"])))
+    keys = routes.hop_requests[hops].astype(np.int64) * len(switches) + routes.hop_switches[hops]
+    _, first_rows, groups = np.unique(keys, return_index=True, return_inverse=True)
+    claims, first_hops = np.zeros(len(first_rows), _CLAIM), hops[first_rows]
+    claims["pair"], claims["link"] = routes.hop_requests[first_hops], routes.hop_links[first_hops]
+    claims["pool"] = first_pool + routes.hop_switches[first_hops]
+    claims["count"] = np.bincount(groups, routes.hop_analyzer_counts[hops])
+    claims["reconfiguration_time"] = switches["reconfiguration_time"][claims["pool"] - first_pool]
+    return claims
+
+
 def _create_pools(
-    graph: TaskGraph, routes: Routes, slot_counts: Array, ranks: Array, scale: float
+    graph: TaskGraph,
+    routes: Routes,
+    slot_counts: Array,
+    ranks: Array,
+    scale: float,
+    switches: Array = _NO_SWITCHES,
 ) -> _Pools:
-    """Return free slots. The attempt slots of QPU q are pool `qpu_count + q`."""
+    """Return free slots. The attempt slots of QPU q are pool `qpu_count + q`. Switches follow."""
     counts = np.stack([routes.slot_counts, routes.attempt_counts]) * (
         slot_counts[:, routes.qpus] > 0
     )
@@ -292,15 +337,18 @@ def _create_pools(
     claims["hold_time"] = np.where(hold_times < 0, -1, hold_times * scale)
     claims["pair"], claims["count"] = routes.requests[entries], counts[is_attempt, entries]
     claims["pool"] = routes.qpus[entries] + is_attempt * slot_counts.shape[1]
+    claims = np.append(claims, _list_analyzer_claims(routes, switches, slot_counts.size))
+    claims = claims[np.argsort(claims["pair"], kind="stable")]
 
-    rows, demand_offsets = sort_by_key(claims["pool"].copy(), slot_counts.size)
+    sizes = np.append(slot_counts, switches["analyzer_count"])
+    rows, demand_offsets = sort_by_key(claims["pool"].copy(), len(sizes))
     # Keys sort by pool and then by task, so the claims and releases of earlier pools cancel.
     pairs, bases = claims["pair"][rows], claims["pool"][rows].astype(np.int64) * len(graph.tasks)
-    keys, is_kept = bases + graph.requests["task"][pairs], hold_times[rows] < 0
+    keys, is_kept = bases + graph.requests["task"][pairs], claims["hold_time"][rows] < 0
     release_keys = np.sort((bases + graph.requests["release_task"][pairs])[is_kept])
     kept_counts = np.cumsum(is_kept) - is_kept - np.searchsorted(release_keys, keys)
     ranked_rows = np.lexsort((ranks[claims["pair"]], claims["pool"]))
-    sizes, claims["row"][ranked_rows] = slot_counts.ravel(), np.arange(len(rows))
+    claims["row"][ranked_rows] = np.arange(len(rows))
     loads = routes.pair_times[claims["pair"]] * claims["count"] / sizes[claims["pool"]]
     return _Pools(
         np.append(0, np.cumsum(sizes)),
@@ -317,15 +365,16 @@ def _create_pools(
         demand_offsets[:-1].copy(),
         np.zeros(len(sizes), np.int64),
         np.zeros(len(graph.requests), np.bool_),
+        sizes.copy(),
+        np.zeros(len(routes.links), np.int64),
+        groups_links=False,
     )
 
 
 def _index_routes(routes: Routes) -> Array:
     """Return by request an index that is equal only for routes with the same links."""
     links = np.full((len(routes.is_direct), routes.hop_counts.max()), -1)
-    links[routes.hop_requests, routes.hop_entries - routes.offsets[routes.hop_requests]] = (
-        routes.hop_links
-    )
+    links[routes.hop_requests, routes.hop_positions] = routes.hop_links
     if links.shape[1] == 1:
         return links[:, 0]
     return np.unique(links, axis=0, return_inverse=True)[1].ravel()
@@ -372,22 +421,22 @@ def _rank_by_chains(graph: TaskGraph, weights: Array) -> Array:
     return pair_totals
 
 
-def simulate_orders(
-    graph: TaskGraph, routes: Routes, slot_counts: Array, pool: ThreadPool, names: list[str]
-) -> dict[str, Array]:
-    """Return the orders `names`. The other arguments are as for `sort_requests`, with a pair.
+def simulate_order(
+    graph: TaskGraph, routes: Routes, slot_counts: Array, switches: Array, variant: int
+) -> Array:
+    """Return an order. The first arguments are as for `sort_requests`, with at least one pair.
 
-    "layers" keeps the layers of the circuit together, which suits codes. "time" defers nothing, and
-    prefers the longest remaining time.
+    Args:
+        switches: `SWITCH` rows with the policy's `analyzer_counts`.
+        variant: 0 defers nothing, and prefers the longest remaining time. 1 keeps the layers of the
+            circuit together, which suits codes. 2 and 3 are the same, and group links.
     """
-    times, scale = graph.tasks["duration"].astype(float), 1 / PICOSECONDS
-    times[graph.requests["task"]] = routes.pair_times * PICOSECONDS
-    weights = {"layers": graph.tasks["is_two_qubit"].astype(float), "time": times}
-
-    def simulate_order(name: str) -> Array:
-        ranks = _rank_values(_rank_by_chains(graph, weights[name]))
-        pools = _create_pools(graph, routes, slot_counts, ranks, scale)
-        pools.loads[:] *= name == "layers"
-        return _order_requests(graph, routes, pools, ranks, scale)
-
-    return dict(zip(names, pool.map_items(simulate_order, names), strict=True))
+    weights, scale = graph.tasks["duration"].astype(float), 1 / PICOSECONDS
+    weights[graph.requests["task"]] = routes.pair_times * PICOSECONDS
+    groups_links, keeps_layers = map(bool, divmod(variant, 2))
+    if keeps_layers:
+        weights = graph.tasks["is_two_qubit"].astype(float)
+    ranks = _rank_values(_rank_by_chains(graph, weights))
+    pools = _create_pools(graph, routes, slot_counts, ranks, scale, switches)
+    pools.loads[:] *= keeps_layers
+    return _order_requests(graph, routes, pools._replace(groups_links=groups_links), ranks, scale)

@@ -26,6 +26,9 @@ class Policy(NamedTuple):
         preparation_limit: the longest preparation.
         task_timers: `TIMER` by task: it does not start, or a request is not ready, before then.
         prefetch_timers: `TIMER` by pair: its request may start from then on, even if not ready.
+        analyzer_counts: by switch, the analyzers that its requests share in that order, or 0 if
+            they never wait for one or for its reconfiguration.
+        analyzer_share: a link for which this many analyzers are configured takes no other.
         variant: the alternatives that gave the order and the timers.
     """
 
@@ -37,7 +40,13 @@ class Policy(NamedTuple):
     preparation_limit: int
     task_timers: Array
     prefetch_timers: Array
+    analyzer_counts: Array
+    analyzer_share: int
     variant: PolicyVariant = OPEN_VARIANT
+
+    @property
+    def can_prefetch(self) -> bool:
+        return bool((self.prefetch_timers["pair"] != NO_TIMER).any())
 
 
 def create_timers(count: int) -> Array:

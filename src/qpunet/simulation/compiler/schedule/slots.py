@@ -1,4 +1,4 @@
-"""Which QPUs can run short of communication qubits or attempt slots, and so need an order."""
+"""Which QPUs and switches can run short of slots or analyzers, and so need an order."""
 
 import numpy as np
 
@@ -56,7 +56,8 @@ def _bound_demands(
     keys = sources[routes.requests] * qpu_count + routes.qpus
     keys, key_indices = np.unique(keys, return_inverse=True)
     gap = max(get_operation_times(hardware)[model.TWO_QUBIT_GATE_TIME], notice)
-    period = gap + int(hardware.link_table["attempt_time"].min() * PICOSECONDS)
+    min_pair_time = min(hardware.link_table[name].min() for name in ("attempt_time", "deadline"))
+    period = gap + int(min_pair_time * PICOSECONDS)
     overlaps = -((gap - list_hold_times(graph.requests, routes)) // max(period, 1))
     overlaps = 1 + overlaps.clip(0, len(routes.qpus))
     demands = np.zeros((2, qpu_count), np.int64)
@@ -94,3 +95,22 @@ def size_pools(
     lacks_qubits = (demands[0] > hardware.comm_qubits) | (demands[1] > attempt_limit)
     sizes = [comm_counts * lacks_qubits, np.where(lacks_attempts, attempt_limit, 0)]
     return np.array(sizes).astype(np.int64)
+
+
+def count_analyzers(routes: Routes, hardware: Hardware) -> Array:
+    """Return the `analyzer_counts` of a `Policy`.
+
+    Each analyzer in use has a communication qubit at two of its switch's QPUs.
+    """
+    table, link_switches = hardware.switch_table, hardware.link_switches[tuple(routes.links.T)]
+    totals = np.bincount(routes.hop_switches + 1, routes.hop_attempt_counts, len(table) + 1)[1:]
+    capacities = np.minimum(hardware.comm_qubits, hardware.link.max_parallel_attempts or np.inf)
+    counts: Array = np.minimum(table["analyzer_count"], totals).astype(np.int64)
+    for switch in np.flatnonzero((table["reconfiguration_time"] == 0) & (counts > 0)):
+        qpus, is_member = (
+            np.unique(routes.links[link_switches == switch]),
+            routes.hop_switches == switch,
+        )
+        is_ample = counts[switch] >= min(capacities[qpus].sum() // 2, totals[switch])
+        counts[switch] *= not is_ample or (routes.hop_leaders[is_member] >= 0).any()
+    return counts

@@ -277,4 +277,5 @@ def resolve_options(
         preparation_limit=policy.preparation_limit,
         timers=list_timers(policy.task_timers, np.arange(len(graph.tasks))),
         prefetch_timers=prefetch_timers if policy.prefetch_depth else None,
+        analyzer_share=policy.analyzer_share,
     )

@@ -193,6 +193,7 @@ class ScheduleNames:
             None if limit == "auto" else parse_picoseconds(limit),
             self._read_timers("timers", table.timers),
             self._read_timers("prefetch_timers", table.prefetch_timers),
+            None if isinstance(table.analyzer_share, str) else table.analyzer_share,
         )
 
     def build_table(self, options: ScheduleOptions) -> dict[str, object]:
@@ -212,6 +213,7 @@ class ScheduleNames:
         lists = {"timers": options.timers, "prefetch_timers": options.prefetch_timers}
         return {
             "borrow_depth": "auto" if options.borrow_depth is None else options.borrow_depth,
+            "analyzer_share": options.analyzer_share or "auto",
             "prefetch_depth": "inf" if options.prefetch_depth is None else options.prefetch_depth,
             "preparation_limit": "auto" if limit is None else format_picoseconds(limit),
             "order": order if isinstance(order, str) else [self._pair_names[x] for x in order],

@@ -10,7 +10,7 @@ from typing import Annotated, Any, Literal, get_args
 import msgspec
 
 from qpunet.simulation.compiler import routing_actions
-from qpunet.spec.configuration import MAX_BORROW_DEPTH, MAX_PREFETCH_DEPTH
+from qpunet.spec.configuration import MAX_ANALYZER_COUNT, MAX_BORROW_DEPTH, MAX_PREFETCH_DEPTH
 from qpunet.spec.units import parse_exact_time
 from qpunet.spec.validation import format_value
 from qpunet.support.errors import InvalidInputError, RefusalError
@@ -41,6 +41,7 @@ _CHOICES = {
 _SCHEDULE_VALUES = {
     "order": (("ready", "circuit"), "a list of pairs"),
     "borrow_depth": (("auto",), "a number"),
+    "analyzer_share": (("auto",), "a number"),
     "prefetch_depth": (("inf",), "a number"),
     "preparation_limit": (("auto",), "a time"),
     "timers": (("auto",), "a list of timers"),
@@ -159,6 +160,9 @@ class ScheduleTable(_PlanFileEntry):
     borrow_depth: Annotated[int, msgspec.Meta(ge=0, le=MAX_BORROW_DEPTH)] | Literal["auto"] = "auto"
     prefetch_depth: Annotated[int, msgspec.Meta(ge=0, le=MAX_PREFETCH_DEPTH)] | None = None
     prefetch: bool | None = None
+    analyzer_share: Annotated[int, msgspec.Meta(ge=1, le=MAX_ANALYZER_COUNT)] | Literal["auto"] = (
+        "auto"
+    )
     preparation_limit: float | str = "auto"
     timers: Literal["auto"] | list[TimerEntry] = "auto"
     prefetch_timers: Literal["auto"] | list[PrefetchEntry] = "auto"
