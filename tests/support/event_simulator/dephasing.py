@@ -26,7 +26,7 @@ def compute_dephasing(simulation, controller, protocols):
 
     coherences, last_times = collections.defaultdict(lambda: 1.0), {}
     for row, time in sorted(end_times.items()):
-        kind, _, _, _, a, b, pair = operations[row]
+        kind, _, _, flags, a, b, pair = operations[row]
         if kind == model.PAIR:
             arrivals = [log.arrival_times[pair, hop] for hop in range(len(routes[pair]) - 1)]
             intervals = zip(routes[pair], [time, *arrivals], [*arrivals, time], strict=True)
@@ -34,7 +34,8 @@ def compute_dephasing(simulation, controller, protocols):
                 compute_coherence(qpu, *sorted(times)) for qpu, *times in intervals
             )
         for qubit in (a, b) if model.HAS_SECOND_QUBIT[kind] else (a,):
-            if kind not in (model.RESET, model.PAIR) and (kind, qubit) != (model.TRANSFER, b):
+            is_empty = kind in (model.RESET, model.PAIR) or (kind, qubit) == (model.TRANSFER, b)
+            if not is_empty and not flags & (model.FRESH_A if qubit == a else model.FRESH_B):
                 start_time = last_times.get(qubit, time - durations[row])
                 coherences[row, qubit] *= compute_coherence(qpus[qubit], start_time, time)
             last_times[qubit] = time

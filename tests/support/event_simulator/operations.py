@@ -160,6 +160,9 @@ class OperationGraph:
             self._cancel_preparations(qubits)
         if operation.kind == model.TRANSFER:
             self._cancel_preparations(qubits[1:])  # The slot's previous occupant has met its end.
+        flags = self._rows["flags"][operation.rows[0]] if operation.rows else 0
+        # A qubit holds no state until it receives a raw pair, so nothing prepares it.
+        self._cancel_preparations(q for i, q in enumerate(qubits[:2]) if flags & model.FRESH_A << i)
         if operation.kind == model.RESET:
             self._preparations[qubits[0]] = []
         preparation = self._preparations.get(qubits[0])

@@ -90,6 +90,11 @@ PROTOCOL = 4
 """A remote-gate protocol added the operation."""
 LINK_SAMPLED = 8
 """Link nodes sample this `NOISE1` from each shot's timeline. Its channel holds the mean."""
+BELL_PAIR = 16
+"""A CX that asks for a raw pair. In a distributed circuit it marks every operation of a raw pair
+between QPUs: gate teleportation without time or errors, which leaves exactly the link's pair."""
+FRESH_A, FRESH_B = 32, 64
+"""In a distributed circuit, operand `a` or `b` is yet to receive a raw pair, and holds no state."""
 
 WAIT = np.dtype([("kind", "i4"), ("start", "i4"), ("stop", "i4"), ("duration_s", "f8")], align=True)
 """A wait that the input requests after `operations[:start]`.

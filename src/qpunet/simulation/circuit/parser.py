@@ -14,6 +14,7 @@ from qpunet.simulation.circuit.primitives import (
     FoldedCircuit,
     translate_instructions,
 )
+from qpunet.simulation.circuit.raw_pairs import check_raw_pairs
 from qpunet.simulation.circuit.result_order import read_result_order
 from qpunet.simulation.circuit.scanner import GATE_NAMES, ScannedText, scan_text
 from qpunet.support.arrays import Array
@@ -82,11 +83,12 @@ def _validate_text(text: str | bytes) -> _ValidatedText:
     observable_count = _count_observables(scanned)
     folded = translate_instructions(scanned)
     _check_lookbacks(scanned, folded)
+    check_raw_pairs(scanned, folded)
     return _ValidatedText(scanned, folded, _compact_qubits(folded.operations), observable_count)
 
 
 def validate_circuit_text(text: str | bytes) -> None:
-    """Raise the `InvalidInputError` that `parse_circuit` would, without expanding any block.
+    """Raise the `InvalidInputError` that `parse_circuit` would, expanding only raw pairs.
 
     Text without instructions, such as the empty file that a failed script leaves, is refused too,
     as is an invalid `result_order`.

@@ -151,16 +151,20 @@ class _Translator:
     def add_two_qubit_gates(self, name: str, targets: Array) -> None:
         pairs = targets.reshape(-1, 2)
         is_quantum = (self.types[pairs[:, 0]] | self.types[pairs[:, 1]]) == QUBIT_TARGET
+        is_raw = np.isin(self.owners[pairs[:, 0]], self.scanned.raw_pairs)
+        for target in pairs[is_raw & ~(is_quantum & (name == "CX")), 0]:
+            problem = "only CX on two qubits makes a raw pair, as in CX[bell_pair] 0 1"
+            raise self.scanned.build_error(self.owners[target], problem)
         if not is_quantum.all():
             self._add_feedback(name, pairs[~is_quantum])
-            pairs = pairs[is_quantum]
+            pairs, is_raw = pairs[is_quantum], is_raw[is_quantum]
         for index, (kind, code, a, b) in enumerate(decompose_two_qubit_gate(name)):
             self._emit_operations(
                 pairs[:, 0],
                 kind=kind,
                 code=code,
                 duration=model.INSTANT if index else model.TWO_QUBIT_GATE_TIME,
-                flags=model.CONTINUES if index else 0,
+                flags=model.CONTINUES if index else is_raw * model.BELL_PAIR,
                 a=self.values[pairs[:, a]],
                 b=self.values[pairs[:, b]] if b >= 0 else -1,
             )

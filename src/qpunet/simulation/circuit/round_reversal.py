@@ -17,6 +17,7 @@ import stim
 from qpunet.simulation.circuit.gates import GATE_DATA, SINGLE_QUBIT_NAMES
 from qpunet.simulation.circuit.instructions import Instruction, format_items, list_qubits
 from qpunet.simulation.circuit.scanner import WITHOUT_EFFECT, parse_with_stim
+from qpunet.simulation.circuit.waits import is_bell_pair_tag
 
 _Step = list[Instruction]
 _PAULI_NAMES = ("I", "X", "Y", "Z")
@@ -436,6 +437,8 @@ def reverse_round(operations: list[Instruction]) -> list[Instruction]:
     for item in operations:
         if item.gate.produces_measurements:
             raise IrreversibleRoundError(item.line, "its heralds would change their order")
+        if item.is_entangling and is_bell_pair_tag(item.tag):
+            raise IrreversibleRoundError(item.line, "a raw pair must come first on its qubits")
         if item.is_entangling and not item.gate.is_two_qubit_gate:
             raise IrreversibleRoundError(item.line, "it has a gate on a Pauli product")
     steps = _split_steps(operations)

@@ -25,7 +25,7 @@ from qpunet.simulation.circuit.text import (
     parse_arguments,
     split_chunks,
 )
-from qpunet.simulation.circuit.waits import GATE_PART_TAG, parse_wait_tag
+from qpunet.simulation.circuit.waits import GATE_PART_TAG, is_bell_pair_tag, parse_wait_tag
 from qpunet.spec.text_files import decode_lines
 from qpunet.support.arrays import Array
 from qpunet.support.errors import InvalidInputError
@@ -90,6 +90,7 @@ class ScannedText:
         delimiters: balanced, in text order.
         waits: the `parse_wait_tag` of each `I` instruction that has one, by instruction.
         gate_parts: the instructions with `GATE_PART_TAG`.
+        raw_pairs: the instructions with the tag `[bell_pair]`.
     """
 
     text: bytes
@@ -99,6 +100,7 @@ class ScannedText:
     delimiters: list[BlockDelimiter]
     waits: dict[int, tuple[int, float]]
     gate_parts: list[int]
+    raw_pairs: list[int]
 
     def build_error(self, instruction: int, problem: str) -> InvalidInputError:
         """Return an error that quotes the line of the instruction with index `instruction`."""
@@ -186,6 +188,7 @@ class _Scanner:
         self.delimiters: list[BlockDelimiter] = []
         self.waits: dict[int, tuple[int, float]] = {}
         self.gate_parts: list[int] = []
+        self.raw_pairs: list[int] = []
         self.open_block_lines: list[int] = []
         self.next_line = 1
         self.instruction_count = 0
@@ -213,11 +216,11 @@ class _Scanner:
         for index in np.flatnonzero(_IS_IDENTITY[gates[rows]]).tolist():
             if tag := tags[row := int(rows[index])]:
                 self._scan_wait(names[row], tag, self.instruction_count + index, row)
-        self.gate_parts += [
-            index
-            for index, row in enumerate(rows.tolist(), self.instruction_count)
-            if tags[row] == GATE_PART_TAG
-        ]
+        for index, row in enumerate(rows.tolist(), self.instruction_count):
+            if tags[row] == GATE_PART_TAG:
+                self.gate_parts.append(index)
+            elif tags[row] and is_bell_pair_tag(tags[row]):
+                self.raw_pairs.append(index)
         target_lists = [targets[row] for row in rows.tolist()]
         scanned = _scan_targets(target_lists, self.instruction_count)
         self.targets.append(scanned)
@@ -287,6 +290,7 @@ class _Scanner:
             self.delimiters,
             self.waits,
             self.gate_parts,
+            self.raw_pairs,
         )
 
 

@@ -11,11 +11,17 @@ BARRIER_TAG = "[barrier]"
 GATE_PART_TAG = "[gate_part]"
 """Marks a single-qubit gate that is part of another operation, and so has no time and no noise."""
 
+_BELL_PAIR_TAG = re.compile(r"\[\s*bell[\s_-]*pair\s*\]", re.IGNORECASE)
 _WAIT_TAG = re.compile(
     r"\[\s*(?:barrier|delay(?:\b|(?=[_0-9][0-9.e+_-]* ?[nuµm]?s ?\]))\s*(=?)(.*?))\s*\]",
     re.IGNORECASE,
 )
 """It also matches a duration without `=`, as in `delay5ms`, so that this is refused."""
+
+
+def is_bell_pair_tag(tag: str) -> bool:
+    """Return whether `tag`, given in its brackets, asks for a raw pair."""
+    return _BELL_PAIR_TAG.fullmatch(tag) is not None
 
 
 def format_delay_tag(duration_s: float) -> str:

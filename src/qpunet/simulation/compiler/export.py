@@ -355,6 +355,8 @@ def _distribute_tags(noisy: NoisyCircuit, source: Circuit, source_tags: Array) -
     is_input[noisy.site_positions] = is_input[noisy.pair_positions] = False
     tags = np.zeros(len(operations), np.int32)
     tags[is_input] = source_tags[~np.isin(source.operations["kind"], _UNTAGGED_KINDS)]
+    # The gate no longer acts on fresh qubits, so its tag would make the export invalid input.
+    tags[operations["flags"] & model.BELL_PAIR > 0] = 0
     return tags
 
 

@@ -12,6 +12,9 @@ the qubit (`GATE2`, `MEASURE`, `PROBE`) must act with the basis Pauli while the 
 
 A `GATE2` runs on the first QPU that has both operands, in this order: both primary qubits; a copy
 of `a` with the primary qubit of `b`; the primary qubit of `a` with a copy of `b`; two copies.
+
+A raw pair between QPUs is an `OPEN_COPY` of `a` directly before its gate, and its `CLOSE_COPY`
+directly after it.
 """
 
 from dataclasses import dataclass, field

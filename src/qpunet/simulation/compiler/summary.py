@@ -33,18 +33,20 @@ def _count_pairs_by_style(evaluation: Evaluation) -> dict[str, int]:
     """A pair is `packed` if its cat copy serves more than one gate."""
     actions = evaluation.routing.actions
     copy_count = int(np.count_nonzero(actions["kind"] == routing_actions.OPEN_COPY))
+    raw_count = evaluation.protocols.raw_pair_count
     return {
-        "gate": copy_count - evaluation.protocols.packed_pair_count,
+        "gate": copy_count - evaluation.protocols.packed_pair_count - raw_count,
         "packed": evaluation.protocols.packed_pair_count,
         "state": int(np.count_nonzero(actions["kind"] == routing_actions.TELEPORT)),
-    }
+    } | ({"raw": raw_count} if raw_count else {})
 
 
 def _count_correction_bits(evaluation: Evaluation) -> int:
     """Count the records that each other QPU reads."""
     protocols = evaluation.protocols
     operations = protocols.circuit.operations
-    feedback = operations.compress(operations["kind"] == model.FEEDBACK)
+    is_raw = operations["flags"] & model.BELL_PAIR > 0
+    feedback = operations.compress((operations["kind"] == model.FEEDBACK) & ~is_raw)
     records, readers = feedback["argument"].astype(np.int64), protocols.qubit_qpus[feedback["a"]]
     is_remote = protocols.record_qpus[records] != readers
     keys = np.sort((records * evaluation.hardware.qpu_count + readers)[is_remote])

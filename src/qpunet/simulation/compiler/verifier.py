@@ -69,6 +69,18 @@ def _check_locality(evaluation: Evaluation) -> None:
     _reject_any(has_no_link, "a route enters QPU {} over no link", route_qpus[hops])
 
 
+def _check_raw_pairs(evaluation: Evaluation) -> None:
+    """Check that a raw pair's operations all happen at its consumption."""
+    operations, graph = evaluation.protocols.circuit.operations, evaluation.graph
+    rows = np.flatnonzero(
+        (operations["flags"] & model.BELL_PAIR > 0) & (graph.operation_tasks >= 0)
+    )
+    times = evaluation.schedule.task_times[graph.operation_tasks[rows]]
+    is_late = (times != np.roll(times, 1)) | (graph.operation_offsets[rows] != 0)
+    is_late &= operations["kind"][rows] != model.PAIR
+    _reject_any(is_late, "operation {} of a raw pair is not at the pair's consumption", rows)
+
+
 def _check_qubit_counts(evaluation: Evaluation) -> None:
     protocols, hardware = evaluation.protocols, evaluation.hardware
     for key, capacities, is_counted in (
@@ -379,6 +391,7 @@ def verify_plan(evaluation: Evaluation) -> None:
     """Raise `InvalidPlanError` unless the plan is local, within capacity and free of deadlock."""
     _check_locality(evaluation)
     _check_qubit_counts(evaluation)
+    _check_raw_pairs(evaluation)
     is_ignored = _find_ignored_operations(evaluation.protocols.circuit)
     _check_occupancy(evaluation, is_ignored)
     _check_states(evaluation, is_ignored)

@@ -11,6 +11,7 @@ import numpy as np
 
 from qpunet.simulation.circuit.gates import CONJUGATED_PAULI
 from qpunet.simulation.circuit.model import (
+    BELL_PAIR,
     CONTINUES,
     GATE1,
     GATE2,
@@ -45,6 +46,7 @@ class Interactions(NamedTuple):
             operation count.
         release_positions: int32 per pin that ends a lifetime: the position from which the qubit has
             no operation but `NOISE1` until `reset_positions`. The operation count for other pins.
+        is_raw_pair: bool per gate. No other gate can share the copy of a raw pair.
     """
 
     positions: Array
@@ -56,6 +58,7 @@ class Interactions(NamedTuple):
     relations: Array
     reset_positions: Array
     release_positions: Array
+    is_raw_pair: Array
 
 
 class _Cursors(NamedTuple):
@@ -83,6 +86,7 @@ def extract_interactions(circuit: Circuit) -> Interactions:
         relations=np.full(pin_count, UNRELATED, np.int8),
         reset_positions=np.full(pin_count, len(operations), np.int32),
         release_positions=np.full(pin_count, len(operations), np.int32),
+        is_raw_pair=gates["flags"] & BELL_PAIR > 0,
     )
     cursors = _Cursors(*np.full((3, circuit.qubit_count), NO_PIN, np.int32))
     _scan_operations(operations, interactions, cursors)
@@ -106,7 +110,7 @@ def _append_pin(interactions: Interactions, cursors: _Cursors, pin: int, end: in
         else:
             interactions.relations[previous] = SAME_GROUP
     cursors.pins[qubit] = pin
-    cursors.bases[qubit] = interactions.bases[pin]
+    cursors.bases[qubit] = 0 if interactions.is_raw_pair[pin >> 1] else interactions.bases[pin]
 
 
 @leaf_kernel

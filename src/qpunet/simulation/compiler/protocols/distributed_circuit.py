@@ -11,7 +11,12 @@ from qpunet.simulation.compiler.hardware import (
     create_route_search,
 )
 from qpunet.simulation.compiler.protocols.slots import get_qpu
-from qpunet.simulation.compiler.protocols.writer import Router, create_writer, write_operations
+from qpunet.simulation.compiler.protocols.writer import (
+    Router,
+    create_writer,
+    mark_fresh_qubits,
+    write_operations,
+)
 from qpunet.simulation.compiler.routing_actions import Routing
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
@@ -37,6 +42,7 @@ class DistributedCircuit:
             `route_qpus[route_offsets[p]:route_offsets[p + 1]]` from source to destination.
         remote_gate_count: two-qubit gates that run on a cat copy.
         packed_pair_count: cat copies that serve more than one gate.
+        raw_pair_count: the raw pairs between QPUs.
         waits: `QUBIT_WAIT` rows in order. A qubit's cat copies take part in its waits.
     """
 
@@ -49,6 +55,7 @@ class DistributedCircuit:
     remote_gate_count: int
     packed_pair_count: int
     waits: Array
+    raw_pair_count: int = 0
 
 
 def _describe_missing_route(hardware: Hardware, source: int, target: int) -> str:
@@ -128,6 +135,8 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
         channels2=np.vstack([circuit.channels2, np.outer(errors / 15, [0] + [1] * 15)]),
         record_count=int(state["record_count"]),
     )
+    if state["raw_pair_count"]:
+        mark_fresh_qubits(physical.operations, np.zeros(len(groups), np.bool_))
     return DistributedCircuit(
         physical,
         groups >> 1,
@@ -138,4 +147,5 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
         int(state["remote_gate_count"]),
         int(state["packed_pair_count"]),
         writer.waits[: state["wait_count"]],
+        int(state["raw_pair_count"]),
     )

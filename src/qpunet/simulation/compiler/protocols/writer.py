@@ -22,7 +22,7 @@ from qpunet.simulation.compiler.protocols.slots import (
     free_slot,
     get_qpu,
 )
-from qpunet.simulation.kernels.jit import int64_kernel
+from qpunet.simulation.kernels.jit import int64_kernel, leaf_kernel
 from qpunet.support.arrays import Array, Row
 
 CAT_PAIR, TELEPORT_PAIR = range(2)
@@ -53,6 +53,7 @@ _STATE = np.dtype(
             "remote_gate_count",
             "packed_pair_count",
             "wait_count",
+            "raw_pair_count",
         )
     ]
 )
@@ -194,6 +195,63 @@ def _write_pair_protocol(writer: Writer, action: Row) -> None:
 
 
 @int64_kernel
+def _write_raw_pair(writer: Writer, operation: Row) -> None:
+    """Write the raw pair of the input `operation` over the pair that was routed last.
+
+    The gates and corrections take no time and have no errors. They only add the errors that the
+    input's own noise left on the fresh qubits.
+    """
+    slots, state, flags = writer.slots, writer.state[0], model.PROTOCOL | model.BELL_PAIR
+    a, b = int(writer.primary_qubits[operation.a]), int(writer.primary_qubits[operation.b])
+    near = allocate_slot(slots, 2 * get_qpu(slots, a) + 1)
+    far = allocate_slot(slots, 2 * get_qpu(slots, b) + 1)
+    code, record, pair = int(operation.code), state.record_count, state.pair_count - 1
+    _emit_fields(writer, (model.PAIR, CAT_PAIR, model.INSTANT, flags, near, far, pair))
+    _emit_fields(writer, (model.GATE2, code, model.INSTANT, flags | model.FRESH_A, a, near, -1))
+    _emit_fields(writer, (model.MEASURE, PAULI_Z, model.INSTANT, flags, near, -1, record))
+    _emit_fields(writer, (model.FEEDBACK, PAULI_X, model.INSTANT, flags, far, -1, record))
+    gate_flags = model.BELL_PAIR | model.FRESH_B
+    _emit_fields(writer, (model.GATE2, code, model.INSTANT, gate_flags, far, b, -1))
+    _emit_fields(writer, (model.MEASURE, PAULI_X, model.INSTANT, flags, far, -1, record + 1))
+    _emit_fields(writer, (model.FEEDBACK, PAULI_Z, model.INSTANT, flags, a, -1, record + 1))
+    free_slot(slots, near)
+    free_slot(slots, far)
+    state.record_count += 2
+    state.raw_pair_count += 1
+
+
+@int64_kernel
+def _opens_raw_pair(writer: Writer, operations: Array, actions: Array, index: int) -> bool:
+    """Return whether action `index` is the copy for a raw pair, which the next action closes."""
+    action = actions[index]
+    if action.kind != routing_actions.OPEN_COPY or action.position == len(operations):
+        return False
+    gate, closing = operations[action.position], actions[min(index + 1, len(actions) - 1)]
+    if not gate.flags & model.BELL_PAIR or action.qubit not in (gate.a, gate.b):
+        return False
+    target = get_qpu(writer.slots, int(writer.primary_qubits[gate.b]))
+    expected = (action.position + 1, routing_actions.CLOSE_COPY, gate.a, target)
+    if (closing.position, closing.kind, closing.qubit, closing.qpu) != expected or (
+        (action.qubit, action.qpu) != (gate.a, target)
+    ):
+        raise ValueError("the routing uses the copy of a raw pair for something else")
+    return True
+
+
+@leaf_kernel
+def mark_fresh_qubits(operations: Array, is_fresh: Array) -> None:
+    """Set `FRESH_A` on the gates that prepare a qubit for a raw pair. `is_fresh` starts false."""
+    for operation in operations[::-1]:
+        if operation.kind == model.GATE1 and is_fresh[operation.a]:
+            operation.flags |= model.FRESH_A
+        elif operation.kind in (model.GATE2, model.TRANSFER):
+            is_fresh[operation.a] = operation.flags & model.FRESH_A
+            is_fresh[operation.b] = operation.flags & model.FRESH_B
+        elif operation.kind in (model.RESET, model.MEASURE):
+            is_fresh[operation.a] = False
+
+
+@int64_kernel
 def _find_copy(writer: Writer, qubit: int, qpu: int) -> int:
     copy = int(writer.first_copies[qubit])
     while copy >= 0 and get_qpu(writer.slots, copy) != qpu:
@@ -325,7 +383,11 @@ def _write_operation(writer: Writer, operation: Row) -> None:
         physical_code, a, b = _locate_gate(writer, operation)
     elif kind == model.NOISE2:
         b = writer.primary_qubits[qubit_b]
-    duration, flags, argument = operation.duration, operation.flags, operation.argument
+    duration, flags, argument = (
+        operation.duration,
+        operation.flags & ~model.BELL_PAIR,
+        operation.argument,
+    )
     if kind == model.NOISE1 and writer.is_released[qubit_a]:
         argument = writer.empty_channel
     _emit_fields(writer, (kind, physical_code, duration, flags, a, b, argument))
@@ -372,17 +434,22 @@ def write_operations(
     for position in range(len(operations) + 1):
         if wait_index < len(waits) and waits[wait_index].start <= position:
             wait_index = _write_waits(writer, operations, waits, wait_index, position)
+        is_written = position == len(operations)
         while index < len(actions) and actions[index].position == position:
             action = actions[index]
             if action.kind in (routing_actions.OPEN_COPY, routing_actions.TELEPORT):
                 source = get_qpu(writer.slots, int(writer.primary_qubits[action.qubit]))
                 if not _route_pair(writer, router, source, action.qpu):
                     return index
-                _write_pair_protocol(writer, action)
+                if _opens_raw_pair(writer, operations, actions, index):
+                    _write_raw_pair(writer, operations[position])
+                    index, is_written = index + 1, True
+                else:
+                    _write_pair_protocol(writer, action)
             else:
                 _write_local_action(writer, action)
             index += 1
-        if position < len(operations):
+        if not is_written:
             _write_operation(writer, operations[position])
     if index < len(actions):
         raise ValueError("the routing's actions are not sorted by position")

@@ -54,4 +54,5 @@ def is_overwritten(operation: Row, operand: int) -> bool:
     return bool(
         operation.kind in (model.RESET, model.PAIR)
         or (operation.kind == model.TRANSFER and operand == 1)
+        or operation.flags & model.FRESH_A << operand
     )

@@ -232,12 +232,24 @@ class _Expander:
         elif entry.returns == "at_reset":
             self.return_qpus.setdefault(qubit, source)
 
+    def _check_raw_pair(self, entry: GateEntry) -> None:
+        pin = self._find_pin(entry.gate, entry.operand)
+        is_shared = entry.keep or entry.pair is not None or entry.slot == "data"
+        has_copy = any(action.action == "copy" for action in entry.before)
+        if entry.protocol != "gate" or pin % 2 or is_shared or has_copy:
+            raise self._build_error(
+                f"gate {entry.gate} is a raw pair, so it cannot move, keep, store or share a qubit "
+                'or copy, and its "operand" is its first qubit'
+            )
+
     def _expand_gate(self, gate: int, index: int | None) -> None:
         pins, qubits = range(2 * gate, 2 * gate + 2), self.pin_qubits[2 * gate : 2 * gate + 2]
         position = self.position
         if index is not None or not self.state.can_run_gate(qubits):
             entry = GateEntry(gate) if index is None else self.plan_file.gates[index]
             self.entry_name = f"the default for gate {gate}" if index is None else f"gates[{index}]"
+            if self.interactions.is_raw_pair[gate]:
+                self._check_raw_pair(entry)
             self._add_explicit_actions("before", entry.before, pins)
             pin = self._find_pin(gate, entry.operand)
             source, qpu = (self.state.locations[self.pin_qubits[p]] for p in (pin, pin ^ 1))

@@ -80,6 +80,7 @@ def route_assignment(
         (interactions.relations == UNRELATED) & (interactions.next_pins != NO_PIN)
     )
     reset_pins = last_pins[np.argsort(interactions.reset_positions[last_pins])]
+    assignment = _settle_raw_pairs(interactions, assignment)
     inputs = _Inputs(interactions, assignment, network, policy)
     moves = list_layer_moves(interactions, assignment, len(network.data_slots))
     action_capacity = len(interactions.qubits)
@@ -94,6 +95,20 @@ def route_assignment(
         if action_count <= action_capacity:
             return Routing(assignment.placement, slots.actions[:action_count].copy())
         action_capacity = action_count
+
+
+def _settle_raw_pairs(interactions: Interactions, assignment: Assignment) -> Assignment:
+    """Return an assignment in which no qubit moves for a raw pair.
+
+    A qubit receives its half where its next gate needs it, or else where it is placed.
+    """
+    pins = np.flatnonzero(interactions.is_raw_pair.repeat(2))
+    qubits, qpus = interactions.qubits[pins], assignment.primary_qubits.copy()
+    is_used = (interactions.relations[pins] != UNRELATED) & (
+        interactions.first_pins[qubits] != pins
+    )
+    qpus[pins] = np.where(is_used, qpus[interactions.next_pins[pins]], assignment.placement[qubits])
+    return assignment._replace(primary_qubits=qpus)
 
 
 def _create_lookahead(interactions: Interactions, assignment: Assignment) -> Lookahead:
@@ -182,9 +197,26 @@ def _move_temporarily_for_gate(slots: SlotState, network: PlanningNetwork, a: in
 
 
 @int64_kernel
+def _request_raw_pair(inputs: _Inputs, slots: SlotState, gate: int) -> bool:
+    """Append the actions of a raw pair between its qubits' QPUs, and return whether it runs."""
+    interactions = inputs.interactions
+    qubit = interactions.qubits[2 * gate]
+    source, target = slots.locations[qubit], slots.locations[interactions.qubits[2 * gate + 1]]
+    if source != target:
+        if inputs.network.spare_slots[source, target] < 0:
+            return False
+        apply_action(slots, OPEN_COPY, qubit, target, interactions.bases[2 * gate])
+        slots.counters[POSITION] += 1
+        apply_action(slots, CLOSE_COPY, qubit, target, 0)
+    return True
+
+
+@int64_kernel
 def _make_local(inputs: _Inputs, slots: SlotState, lookahead: Lookahead, gate: int) -> bool:
     """Append the actions of one gate, and return whether it runs."""
     interactions, assignment, network, policy = inputs
+    if interactions.is_raw_pair[gate]:
+        return _request_raw_pair(inputs, slots, gate)
     # An eviction costs two extra pairs, a copy one, and a temporary move with its return one.
     eviction_threshold = 3 if policy.may_copy else 1
     position, site = interactions.positions[gate], assignment.sites[gate]
