@@ -42,7 +42,7 @@ class Costs(NamedTuple):
         shot: of a member of a group of five on one timeline, with its part of `timeline`.
         timeline: of one shot of any number of members.
         plan, rebuild: of compiling after a search, and from a committed plan.
-        policy: what a machine's first compilation for a timeline adds to those.
+        policy: what those take in addition, until the machine has compiled for that timeline.
     """
 
     shot: float = 100e-6
@@ -166,7 +166,7 @@ class SimulatedExecutor:
         self._prepared: dict[ConfigurationKey, reports.Prepared] = {}
         self._cache_times: OrderedDict[ConfigurationKey, float] = OrderedDict()
         self._search_results = cachetools.LRUCache[str, bytes](_CACHED_PROGRAM_COUNT)
-        self._policies = cachetools.LRUCache[str | None, asyncio.Task[None]](_CACHED_PROGRAM_COUNT)
+        self._policies = cachetools.LRUCache[str | None, None](_CACHED_PROGRAM_COUNT)
         self._leases: dict[int, _Lease] = {}
         self._reports: list[reports.Report] = []
 
@@ -267,12 +267,10 @@ class SimulatedExecutor:
         self._queue_report(reports.PlanFound(lease.lease_id, plan))
 
     async def _compile_programs(self, plan: Plan, account: Account, seconds: float) -> None:
-        if policy_seconds := self._simulation.costs.policy:
-            if plan.timeline_digest not in self._policies:
-                work = self._cores.compute(account, policy_seconds)
-                self._policies[plan.timeline_digest] = asyncio.create_task(work)
-            await asyncio.shield(self._policies[plan.timeline_digest])
+        if plan.timeline_digest not in self._policies:
+            seconds += self._simulation.costs.policy
         await self._cores.compute(account, seconds)
+        self._policies[plan.timeline_digest] = None
 
     async def _prepare_programs(self, programs: orders.Programs, account: Account) -> None:
         key = programs.source.key

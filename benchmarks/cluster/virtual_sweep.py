@@ -26,9 +26,9 @@ from qpunet.control.scheduler.gateway import Gateway
 from qpunet.spec.plans import Plan
 from qpunet.spec.search_keys import compute_search_key
 
-_COSTS = Costs(shot=148e-6, timeline=260e-6, search=14.0, plan=5.0, rebuild=3.0, policy=3.0)
+_COSTS = Costs(shot=148e-6, timeline=260e-6, search=14.0, plan=4.5, rebuild=3.0, policy=3.0)
 _COST_FACTORS = {0.95: 1.58, 0.96: 1.2, 0.97: 0.94, 0.98: 0.73, 0.99: 0.55}
-_TARGET_BATCH_COUNT, _HOST_COUNT = 10, 3
+_TARGET_BATCH_COUNT, _HOST_COUNT, _HOST_SLOT_COUNT = 10, 3, 3
 _STEP_S, _PERIOD_STEP_COUNT = 0.25, 40
 
 
@@ -67,8 +67,10 @@ async def run_sweep(ledger, sample, options):
     for index in range(-_HOST_COUNT, options.workers):
         is_worker, speed = index >= 0, random.lognormvariate(0, 0.1)
         info = simulation.describe_executor(f"node{options.seed}-{index}:1")
+        if not is_worker:
+            info = replace(info, is_computing=False, compile_slot_count=_HOST_SLOT_COUNT)
         executor = SimulatedExecutor(simulation, totals if is_worker else None, speed=speed)
-        session = gateway.open_session(replace(info, is_computing=is_worker), is_worker=is_worker)
+        session = gateway.open_session(info, is_worker=is_worker)
         tasks.append(asyncio.create_task(executor.serve_session(session)))
     await asyncio.sleep(5)
     configurations = create_sweep(SWEEP_SIZE).configurations
