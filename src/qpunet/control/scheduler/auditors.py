@@ -13,7 +13,10 @@ from qpunet.control.scheduler.windows import Window
 from qpunet.control.scheduler.work import Work
 
 _NEIGHBOR_COUNT, _MAX_RING_DISTANCE = 8, 64
-_HOLDER_COUNT = 4
+_PEER_COUNT, _IDLE_COUNT = 16, 4
+_COLD_COMPILE_FACTOR = 2
+"""A machine's first compilation for a family takes this many times as long as a further one."""
+
 _MAX_SIZE_RATIO = 4
 """A worker prefers auditors with at least its own cores divided by this."""
 
@@ -89,6 +92,13 @@ def _is_first_sample(window: Window) -> bool:
     return not (
         window.plan_lease or audits.is_resumed or window.capability in audits.host_capabilities
     )
+
+
+def _is_prepared(executor: Executor, window: Window) -> bool:
+    """Return whether the audit needs no compilation that `executor` would not do in any case."""
+    if lease := window.plan_lease:
+        return not lease.has_search and executor.machine in window.work.family.machines
+    return window.work in executor.prepared
 
 
 def _get_ring_item(worker_id: str) -> tuple[int, str]:
@@ -176,7 +186,7 @@ class Auditors:
         if window.is_urgent:
             workers = trusted + workers
         elif now < window.started_at + _PREFERENCE_TIMEOUT_S:
-            workers[1:] = [x for x in workers[1:] if window.work in x.prepared]
+            workers[1:] = [x for x in workers[1:] if _is_prepared(x, window)]
         return first_hosts + workers + computing_hosts or self._list_last_candidates(window, now)
 
     def _list_last_candidates(self, window: Window, now: float) -> list[Executor] | None:
@@ -237,7 +247,10 @@ class Auditors:
         )
 
     def _list_near_workers(self, window: Window, now: float) -> list[Executor]:
-        """Return workers of other hostnames: holders of the programs, then ring neighbors."""
+        """Return workers of other hostnames: the family's, the least busy first, then neighbors.
+
+        An idle worker comes first if it would compile the programs before any of those is free.
+        """
         by_id, item = self._machines.by_worker_id, _get_ring_item(window.worker_id)
         ring = chain(self._ring.irange(item), self._ring.irange(None, item, (True, False)))
         neighbors = list[Machine]()
@@ -252,11 +265,18 @@ class Auditors:
         neighbors = neighbors[offset:] + neighbors[:offset]
         if own_machine := by_id.get(window.worker_id):
             neighbors.sort(key=lambda x: _MAX_SIZE_RATIO * x.core_count < own_machine.core_count)
-        holders = [
-            machine
-            for machine in islice(window.work.machines, _HOLDER_COUNT)
-            if machine.worker_id
-            and not is_same_machine(machine.worker_id, window.worker_id)
-            and not window.plan_lease
-        ]
-        return self._filter_usable(window, dict.fromkeys(holders + neighbors), now)
+
+        def list_usable(machines: Iterable[Machine]) -> list[Executor]:
+            workers = (x for x in machines if not is_same_machine(x.worker_id or own_id, own_id))
+            return self._filter_usable(window, workers, now)
+
+        own_id, work = window.worker_id, window.work
+        peers = list_usable(dict.fromkeys([*islice(work.family.machines, _PEER_COUNT), *neighbors]))
+        backlogs = {x: x.machine.estimate_backlog_s() for x in peers if _is_prepared(x, window)}
+        workers = sorted(backlogs, key=backlogs.__getitem__)
+        others = [x for x in peers if x not in backlogs and x.machine in neighbors]
+        compile_s = _COLD_COMPILE_FACTOR * work.sweep.estimate_compile_seconds()
+        if (first := (workers or others)[:1]) and not window.plan_lease:
+            if first[0].machine.estimate_backlog_s() > compile_s:
+                workers[:0] = list_usable(self._machines.list_idle(_IDLE_COUNT))[:1]
+        return workers + sorted(others, key=lambda x: neighbors.index(x.machine))

@@ -40,6 +40,8 @@ _MAX_OFFER_COUNT = 128
 _REVIEW_COUNT, _REVIEW_INTERVAL_S = 32, 0.05
 """This many unchanged windows are visited in turn at this interval, for timeouts and retries."""
 
+_MIN_BATCHES_AHEAD = 8
+
 _MAX_WAIT_S = 600.0
 """For a machine that can decide a disagreement, or repeat committed results."""
 
@@ -111,6 +113,8 @@ class AuditTable:
             self._granter.grants[host].discards.append(event.hold_id)
         elif not event.is_plan and event.discard_count == work.discard_count:
             window = self.windows.add_hold(host, event, work, now)
+            if window and self._needs_verification(window):
+                self.windows.close_window(window, now)
         elif event.is_plan and lease and lease.works[0] is work:
             window = self.windows.open_plan_window(lease, now)
             window.holds, window.fingerprints = [event], event.fingerprints
@@ -121,6 +125,15 @@ class AuditTable:
             window.worker_seconds = max(window.worker_seconds, seconds)
         if window and window.votes:
             self._count_votes(window)
+
+    def _needs_verification(self, window: Window) -> bool:
+        """A worker with much work ahead is verified now, or its last audits would run twice."""
+        work, worker_id = window.work, window.worker_id
+        return (
+            not self.trust.has_agreement(worker_id, window.capability)
+            and worker_id not in self.windows.closed_by_worker
+            and work.count_pending_batches() > _MIN_BATCHES_AHEAD * len(work.machines)
+        )
 
     def end_hold(self, hold_id: HoldId) -> None:
         """Record that a host has committed or dropped `hold_id`."""

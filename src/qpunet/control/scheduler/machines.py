@@ -228,6 +228,11 @@ class Machine:
         """Return the leases of all of its executors."""
         return [lease for executor in self.executors for lease in executor.leases.values()]
 
+    def estimate_backlog_s(self) -> float:
+        """Return how long its cores need for the rest of its leases."""
+        leases = (lease for lease in self.list_leases() if lease.running_count)
+        return sum(max(x.expected_seconds - x.cpu_seconds, 0.0) for x in leases) / self.core_count
+
     def update_capacity(self) -> None:
         """Recompute what depends on `executors`, and on the leases that they accept."""
         compilers = (executor for executor in self.executors if executor.accepts_compilations)
@@ -361,6 +366,10 @@ class MachineTable:
         self.underloaded.pop(machine, None)
         if not machine.is_full and (machine.runner_count or machine.slot_count):
             (self.underloaded if machine.load else self.idle)[machine] = None
+
+    def list_idle(self, count: int) -> list[Machine]:
+        """Return up to `count` machines that found no work, and have had no audit since."""
+        return list(islice((machine for machine in self.idle if not machine.load), count))
 
     def sample_machines(self, count: int) -> list[Machine]:
         """Return up to `count` idle machines, as many underloaded ones, and as many in turn."""

@@ -30,6 +30,10 @@ class Trust:
         """Return whether the worker is verified for `capability`."""
         return self._verified.get((worker_id, capability), False)
 
+    def has_agreement(self, worker_id: str, capability: Capability) -> bool:
+        """Return whether the worker is verified, or will be together with another one."""
+        return self.is_verified(worker_id, capability) or (worker_id, capability) in self._peers
+
     def record_agreement(self, worker_ids: Collection[str], capability: Capability) -> None:
         """Record that workers of which none is verified have computed the same result."""
         for worker_id in worker_ids:

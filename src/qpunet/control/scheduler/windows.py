@@ -178,9 +178,9 @@ class WindowTable:
             window_key = host, event.worker_id, work
             window = self._open.get(window_key)
             if window and len(window.fingerprints) + len(event.fingerprints) > MAX_WINDOW_SIZE:
-                self._close_window(window, now)
+                self.close_window(window, now)
             if window and window.fingerprints.keys() & event.fingerprints.keys():
-                self._close_window(window, now)  # One audit cannot cover two results of an index.
+                self.close_window(window, now)  # One audit cannot cover two results of an index.
             if (window := self._open.get(window_key)) is None:
                 window = self._open[window_key] = Window(host, event.worker_id, work, now)
                 work.windows[window] = work.sweep.audits.open_windows[window] = None
@@ -193,7 +193,7 @@ class WindowTable:
             ) and not machine.has_window:
                 machine.has_window = True
                 if machine.is_returning or work.sweep.audits.is_resumed:  # That ends an outage.
-                    self._close_window(window, now)
+                    self.close_window(window, now)
             self._count_shots(work, event, 1)
         self._holds[event.hold_id] = _Hold(host, event, work, window)
         work.claim_batches(tuple(event.fingerprints))
@@ -212,10 +212,14 @@ class WindowTable:
                 windows.append(self._open[window_key])
         for window in windows:
             if window not in self.closed and self._is_due(window, now):
-                self._close_window(window, now)
+                for work in window.work.family.works:  # Those that close together share an audit.
+                    sibling = self._open.get((window.host, window.worker_id, work))
+                    if sibling and self._is_due(sibling, now):
+                        self.close_window(sibling, now)
+                self.close_window(window, now)
         for sweep in sweeps:
             if progress_window := _find_progress_window(sweep.audits, now):
-                self._close_window(progress_window, now)
+                self.close_window(progress_window, now)
 
     def audit_all_results(self, worker_id: str, decoder: str | None) -> None:
         """Stop sampling the worker's results: those with the optional `decoder`, or all of them."""
@@ -294,7 +298,8 @@ class WindowTable:
         if not sweep.audits.open_windows:
             del self._open_sweeps[sweep]
 
-    def _close_window(self, window: Window, now: float) -> None:
+    def close_window(self, window: Window, now: float) -> None:
+        """Make the audit of `window` due, if it is still open."""
         if window not in self.closed:
             self._remove_open_window(window)
             audits = window.work.sweep.audits
@@ -310,7 +315,8 @@ class WindowTable:
         """The latest batch shows any fault that lasts, and a random one samples the others.
 
         A short last batch may have too few shots to show a fault, so it stands only for itself.
-        The random one looks for a fault of the machine, so one for a whole family is enough.
+        The random one looks for a fault of the machine, so one for a whole family is enough. It
+        has a round of its own, so that the family's latest batches share a timeline.
         """
         work, holds = window.work, sorted(window.holds, key=lambda event: event.reported_at)
         indices = (index for event in holds for index in event.fingerprints)
@@ -319,10 +325,11 @@ class WindowTable:
         is_suspect = any(
             (window.worker_id, x) in self._suspects for x in (None, work.traits.decoder)
         )
+        rounds = [set(full), short]
         if len(full) > 1 and not (is_suspect or any(event.audits_all for event in holds)):
-            earlier, full = sorted(full[:-1]), full[-1:]
+            further = {index for event in window.holds for index in event.conflicting_indices}
             if not any(x.is_sampled for x in self.closed_by_worker.get(window.worker_id, ())):
-                full += sample_indices(self._seed, earlier)
-                window.is_sampled = len(full) > 1
-            full += [index for event in window.holds for index in event.conflicting_indices]
-        return [tuple(sorted(indices)) for indices in (set(full) - short, short) if indices]
+                further.update(sample := sample_indices(self._seed, sorted(full[:-1])))
+                window.is_sampled = bool(sample)
+            rounds[:1] = {full[-1]}, further - short - {full[-1]}
+        return [tuple(sorted(indices)) for indices in rounds if indices]
