@@ -456,7 +456,8 @@ class Placement:
 
     def _join_family(self, machine: Machine, sweep: SweepQueue, copy_ratio: float) -> Task | None:
         """Return a compilation for the family of `sweep` that would finish last."""
-        if self.machine_count == 1:
+        is_speculative = copy_ratio >= _MIN_COPY_RATIO and not sweep.estimate_shot_seconds()
+        if self.machine_count == 1 or is_speculative:
             return None
         max_age_s = _JOINABLE_AGE_S + _JOINABLE_AGE_S_PER_MACHINE * self.machine_count
         families = sweep.list_joinable(self.now, max_age_s, self._is_available)
@@ -467,7 +468,7 @@ class Placement:
         if sweep.unplanned_count and self.now < sweep.searched_at + _SEARCH_PERIOD_S:
             cores_per_work = self.core_count / sweep.work_count
         for family in families[:_MAX_SKIPPED_FAMILY_COUNT]:
-            if not 0 < family.core_count < cores_per_work * len(family.works):
+            if not 0 < family.core_count < cores_per_work * len(family.works) - machine.core_count / 2:
                 continue
             if family.pending_seconds < min_seconds * (family.core_count + machine.core_count / 2):
                 continue

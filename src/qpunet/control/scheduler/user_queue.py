@@ -17,13 +17,10 @@ from sortedcontainers import SortedKeyList
 
 from qpunet.control.scheduler.fair_share import FairShare, PriorityBudget
 from qpunet.control.scheduler.sweep_audits import SweepAudits
-from qpunet.control.scheduler.work import Family, Work
+from qpunet.control.scheduler.work import UNMEASURED_SHOT_SECONDS, Family, Work
 
 MAX_PRIORITY_SWEEPS = 8
 """How many of a user's new sweeps get a first result ahead of the fair-share order."""
-
-UNMEASURED_SHOT_SECONDS = 1e-3
-"""Pessimistic, so that a started sweep counts as smaller than an equal one that has not started."""
 
 MAX_SIZE_RATIO = 0.02
 """Below this ratio, a sweep runs beside its user's first, which it thus hardly delays."""
@@ -130,7 +127,7 @@ class SweepQueue:
             compile_seconds, self._joinable = self.estimate_compile_seconds(), []
             for family in self.active:
                 if any(map(is_available, family.works)):
-                    family.pending_seconds = sum(map(Work.estimate_pending_seconds, family.works))
+                    family.pending_seconds = family.estimate_pending_seconds()
                     if family.pending_seconds > compile_seconds * family.core_count:
                         self._joinable.append(family)
             self._joinable.sort(key=lambda family: family.core_count / family.pending_seconds)

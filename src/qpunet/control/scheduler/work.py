@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
@@ -18,6 +19,9 @@ _Key = TypeVar("_Key")
 
 LONG_BATCH_SECONDS = 20.0
 """Batches with more CPU time never make shorter ones wait, on a machine or in a lease."""
+
+UNMEASURED_SHOT_SECONDS = 1e-3
+"""Pessimistic, so that a started sweep counts as smaller than an equal one that has not started."""
 
 
 def add_count(counts: dict[_Key, int], key: _Key, change: int) -> bool:
@@ -58,6 +62,17 @@ class Family:
     machines: dict[Machine, int] = field(default_factory=dict)
     core_count: int = 0
     pending_seconds: float = 0.0
+
+    def estimate_pending_seconds(self) -> float:
+        """Return the CPU time of what can be leased, if each timeline is computed once."""
+        seconds, link_seconds = 0.0, defaultdict[str, list[float]](list)
+        for work in self.works:
+            seconds += work.estimate_pending_seconds()
+            if work.timeline:
+                link_seconds[work.timeline].append(work.count_pending_batches() * work.link_seconds / len(work.group.works))
+            elif not (work.batch_size or self.sweep.estimate_shot_seconds()):
+                seconds += work.shot_count * UNMEASURED_SHOT_SECONDS
+        return seconds - sum(sum(x) - max(x) for x in link_seconds.values())
 
 
 @dataclass(eq=False, slots=True)
