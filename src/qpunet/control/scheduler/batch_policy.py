@@ -109,7 +109,11 @@ def build_batch_task(
         return work.group.reuse_key is not None and is_reusable(work.key, index)
 
     members = _list_members(machine, lead)
-    if lead.has_lost_batch():
+    is_complete = all(x.batch_size and (x.timeline != lead.timeline or x in machine.held) for x in lead.family.works)
+    if is_complete and not lead.has_lost_batch():  # The last batches, which audits repeat, are then the same for all.
+        first_index = min(members.values())
+        members = {work: index for work, index in members.items() if index == first_index}
+    elif lead.has_lost_batch():
         members = {work: index for work, index in members.items() if index == members[lead]}
     index, works = _choose_batch(members)
     for work in works:

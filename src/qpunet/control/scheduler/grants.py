@@ -76,6 +76,7 @@ class Granter:
         """
         machines, placement = self._machines, self._placement
         placement.core_count, placement.machine_count = machines.core_count, len(machines.by_name)
+        placement.has_idle_machines = bool(machines.list_idle(1))
         placement.invalidate_order()
         users = [user for user in self._queue.users.values() if user.priority_sweeps]
         for user in sorted(users, key=self._queue.get_virtual_time):

@@ -93,13 +93,14 @@ class Placement:
     """Proposes tasks for the state at the time `now`.
 
     Attributes:
-        now, core_count, machine_count, lifetime: the owner keeps them current.
+        now, core_count, machine_count, has_idle_machines, lifetime: the owner keeps them current.
         refusal_count: the scans of all users that have found no task. The owner resets it.
     """
 
     def __init__(self, queue: WorkQueue, searches: SearchTable, is_reusable: IsReusable) -> None:
         self.now = 0.0
         self.core_count = self.machine_count = self.refusal_count = 0
+        self.has_idle_machines = False
         self.lifetime = LifetimeEstimate()
         self._queue = queue
         self._searches = searches
@@ -431,6 +432,8 @@ class Placement:
         if can_compile and family.machines[machine] < len(family.works):
             lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
             task = self.choose_compilation(machine, family) or self._copy_member(machine, family)
+            if task and task.kind == "plan" and self._awaits_machines(machine, family):
+                return None
             if task and needs_another_member(machine, family, lifetime_s):
                 return task
         if any(
@@ -439,6 +442,28 @@ class Placement:
         ):
             return None
         return self.choose_batches(machine, family.works, allows_long)
+
+    def _awaits_machines(self, machine: Machine, family: Family) -> bool:
+        """Whether idle machines are about to join `family`, and share its plans and audits."""
+        sweep = family.sweep
+        return (
+            self.has_idle_machines
+            and self._is_searching(sweep)
+            and any(x.running_count and x.works[0].family is family for x in machine.compilations)
+            and self._needs_machine(family, machine, 1, family.estimate_pending_seconds())
+        )
+
+    def _is_searching(self, sweep: SweepQueue) -> bool:
+        return sweep.unplanned_count > 0 and self.now < sweep.searched_at + _SEARCH_PERIOD_S
+
+    def _needs_machine(
+        self, family: Family, machine: Machine, copy_ratio: float, pending_seconds: float
+    ) -> bool:
+        """Whether `family` has work for `machine` too. During searches it gets only its share."""
+        sweep, core_count = family.sweep, family.core_count + machine.core_count / 2
+        share = len(family.works) / sweep.work_count if self._is_searching(sweep) else math.inf
+        max_count = pending_seconds / (copy_ratio * sweep.estimate_compile_seconds())
+        return family.core_count > 0 and core_count < min(share * self.core_count, max_count)
 
     def _copy_member(self, machine: Machine, family: Family) -> Task | None:
         timelines = {work.timeline for work in family.works if machine in work.machines} - {None}
@@ -463,14 +488,8 @@ class Placement:
         families = sweep.list_joinable(self.now, max_age_s, self._is_available)
         if not families or any(lease.sweep is sweep for lease in machine.compilations):
             return None
-        min_seconds = copy_ratio * sweep.estimate_compile_seconds()
-        cores_per_work = math.inf
-        if sweep.unplanned_count and self.now < sweep.searched_at + _SEARCH_PERIOD_S:
-            cores_per_work = self.core_count / sweep.work_count
         for family in families[:_MAX_SKIPPED_FAMILY_COUNT]:
-            if not 0 < family.core_count < cores_per_work * len(family.works) - machine.core_count / 2:
-                continue
-            if family.pending_seconds < min_seconds * (family.core_count + machine.core_count / 2):
+            if not self._needs_machine(family, machine, copy_ratio, family.pending_seconds):
                 continue
             families.remove(family)
             if task := self.choose_compilation(machine, family) or self._copy_work(machine, family):
