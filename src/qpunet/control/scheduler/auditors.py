@@ -246,6 +246,15 @@ class Auditors:
             key=lambda x: (work not in x.prepared, not x.machine.is_worker and x.machine.load),
         )
 
+    def _needs_ring_audit(self, window: Window) -> bool:
+        """An unverified worker's first plan connects it to other families, and so to a host."""
+        lease, is_verified = window.plan_lease, self._trust.is_verified
+        return (
+            lease is not None
+            and not is_verified(window.worker_id, window.capability)
+            and lease is next(x for x in lease.executor.machine.compilations if not x.assignment.is_audit)
+        )
+
     def _list_near_workers(self, window: Window, now: float) -> list[Executor]:
         """Return workers of other hostnames: the family's, the least busy first, then neighbors.
 
@@ -274,6 +283,8 @@ class Auditors:
         peers = list_usable(dict.fromkeys([*islice(work.family.machines, _PEER_COUNT), *neighbors]))
         backlogs = {x: x.machine.estimate_backlog_s() for x in peers if _is_prepared(x, window)}
         workers = sorted(backlogs, key=backlogs.__getitem__)
+        if self._needs_ring_audit(window):
+            workers.clear()
         others = [x for x in peers if x not in backlogs and x.machine in neighbors]
         compile_s = _COLD_COMPILE_FACTOR * work.sweep.estimate_compile_seconds()
         if (first := (workers or others)[:1]) and not window.plan_lease:
