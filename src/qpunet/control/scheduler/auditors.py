@@ -109,7 +109,8 @@ class Auditors:
     """Workers form a ring, in the order of their IDs' hashes, and audit their near predecessors.
 
     Within a sweep, a worker's plans and batches thus all go to one auditor, which compiles each
-    configuration once. The load is even, and a new leader makes the same choice.
+    configuration once. The load is even, and a new leader makes the same choice. The workers of
+    one family audit each other instead, since they need its programs in any case.
 
     Attributes:
         exclusions: by worker ID, why that worker may not compute any more.
@@ -248,18 +249,36 @@ class Auditors:
 
     def _needs_ring_audit(self, window: Window) -> bool:
         """An unverified worker's first plan connects it to other families, and so to a host."""
-        lease, is_verified = window.plan_lease, self._trust.is_verified
-        return (
-            lease is not None
-            and not is_verified(window.worker_id, window.capability)
-            and lease is next(x for x in lease.executor.machine.compilations if not x.assignment.is_audit)
-        )
+        lease = window.plan_lease
+        if lease is None or self._trust.is_verified(window.worker_id, window.capability):
+            return False
+        leases = (x for x in lease.executor.machine.compilations if not x.assignment.is_audit)
+        return lease is next(leases, None)
 
     def _list_near_workers(self, window: Window, now: float) -> list[Executor]:
-        """Return workers of other hostnames: the family's, the least busy first, then neighbors.
+        """Return workers of other hostnames: prepared ones, the least busy first, then neighbors.
 
-        An idle worker comes first if it would compile the programs before any of those is free.
+        An idle worker comes first if it would compile the programs before the best one is free.
         """
+
+        def list_usable(machines: Iterable[Machine]) -> list[Executor]:
+            workers = (x for x in machines if not is_same_machine(x.worker_id or own_id, own_id))
+            return self._filter_usable(window, workers, now)
+
+        own_id, work, neighbors = window.worker_id, window.work, self._list_neighbors(window)
+        peers = islice(work.family.machines, 0 if self._needs_ring_audit(window) else _PEER_COUNT)
+        workers = list_usable(dict.fromkeys([*neighbors, *peers]))
+        prepared = [x for x in workers if _is_prepared(x, window)]
+        others = [x for x in workers if x.machine in neighbors and x not in prepared]
+        workers = sorted(prepared, key=lambda x: x.machine.estimate_backlog_s()) + others
+        if workers and not window.plan_lease and (idle := self._machines.list_idle(_IDLE_COUNT)):
+            compile_s = _COLD_COMPILE_FACTOR * work.sweep.estimate_compile_seconds()
+            if workers[0].machine.estimate_backlog_s() > compile_s:
+                workers[:0] = list_usable(idle)[:1]
+        return workers
+
+    def _list_neighbors(self, window: Window) -> list[Machine]:
+        """Return the worker's successors of other hostnames, in the order for its sweep."""
         by_id, item = self._machines.by_worker_id, _get_ring_item(window.worker_id)
         ring = chain(self._ring.irange(item), self._ring.irange(None, item, (True, False)))
         neighbors = list[Machine]()
@@ -274,20 +293,4 @@ class Auditors:
         neighbors = neighbors[offset:] + neighbors[:offset]
         if own_machine := by_id.get(window.worker_id):
             neighbors.sort(key=lambda x: _MAX_SIZE_RATIO * x.core_count < own_machine.core_count)
-
-        def list_usable(machines: Iterable[Machine]) -> list[Executor]:
-            workers = (x for x in machines if not is_same_machine(x.worker_id or own_id, own_id))
-            return self._filter_usable(window, workers, now)
-
-        own_id, work = window.worker_id, window.work
-        peers = list_usable(dict.fromkeys([*islice(work.family.machines, _PEER_COUNT), *neighbors]))
-        backlogs = {x: x.machine.estimate_backlog_s() for x in peers if _is_prepared(x, window)}
-        workers = sorted(backlogs, key=backlogs.__getitem__)
-        if self._needs_ring_audit(window):
-            workers.clear()
-        others = [x for x in peers if x not in backlogs and x.machine in neighbors]
-        compile_s = _COLD_COMPILE_FACTOR * work.sweep.estimate_compile_seconds()
-        if (first := (workers or others)[:1]) and not window.plan_lease:
-            if first[0].machine.estimate_backlog_s() > compile_s:
-                workers[:0] = list_usable(self._machines.list_idle(_IDLE_COUNT))[:1]
-        return workers + sorted(others, key=lambda x: neighbors.index(x.machine))
+        return neighbors

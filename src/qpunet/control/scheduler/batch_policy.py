@@ -48,10 +48,19 @@ def _list_members(machine: Machine, lead: Work) -> dict[Work, int]:
     return members
 
 
+def _holds_timeline(machine: Machine, lead: Work) -> bool:
+    """Return whether no further member can join `lead` on `machine`.
+
+    Members that are behind then catch up first, so that all share the audit of their last batch.
+    """
+    works = lead.family.works
+    return all(x.batch_size and (x.timeline != lead.timeline or x in machine.held) for x in works)
+
+
 def _choose_batch(members: dict[Work, int]) -> tuple[int, list[Work]]:
     """Return the lowest batch index that the most `members` can run together, and those members.
 
-    A member whose plan came late thus joins the others at once, and runs its first batches last.
+    A member whose plan came late thus joins the others at once, and runs its first batches later.
     One with many batches left catches up first.
     """
     best_index, best_works = 0, list[Work]()
@@ -109,12 +118,9 @@ def build_batch_task(
         return work.group.reuse_key is not None and is_reusable(work.key, index)
 
     members = _list_members(machine, lead)
-    is_complete = all(x.batch_size and (x.timeline != lead.timeline or x in machine.held) for x in lead.family.works)
-    if is_complete and not lead.has_lost_batch():  # The last batches, which audits repeat, are then the same for all.
-        first_index = min(members.values())
+    if lead.has_lost_batch() or _holds_timeline(machine, lead):
+        first_index = members[lead] if lead.has_lost_batch() else min(members.values())
         members = {work: index for work, index in members.items() if index == first_index}
-    elif lead.has_lost_batch():
-        members = {work: index for work, index in members.items() if index == members[lead]}
     index, works = _choose_batch(members)
     for work in works:
         if can_reuse(work, index):

@@ -315,8 +315,7 @@ class WindowTable:
         """The latest batch shows any fault that lasts, and a random one samples the others.
 
         A short last batch may have too few shots to show a fault, so it stands only for itself.
-        The random one looks for a fault of the machine, so one for a whole family is enough. It
-        has a round of its own, so that the family's latest batches share a timeline.
+        The random one looks for a fault of the machine, so one for a whole family is enough.
         """
         work, holds = window.work, sorted(window.holds, key=lambda event: event.reported_at)
         indices = (index for event in holds for index in event.fingerprints)
@@ -325,11 +324,10 @@ class WindowTable:
         is_suspect = any(
             (window.worker_id, x) in self._suspects for x in (None, work.traits.decoder)
         )
-        rounds = [set(full), short]
         if len(full) > 1 and not (is_suspect or any(event.audits_all for event in holds)):
-            further = {index for event in window.holds for index in event.conflicting_indices}
+            earlier, full = sorted(full[:-1]), full[-1:]
             if not any(x.is_sampled for x in self.closed_by_worker.get(window.worker_id, ())):
-                further.update(sample := sample_indices(self._seed, sorted(full[:-1])))
-                window.is_sampled = bool(sample)
-            rounds[:1] = {full[-1]}, further - short - {full[-1]}
-        return [tuple(sorted(indices)) for indices in rounds if indices]
+                full += sample_indices(self._seed, earlier)
+                window.is_sampled = len(full) > 1
+            full += [index for event in window.holds for index in event.conflicting_indices]
+        return [tuple(sorted(indices)) for indices in (set(full) - short, short) if indices]

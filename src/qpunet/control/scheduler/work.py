@@ -69,7 +69,8 @@ class Family:
         for work in self.works:
             seconds += work.estimate_pending_seconds()
             if work.timeline:
-                link_seconds[work.timeline].append(work.count_pending_batches() * work.link_seconds / len(work.group.works))
+                batch_count = work.count_pending_batches() / len(work.group.works)
+                link_seconds[work.timeline].append(batch_count * work.link_seconds)
             elif not (work.batch_size or self.sweep.estimate_shot_seconds()):
                 seconds += work.shot_count * UNMEASURED_SHOT_SECONDS
         return seconds - sum(sum(x) - max(x) for x in link_seconds.values())
