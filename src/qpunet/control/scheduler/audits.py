@@ -113,7 +113,7 @@ class AuditTable:
             self._granter.grants[host].discards.append(event.hold_id)
         elif not event.is_plan and event.discard_count == work.discard_count:
             window = self.windows.add_hold(host, event, work, now)
-            if window and self._needs_verification(window):
+            if window and machine and self._needs_verification(window):
                 self.windows.close_window(window, now)
         elif event.is_plan and lease and lease.works[0] is work:
             window = self.windows.open_plan_window(lease, now)

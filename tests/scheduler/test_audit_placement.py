@@ -1,0 +1,45 @@
+"""The audits of one sweep on an empty cluster: who runs them, and when."""
+
+from collections import Counter
+
+import pytest
+
+from qpunet.control.scheduler import ledger_feed
+from tests.support.audited_cluster import AuditedCluster
+
+WORKER_IDS = [f"{name}:1" for name in "abcd"]
+
+
+@pytest.fixture
+def cluster(ledger, monkeypatch):
+    """Four idle workers get one family with much work."""
+    monkeypatch.setattr(ledger_feed, "predict_shot_seconds", lambda _: 0.1)
+    cluster = AuditedCluster(ledger, WORKER_IDS)
+    cluster.timeline = "timeline"
+    cluster.submit_sweep(shots=6000, configuration_count=len(WORKER_IDS))
+    return cluster
+
+
+def count_leases(cluster, is_audit):
+    return [sum(x.is_audit == is_audit for x in cluster.list_leases(name)) for name in WORKER_IDS]
+
+
+def test_idle_workers_share_a_familys_plans_before_its_cost_is_known(cluster):
+    assert count_leases(cluster, is_audit=False) == [1] * len(WORKER_IDS)
+
+
+def test_workers_are_verified_long_before_their_last_batches(cluster):
+    def is_verified():
+        trust = cluster.scheduler.audits.trust
+        return all(trust.is_verified(name, ("sample", None)) for name in WORKER_IDS)
+
+    cluster.run_until_idle(stop=is_verified)
+    works = cluster.scheduler.queue.works.values()
+    assert is_verified() and sum(work.count_pending_batches() for work in works) > 180
+
+
+def test_the_last_audits_use_every_worker(cluster):
+    cluster.run_until_idle()
+    assert not cluster.state.active_statuses
+    counts = Counter(name for name, lease in cluster.audits if max(lease.indices, default=0) >= 50)
+    assert counts.keys() >= set(WORKER_IDS) and max(counts.values()) <= counts.total() / 2
