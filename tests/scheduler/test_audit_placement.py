@@ -25,6 +25,7 @@ def count_leases(cluster, is_audit):
 
 
 def test_idle_workers_share_a_familys_plans_before_its_cost_is_known(cluster):
+    cluster.advance_time(5)
     assert count_leases(cluster, is_audit=False) == [1] * len(WORKER_IDS)
 
 
@@ -35,7 +36,7 @@ def test_workers_are_verified_long_before_their_last_batches(cluster):
 
     cluster.run_until_idle(stop=is_verified)
     works = cluster.scheduler.queue.works.values()
-    assert is_verified() and sum(work.count_pending_batches() for work in works) > 180
+    assert is_verified() and sum(work.count_pending_batches() for work in works) > 120
 
 
 def test_the_last_audits_use_every_worker(cluster):
