@@ -31,12 +31,11 @@ from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.scheduler import Scheduler
 from qpunet.control.scheduler.time_slices import SLICE_S
 from qpunet.control.scheduler.user_queue import (
-    UNMEASURED_SHOT_SECONDS,
     SweepQueue,
     UserQueue,
     get_order_key,
 )
-from qpunet.control.scheduler.work import Work
+from qpunet.control.scheduler.work import UNMEASURED_SHOT_SECONDS, Work
 from qpunet.support.errors import QpunetError, UnavailableError
 from qpunet.support.network.methods import Method
 
