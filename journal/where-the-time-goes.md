@@ -60,3 +60,25 @@ the shots were committed after 60 s, and 39% after 90 s. The last machine got ei
 1. With a backlog, the machines are busy, and two thirds of their time is the matcher. Give them less to do.
 2. The first 25 s are two serial compilations in a row. Shorten them, which also makes the 9,000 CPU seconds of repeated compilations cheaper.
 3. The last 25 s are a tail. Audit earlier, audit a family on one timeline, and spread the last audits and batches.
+
+## What stands in the way of a faster matcher
+
+The first guess was the shared cache: a machine decodes ten configurations at once, and each has 10 to 90 MB of tables. If so, decoding one configuration at a time on all
+cores would gain. `benchmarks.decoding.table_sharing` measured it on an idle Zen 3 with 32 vCPUs, six times, on the X memory at fidelity 0.95 and 52 QPUs:
+
+| Decoders | us a shot |
+|---|---|
+| One | 129 to 139 |
+| 32, reading one file | 173 to 192 |
+| 32, each reading its own copy | 183 to 204 |
+
+**The guess was wrong.** Perfect sharing would gain 3 to 7%, and nothing on a Xeon with 300 MB of cache. The factor of 1.35 under load is the second hardware thread of each core.
+So the matcher is bound by its instructions, 140 cycles for each of 1,800 defects, and [no design that was tried](matcher-avx2.md) has fewer.
+
+Links are not the way either. In the real run a member of a group of ten cost 29 us, of which 15 are its own errors. Perfect sharing would turn 44 us into 29, or 8% of a shot.
+
+## Threads for idle machines
+
+Only searches had threads, so a machine with four plan leases or one rebuild left its other cores idle. A worker now divides its cores among the configurations
+that have a lease on it, up to four threads each. A full machine gives one, as before. On a busy Xeon, in one run, a first rebuild took 3.8 s instead of 6.1 and a second
+one 2.0 s instead of 2.8, for the same CPU time within 6%.

@@ -38,6 +38,8 @@ _STARTUP_POLL_INTERVAL_S = 0.02
 _ESTIMATE_RUN_BYTES = 256 << 20
 _NODE_OUTAGE_TIMEOUT_S = 2.0
 _MIN_MEMORY_FRACTION_TO_COMPILE = 0.25
+_MAX_THREAD_COUNT = 4
+"""A compilation without a search has about this many independent steps."""
 
 
 class Executor:
@@ -54,7 +56,7 @@ class Executor:
         self._prepared = PreparedPrograms()
         preemptor = SubprocessPreemptor(nodes.arbiter, nodes.subprocess_slots)
         self._resources = LeaseResources(
-            info, nodes, subprocesses, builder, self._prepared, preemptor
+            info, nodes, subprocesses, builder, self._prepared, preemptor, self._count_threads
         )
         self._runners: dict[int, LeaseRunner] = {}
         self._uploads = TaskSet()
@@ -68,6 +70,12 @@ class Executor:
     def lease_count(self) -> int:
         """The number of running leases."""
         return len(self._runners)
+
+    def _count_threads(self) -> int:
+        """Divide the executor's cores among the configurations that have a lease on it."""
+        member_count = sum(len(runner.members) for runner in self._runners.values())
+        share = math.ceil(self.info.compile_slot_count / max(member_count, 1))
+        return min(share, _MAX_THREAD_COUNT)
 
     def get_idle_seconds(self) -> float:
         """Return the time since a lease last ran, which is infinite before the first one."""

@@ -42,7 +42,11 @@ _TRANSIENT_ERRORS = (OSError, UnavailableError)
 
 @dataclass(frozen=True)
 class LeaseResources:
-    """What all leases of an executor share."""
+    """What all leases of an executor share.
+
+    Attributes:
+        count_threads: returns how many threads a compilation that starts now should have.
+    """
 
     info: reports.ExecutorInfo
     nodes: NodePool
@@ -50,6 +54,7 @@ class LeaseResources:
     builder: ProgramBuilder
     prepared: PreparedPrograms
     preemptor: SubprocessPreemptor
+    count_threads: Callable[[], int]
 
 
 @dataclass
@@ -190,6 +195,8 @@ class LeaseRunner:
         def share_search(content: bytes) -> None:
             self._queue_report(reports.SearchFinished(lease.lease_id, content))
 
+        thread_count = max(lease.thread_count, self._resources.count_threads())
+        lease = msgspec.structs.replace(lease, thread_count=thread_count)
         has_search = not (lease.search_result or lease.serialized_plan)
         with self._arbitrate(member.account, has_search=has_search):
             plan, directory = await builder.find_plan(
@@ -208,7 +215,11 @@ class LeaseRunner:
                 async with self._compile_slots:
                     with self._arbitrate(member.account):
                         directory = await self._resources.builder.open_programs(
-                            programs, phase, self._channel.fetch_file, member.account
+                            programs,
+                            phase,
+                            self._channel.fetch_file,
+                            member.account,
+                            self._resources.count_threads(),
                         )
                 entry = prepared.add_entry(programs, phase, directory)
         entry.is_for_audit &= isinstance(self.lease, RunLease) and self.lease.is_audit

@@ -126,7 +126,12 @@ class ProgramBuilder:
         return plan, directory
 
     async def open_programs(
-        self, programs: Programs, phase: Phase, fetch_file: FileFetcher, account: CpuAccount
+        self,
+        programs: Programs,
+        phase: Phase,
+        fetch_file: FileFetcher,
+        account: CpuAccount,
+        thread_count: int,
     ) -> ProgramDirectory:
         """Return the files that `phase` of a committed plan needs, from the cache or rebuilt."""
         plan, names = programs.plan, list_directory_names(programs.plan)
@@ -138,7 +143,7 @@ class ProgramBuilder:
             files.append("decoder_model")
         model_digest = plan.decoder_digest if programs.has_decoder_file else None
         return await self._rebuild_programs(
-            programs, name, files, fetch_file, account, model_digest
+            programs, name, files, fetch_file, account, model_digest, thread_count
         )
 
     async def open_replay_programs(
@@ -180,6 +185,7 @@ class ProgramBuilder:
         fetch_file: FileFetcher,
         account: CpuAccount,
         model_digest: str | None,
+        thread_count: int = 1,
     ) -> ProgramDirectory:
         plan = programs.plan
         task, serialized_plan, model = await asyncio.gather(
@@ -199,6 +205,7 @@ class ProgramBuilder:
                 extra_files=tuple(extra_files),
                 is_committed=True,
                 model_digest=model_digest,
+                thread_count=thread_count,
             )
             rebuilt = await self._subprocesses.run(task, Compilation, account)
             for part, value, expected, error_type in (
