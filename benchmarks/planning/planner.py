@@ -19,7 +19,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from benchmarks.planning import planner_cases
+from benchmarks.planning import hardware_cases, planner_cases
 from benchmarks.planning.planner_cases import BASELINE, STATIC
 from benchmarks.planning.planner_circuits import generate_memory
 from benchmarks.planning.planner_rates import (
@@ -124,6 +124,12 @@ def judge_regime(outcome: Outcome) -> Verdict:
     return verdict._replace(is_met=is_met, is_close=True)
 
 
+def judge_hardware(outcome: Outcome) -> Verdict:
+    """With one hardware effect on: within 1.3x of the best restricted option."""
+    verdict = judge_random(outcome)
+    return verdict._replace(is_met=1.3 * verdict.gains.get("best other", 0) >= 1, is_close=True)
+
+
 def judge_purification(outcome: Outcome) -> Verdict:
     """Within 1.25x of the better of 0 and 1 rounds: in case 0, and in 90% of the cases."""
     verdict = judge_random(outcome)
@@ -190,6 +196,7 @@ BENCHMARKS = {
     "regimes": Benchmark(
         planner_cases.list_regime_cases, judge_regime, True, (("best other", 1 / 1.05),)
     ),
+    "hardware": Benchmark(hardware_cases.list_hardware_cases, judge_hardware),
     "alternation": Benchmark(planner_cases.list_alternation_cases, judge_alternation),
     "shuffle": Benchmark(planner_cases.list_shuffle_cases, judge_shuffle, max_rate_ratio=1.2),
     "state-shuffle": Benchmark(

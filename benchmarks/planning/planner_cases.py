@@ -43,6 +43,13 @@ _OPTIONS = {
     for values in _RESTRICTIONS
     if set(values) != {"auto"}
 }
+NAMED_OPTIONS = {DEFAULT: {}} | {
+    f"{partition}/{remote_gate}": {"plan": {"partition": partition, "remote_gate": remote_gate}}
+    for partition, remote_gate in itertools.product(
+        ("auto", *PARTITIONS), ("auto", "gate", "state")
+    )
+    if {partition, remote_gate} != {"auto"}
+}
 _WITH_BASELINE = {DEFAULT: {}, BASELINE: _OPTIONS[BASELINE]}
 
 
@@ -108,11 +115,6 @@ def list_random_cases(options: argparse.Namespace) -> Iterator[Case]:
 
 def list_regime_cases(options: argparse.Namespace) -> Iterator[Case]:
     """Yield fidelities from 0.75 to 0.999, fast and slow links, tight and roomy QPUs, 2 to 64."""
-    names = itertools.product(("auto", *PARTITIONS), ("auto", "gate", "state"))
-    variants = {DEFAULT: {}} | {
-        f"{partition}/{remote_gate}": {"plan": {"partition": partition, "remote_gate": remote_gate}}
-        for partition, remote_gate in itertools.islice(names, 1, None)
-    }
     for index in range(options.case_count):
         rng = random.Random(f"regime {options.seed} {index}")
         family = FAMILIES[index // 2 % len(FAMILIES)] if index % 2 else "surface"
@@ -138,7 +140,7 @@ def list_regime_cases(options: argparse.Namespace) -> Iterator[Case]:
             sections["link"] |= {"success_probability": 0.5, "attempt_time": "10 us"}
         name = f"{family} of {qubit_count}, {sections['network']['topology']} of {qpu_count}"
         name += f", {'roomy' if is_roomy else 'tight'}, {'fast' if is_fast else 'slow'}"
-        yield Case(f"{name}, F={1 - infidelity:g}", texts, sections, variants, seeks_best=True)
+        yield Case(f"{name}, F={1 - infidelity:g}", texts, sections, NAMED_OPTIONS, seeks_best=True)
 
 
 def list_alternation_cases(_: argparse.Namespace) -> Iterator[Case]:

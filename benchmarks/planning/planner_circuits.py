@@ -145,3 +145,29 @@ def generate_lattice_surgery(distance: int, rounds: int, basis: str, noise: floa
             records = [results[column * distance + y] for y in range(distance)]
             text.add_parity(f"OBSERVABLE_INCLUDE({index})", records)
     return "".join(text.lines)
+
+
+def generate_seam_memory(basis: str, distance: int, rounds: int, noise: float) -> str:
+    """Return a memory whose CX gates across the middle are teleported through raw pairs."""
+    text = generate_circuit_text(f"surface_code:rotated_memory_{basis}", distance, rounds, noise)
+    circuit, lines, records, record_count = stim.Circuit(text).flattened(), [], [], 0
+    is_left = {q: x <= distance for q, (x, _) in circuit.get_final_qubit_coordinates().items()}
+    for item in circuit:
+        targets = item.targets_copy()
+        if item.name in ("DETECTOR", "OBSERVABLE_INCLUDE"):
+            targets = [stim.target_rec(records[target.value] - record_count) for target in targets]
+        elif item.name == "CX":
+            gates, targets, a = item.target_groups(), [], circuit.num_qubits
+            for control, target in ((x.value, y.value) for x, y in gates):
+                if is_left[control] == is_left[target]:
+                    targets += [control, target]
+                    continue
+                # Each half of the pair has a qubit on its own side.
+                own, other = (a, a + 1) if is_left[control] else (a + 1, a)
+                lines += [f"RX {own}", f"R {other}", f"CX[bell_pair] {own} {other}"]
+                lines += [f"CX {control} {own} {other} {target}", f"M {own}", f"MX {other}"]
+                lines += [f"CX rec[-2] {target}", f"CZ rec[-1] {control}"]
+                a, record_count = a + 2, record_count + 2
+        records += range(record_count, record_count := record_count + item.num_measurements)
+        lines.append(stim.CircuitInstruction(item.name, targets, item.gate_args_copy()))
+    return "".join(f"{line}\n" for line in lines)

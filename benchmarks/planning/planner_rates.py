@@ -48,6 +48,7 @@ class Case(NamedTuple):
     `target` is the number of pairs, the seconds or the gain that the benchmark judges the case by.
     The earlier release gets `earlier_texts` instead of `texts`, if there are any.
     With `seeks_best`, a variant that is clearly worse than the default is not measured precisely.
+    With a `min_error_count`, every other rate is sampled until it has that many errors.
     """
 
     name: str
@@ -57,6 +58,7 @@ class Case(NamedTuple):
     target: float = 0
     earlier_texts: Sequence[str] = ()
     seeks_best: bool = False
+    min_error_count: int = 0
 
 
 class Limits(NamedTuple):
@@ -65,12 +67,14 @@ class Limits(NamedTuple):
     Attributes:
         rival: sampling stops once the rate is clearly twice this one.
         negligible_deviation: a standard deviation that the other basis makes irrelevant.
+        min_error_count: as in `Case`. It overrides `max_seconds`.
     """
 
     max_errors: int
     max_seconds: float
     rival: "Rate | None" = None
     negligible_deviation: float = 0
+    min_error_count: int = 0
 
 
 class Rate(NamedTuple):
@@ -130,6 +134,7 @@ def _sample_rate(compiled: CompiledConfiguration, directory: Path, limits: Limit
     tallier = Tallier(*(map_arrays(directory / name) for name in ("readout.bin", "decoder.bin")))
     max_batch_size = min(_MAX_BATCH_BITS // compiled.circuit.record_count, 1 << 16)
     can_estimate = get_decoder_name(compiled.decoder_model) == "matching"
+    can_estimate &= not limits.min_error_count
     times = [time.process_time()]
     error_count = shot_count = 0
     while True:
@@ -153,7 +158,7 @@ def _sample_rate(compiled: CompiledConfiguration, directory: Path, limits: Limit
             and error_count + 10 < _MIN_SAMPLED_ERRORS * min(used_fraction, 1)
         ):
             return None
-        if error_count >= limits.max_errors or used_fraction > 1:
+        if error_count >= (limits.min_error_count if used_fraction > 1 else limits.max_errors):
             return rate
 
 
@@ -203,6 +208,7 @@ def _compile_earlier_plan(text: str, sections: Sections, command: str) -> Compil
 
 def measure_case(case: Case, limits: Limits, thread_count: int = 1) -> dict[str, Measurement]:
     """Return the measurement of each variant that is not refused."""
+    limits = limits._replace(min_error_count=case.min_error_count)
     results: dict[str, Measurement] = {}
     rates_by_digest: dict[str, Rate] = {}
     partitions: dict[str, Sections] = {}

@@ -128,12 +128,12 @@ def test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two(tmp_path_f
     rows = []
     for plan in (
         {"partition": "hypergraph", "remote_gate": "gate", "packing": "full"},
-        {"partition": "graph", "remote_gate": "state", "effort": 0.1},
+        {"partition": "contiguous", "remote_gate": "gate", "packing": "none"},
     ):
         compiled = compile_text(text, sections, {"plan": plan})
         rate = estimate_rate(compiled, tmp_path_factory.mktemp("estimate"))
         rows.append((compiled.summary["predicted_error_rate"], rate))
-    assert min(rows)[1] < 2 * max(rows)[1]
+    assert 2 * min(rows)[1] < max(rows)[1], rows
 
 
 @pytest.mark.xfail(reason="a walk sum only approximates the rate", raises=AssertionError)

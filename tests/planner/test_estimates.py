@@ -69,7 +69,7 @@ def test_prices_are_the_derivatives_of_the_estimate():
     )
     resources, ratios = usage.resources, {}
     estimate, curves = (
-        costs.linearize(resources),
+        costs.linearize(usage),
         {EDGE_WEIGHT: compute_weight, EIGHTH_POWER: lambda x: x**8},
     )
     for index in np.flatnonzero(resources["curve"] * resources["amount"]):
@@ -77,7 +77,9 @@ def test_prices_are_the_derivatives_of_the_estimate():
         changed["amount"][index] *= 1.0001
         values = row["offset"] + row["scale"] * row["amount"] * np.array([1, 1.0001])
         priced_change = row["price"] * np.diff(curves[row["curve"]](values))[0]
-        ratios[row["curve"], index] = priced_change / (costs.linearize(changed) - estimate)
+        ratios[row["curve"], index] = priced_change / (
+            costs.linearize(usage._replace(resources=changed)) - estimate
+        )
     assert {curve for curve, _ in ratios} == set(curves)
     assert 0 < max(ratios.values()) < 1.01 * min(ratios.values())
 
@@ -189,7 +191,7 @@ def test_coarsest_level_prices_a_solution_as_the_whole_circuit_does(generator, r
     merged = costs.create_usage(
         level.nets.entries, level.nets.nets, level.encode_solution(candidate.solution)
     )
-    assert costs.linearize(merged.resources) == pytest.approx(costs.linearize(usage.resources))
+    assert costs.linearize(merged) == pytest.approx(costs.linearize(usage))
 
 
 def test_alternating_rounds_let_one_copy_serve_two_rounds():

@@ -191,6 +191,14 @@ class LogicalClass(NamedTuple):
                 gradient[self.edges] += derivatives * multiplicity
         return total
 
+    def sum_walks_from(self, source: int, weights: Array) -> Array:
+        """Return shape (node_count, 2): the sums of the walks from `source`, by end and parity."""
+        max_length = self.length_factor * self.distance + 2
+        history = np.empty((self.state_count // 2, max_length, 2))
+        sums, messages = np.zeros((2, self.state_count)), np.zeros((len(self.edges), 4))
+        _extend_walks(self.states, weights[self.edges], source, max_length, messages, sums, history)
+        return np.asarray(history.sum(axis=1))
+
 
 def build_logical_class(graph: LogicalGraph, max_source_work: int) -> LogicalClass | None:
     """Return the class of one observable, or None if no closed walk is odd.

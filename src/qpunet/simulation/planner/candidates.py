@@ -1,6 +1,7 @@
 """Builds, refines and pilots the candidates of one planning circuit on one network."""
 
 import dataclasses
+import math
 import operator
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,9 +16,12 @@ from qpunet.simulation.compiler.budget import check_budget
 from qpunet.simulation.compiler.cache import StageCache
 from qpunet.simulation.compiler.evaluation import Evaluation, evaluate_routing
 from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.pilot import Pilot
 from qpunet.simulation.compiler.routing_actions import Routing
 from qpunet.simulation.compiler.schedule import ScheduleOptions
 from qpunet.simulation.estimation.prediction import NOISY_WALKS
+from qpunet.simulation.planner.erasures import remove_heralds
+from qpunet.simulation.planner.failures import estimate_failure_risks
 from qpunet.simulation.planner.generators import (
     MODES,
     PHASES,
@@ -85,7 +89,8 @@ class Trial:
         links: shape (n, 2): the QPUs of each link that it uses.
         violation: why the trial exceeds the budget, or None.
         timing: the calibration for the candidate's refinements.
-        circuit: the distributed planning circuit, if it is small enough for a race.
+        failure_errors: the part of `objective` that is due to QPU failures.
+        circuit: the distributed planning circuit without heralds, if it is small enough for a race.
     """
 
     candidate: Candidate
@@ -98,6 +103,7 @@ class Trial:
     links: Array
     violation: str | None
     timing: Timing
+    failure_errors: float
     circuit: Circuit | None
 
     @property
@@ -163,6 +169,9 @@ class CandidateBuilder:
         self.problem, self.configuration, self.cache = problem, configuration, cache
         self._options = configuration.plan
         self.hardware = Hardware.from_configuration(configuration)
+        self.has_failures = self._options.objective in ("accuracy", "measured") and bool(
+            self.hardware.qpu_table["failure_rate"].any()
+        )
         self._links: dict[bytes, _Links] = {}
         network = self._get_links(np.zeros((0, 3), np.int32)).network
         self.placer = Placer(problem, configuration, network, cache)
@@ -251,7 +260,7 @@ class CandidateBuilder:
         may_move &= options.remote_gate != "gate"
         levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move, is_fine=is_fine)
         levels = [level for level in levels if level.encode_solution(solution) is not None]
-        costs = self._build_costs(problem, candidate, candidate.timing)
+        costs = self.charge_candidate(candidate)[0]
         limits = self.placer.compute_limits(solution.placement, int(is_fine), mode)
         modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
         seed = xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode(), seed)
@@ -283,7 +292,7 @@ class CandidateBuilder:
     def estimate_objective(self, candidate: Candidate) -> float:
         """Return the objective as refinement sees it, without a pilot run."""
         costs, usage = self.charge_candidate(candidate)
-        return costs.linearize(usage.resources)
+        return costs.linearize(usage)
 
     def build_assignment(self, candidate: Candidate) -> Assignment:
         """Return the router's input."""
@@ -363,26 +372,30 @@ class CandidateBuilder:
         problem, pilot = self.problem.sort_products(candidate.solution.placement), evaluation.pilot
         factor = 1 + problem.planning.skipped_gate_count / len(problem.interactions.positions)
         ebits, duration_s = pilot.ebits_per_shot * factor, pilot.mean_duration_s * factor
+        costs, usage = self.charge_candidate(candidate)
+        failure_errors = costs.failure_errors_per_s * pilot.mean_duration_s
         return Trial(
             candidate,
             dataclasses.replace(options, variant=evaluation.policy.variant),
-            compute_objective(self._options.objective, evaluation, problem.faults),
+            compute_objective(self._options.objective, evaluation, problem.faults) + failure_errors,
             round(len(evaluation.request_pairs) * factor),
             ebits,
             duration_s,
             sum(evaluation.expected_faults.values()) * factor,
             evaluation.routes.links,
             check_budget(ebits, duration_s, self.configuration.budget),
-            self._measure_timing(candidate, evaluation),
-            evaluation.distributed.circuit if self.problem.can_sample else None,
+            self._measure_timing(costs.compute_load(usage.resources), evaluation.pilot),
+            failure_errors,
+            remove_heralds(evaluation) if self.problem.can_sample else None,
         )
 
-    def _measure_timing(self, candidate: Candidate, evaluation: Evaluation) -> Timing:
-        (costs, usage), pilot = self.charge_candidate(candidate), evaluation.pilot
+    def _measure_timing(self, load: float, pilot: Pilot) -> Timing:
         local_s = min(float(pilot.busy_times.max()) * pilot.tick_s, pilot.mean_duration_s)
-        load = costs.compute_load(usage.resources)
         factor = (pilot.mean_duration_s - local_s) / load if load else 1.0
-        return Timing(pilot.mean_duration_s, local_s, factor)
+        attempt_count = 2 * sum(pilot.statistics.link_attempt_count) / pilot.shot_count
+        return Timing(
+            pilot.mean_duration_s, local_s, factor, attempt_count / self.hardware.qpu_count
+        )
 
     def _get_links(self, purification: Array) -> _Links:
         if (key := purification.tobytes()) not in self._links:
@@ -408,4 +421,10 @@ class CandidateBuilder:
         problem = self.problem.sort_products(candidate.solution.placement)
         costs = self._build_costs(problem, candidate, candidate.timing)
         nets, entries, _ = problem.pin_nets
-        return costs, costs.create_usage(entries, nets, np.concatenate(candidate.solution))
+        usage = costs.create_usage(entries, nets, np.concatenate(candidate.solution))
+        if self.has_failures and problem.faults.edges:
+            costs.linearize(usage)
+            risks = estimate_failure_risks(problem, candidate.solution.qpus, costs.edge_weights)
+            rates = self.hardware.qpu_table["failure_rate"][: len(risks)]
+            costs.failure_errors_per_s = math.fsum(rates * risks)
+        return costs, usage

@@ -79,12 +79,14 @@ class EdgeModel:
         probabilities: from the circuit's own noise.
         exposures: shape (2, class_count): the fraction of a shot in which an X, or a Z, on a
             waiting qubit has each repetition as its effect.
+        pin_edges: shape (pin_count, 2): the predictor's edge for an X and a Z after a pin, or -1.
     """
 
     predictor: Predictor
     shares: Array
     probabilities: Array
     exposures: Array
+    pin_edges: Array
 
 
 @dataclass(frozen=True)
@@ -348,7 +350,11 @@ def build_fault_model(
                 ]
                 / counts
             )
-            edge_model = EdgeModel(predictor, is_inside.mean() / counts, means[0], means[1:])
+            row_edges = np.full(len(table), -1, np.int32)
+            row_edges[rows] = classes if has_graph and planning.period else np.arange(len(rows))
+            pin_edges = row_edges[find_rows(table, signatures[:, 1:3])]
+            shares = is_inside.mean() / counts
+            edge_model = EdgeModel(predictor, shares, means[0], means[1:], pin_edges)
         elif max_share < _MAX_SPLIT_SHARE:
             return build_fault_model(planning, interactions, layers, _MAX_SPLIT_SHARE)
     classes = table["fault_class"][find_rows(table, signatures)]

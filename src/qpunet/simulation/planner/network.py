@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.simulation.compiler.hardware import Hardware, create_route_search, search_routes
+from qpunet.simulation.planner.erasures import estimate_erasures
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
 
@@ -45,21 +46,49 @@ class QubitLimits(NamedTuple):
     maximum: Array
 
 
+def estimate_reconfiguration_times(hardware: Hardware) -> Array:
+    """Return the matrix of the mean seconds for which a link's request waits for its switch.
+
+    Requests of one link often follow each other, so about every second one waits, unless each link
+    of the switch can keep an analyzer.
+    """
+    switches, table = hardware.link_switches, hardware.switch_table
+    link_counts = np.bincount(switches[switches >= 0], minlength=len(table)) // 2
+    times = table["reconfiguration_time"] * (link_counts > table["analyzer_count"]) / 2
+    return np.asarray(np.append(times, 0)[switches])
+
+
+def _estimate_slowdowns(hardware: Hardware) -> Array:
+    """Return the matrix of the requests that can be ready for each analyzer of a link's switch."""
+    switches, table = hardware.link_switches, hardware.switch_table
+    # A QPU's communication qubits serve its links alike, and a request takes two of them.
+    shares = hardware.comm_qubits / (hardware.link_classes >= 0).sum(axis=1).clip(1) / 2
+    first, second = np.nonzero(switches >= 0)
+    counts = np.bincount(switches[first, second], shares[first], len(table))
+    return np.asarray(np.append(counts / table["analyzer_count"], 1).clip(1)[switches])
+
+
 def _compare_links(hardware: Hardware, objective: str, qubit_count: int) -> Array:
     """Return what a pair between two QPUs costs, in arbitrary units.
 
-    Without overrides this is the hop count, so a sweep over link values shares its plans.
+    With equal links this is the hop count, so a sweep over their values shares its plans.
     """
     hop_counts = hardware.hop_count.astype(np.float64)
-    if objective == "ebits" or not hardware.link.override:
+    if objective == "ebits" or not (hardware.link.override or len(hardware.switch_table)):
         return hop_counts
-    times = np.where(hardware.hop_count > 0, hardware.pair_time, 0) * hop_counts
+    pair_times = np.where(hardware.hop_count > 0, hardware.pair_time, 0)
+    times = pair_times + estimate_reconfiguration_times(hardware)
+    times *= _estimate_slowdowns(hardware) * hop_counts
     if objective == "duration":
-        return times + hop_counts * hardware.qpu.two_qubit_gate_time + hop_counts * 1e-9
+        return np.asarray(times + hop_counts * (hardware.qpu.two_qubit_gate_time + 1e-9))
     # The qubits of both ends dephase while the pair holds one of their communication qubits.
     dephasing_rate = qubit_count / max(hardware.comm_qubits.sum(), 1) / hardware.qpu.t2
     protocol_faults = hop_counts * (3 * hardware.qpu.protocol_error + 1e-6)
-    return np.add(hardware.pair_infidelity, times * dephasing_rate + protocol_faults)
+    attempt_times = hardware.link_table["attempt_time"][hardware.link_classes.clip(0)]
+    attempt_faults = 2 * hardware.qpu.attempt_dephasing * qubit_count / hardware.qpu_count
+    attempt_faults = attempt_faults * pair_times * hop_counts / attempt_times
+    pair_faults = hardware.pair_infidelity + estimate_erasures(hardware) / 4
+    return np.asarray(pair_faults + times * dephasing_rate + protocol_faults + attempt_faults)
 
 
 def _compute_pair_costs(hardware: Hardware, objective: str, qubit_count: int) -> Array:

@@ -8,6 +8,7 @@ from qpunet.simulation.compiler.evaluation import Evaluation
 from qpunet.simulation.error_model.sensitivities import propagate_sensitivities
 from qpunet.simulation.estimation.prediction import build_prediction_model, count_logical_errors
 from qpunet.simulation.estimation.prediction_walks import compute_weight
+from qpunet.simulation.planner.erasures import remove_heralds
 from qpunet.simulation.planner.faults import PairFaultModel, describe_faults, find_rows
 from qpunet.simulation.planner.logical_errors import LogicalErrors
 from qpunet.support.errors import RefusalError
@@ -29,7 +30,7 @@ def compute_objective(objective: str, evaluation: Evaluation, faults: PairFaultM
         return evaluation.pilot.mean_duration_s
     if len(faults.table) == 1:
         return sum(evaluation.expected_faults.values())
-    circuit = evaluation.distributed.circuit
+    circuit = evaluation.distributed.circuit if faults.edges else remove_heralds(evaluation)
     try:
         model = build_prediction_model(circuit, propagate_sensitivities(circuit))
         if faults.edges and faults.has_graph:
@@ -48,4 +49,5 @@ def compute_objective(objective: str, evaluation: Evaluation, faults: PairFaultM
         )
     rows = find_rows(faults.table, describe_faults(model)["signature"])
     weights = np.where(faults.table["is_native"][rows], 1, COMPOUND_FAULT_WEIGHT)
-    return float((model.probabilities * weights).sum())
+    failure_count = evaluation.expected_faults.get("qpu_failure", 0)
+    return float((model.probabilities * weights).sum()) + failure_count

@@ -23,6 +23,7 @@ _MIN_OBJECTIVE_PER_OPERATION = 1e-7
 _GRAPH_ERROR_COUNT, _HYPERGRAPH_ERROR_COUNT = 12, 3
 """The objective ranks finalists about as well as this many sampled errors of each."""
 _SIGNIFICANCE = 2
+_MIN_OBJECTIVE = 1e-100
 _MIN_GAIN = 1.05
 """Without a race, another finalist replaces the first only if it is better by this factor."""
 
@@ -49,7 +50,10 @@ def _can_race(builder: CandidateBuilder, best: Trial) -> bool:
 
 
 def _race_trials(builder: CandidateBuilder, trials: list[Trial], pool: ThreadPool) -> list[Trial]:
-    """Return `trials` by their posterior rates. Each round drops those that are clearly worse."""
+    """Return `trials` by their posterior rates. Each round drops those that are clearly worse.
+
+    QPU failures are not sampled, so their predicted errors are added.
+    """
     has_graph, effort = builder.problem.faults.has_graph, builder.configuration.plan.effort
     prior_count = _GRAPH_ERROR_COUNT if has_graph else _HYPERGRAPH_ERROR_COUNT
 
@@ -58,13 +62,16 @@ def _race_trials(builder: CandidateBuilder, trials: list[Trial], pool: ThreadPoo
         return ErrorSampler(trial.circuit, "matching" if has_graph else "bp-ensemble")
 
     samplers = pool.map_items(create_sampler, trials)
-    objectives, remaining = np.array([trial.objective for trial in trials]), samplers
+    failure_errors, remaining = np.array([trial.failure_errors for trial in trials]), samplers
+    objectives = np.array([trial.objective for trial in trials]) - failure_errors
+    objectives = objectives.clip(_MIN_OBJECTIVE)
     for seconds in _ROUND_SECONDS:
         pool.map_items(
             functools.partial(ErrorSampler.add_shots, seconds=seconds * effort), remaining
         )
         counts = np.array([(item.error_count, item.shot_count) for item in samplers])
         rates, deviations = estimate_rates(objectives, counts, prior_count)
+        deviations, rates = deviations * rates / (rates + failure_errors), rates + failure_errors
         best = np.argmin(rates)
         margins = _SIGNIFICANCE * np.sqrt(deviations**2 + deviations[best] ** 2)
         remaining = [samplers[i] for i in np.flatnonzero(rates <= rates[best] * (1 + margins))]

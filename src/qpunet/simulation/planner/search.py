@@ -24,7 +24,6 @@ from qpunet.simulation.planner.generators import (
     list_modes,
 )
 from qpunet.simulation.planner.refinement.nets import SHARED, TELEPORTED, UNSHARED
-from qpunet.spec.configuration import Configuration
 from qpunet.support.errors import RefusalError
 from qpunet.support.threads import ThreadPool
 
@@ -234,12 +233,16 @@ class Search:
             candidate, replica = task
             if trial := self.trials.get(candidate):
                 candidate = dataclasses.replace(candidate, timing=trial.timing)
+            # Annealing does not see which shapes survive a failure, so some keep their own.
+            keeps_shape = self.builder.has_failures and replica % 2 == 1
             refinement = Refinement(
                 temperature=temperatures[replica % len(temperatures)],
                 work=int(work * self._effort / replica_count),
                 seed=self._run_index * _MAX_REPLICA_COUNT + replica,
                 is_final=rung.is_final,
-                keeps_placement=rung is _LAST_RUNG or (rung.is_final and replica % 2 == 1),
+                keeps_placement=rung is _LAST_RUNG
+                or keeps_shape
+                or (rung.is_final and replica % 2 == 1),
                 mixes_modes=rung.is_final or (may_mix and replica % 2 == 0),
             )
             return self.builder.refine_candidate(candidate, refinement)
@@ -252,7 +255,7 @@ class Search:
     ) -> list[Candidate]:
         """Run every rung from the candidates and trials of `start`, and the last for `others`."""
         self.trials, ranked = dict(start.trials), unrefined
-        if not self.list_trials()[0].pair_count or not _has_choices(self.builder.configuration):
+        if not self.list_trials()[0].pair_count or not _has_choices(self.builder):
             return ranked[:1]
         needs_sampling, unmixed = self.builder.problem.needs_sampling, ranked
         for rung in _RUNGS:
@@ -351,11 +354,10 @@ def _remove_duplicates(candidates: list[Candidate]) -> list[Candidate]:
     return list(distinct.values())
 
 
-def _has_choices(configuration: Configuration) -> bool:
+def _has_choices(builder: CandidateBuilder) -> bool:
     """With fixed options only the copied operand is open, and unbiased pairs make both alike."""
-    options, link = configuration.plan, configuration.link
-    biases = [link.pair_bias, *(item.pair_bias for item in link.override if item.pair_bias)]
-    is_biased = bool(link.purification_rounds) or any(x != z for x, _, z in biases)
+    options, (x, z, _) = builder.configuration.plan, builder.hardware.link_table["pair_errors"].T
+    is_biased = bool(builder.configuration.link.purification_rounds or (x != z).any())
     is_fixed = options.partition != "auto" and list_modes(options) in ((UNSHARED,), (SHARED,))
     return is_biased or not is_fixed
 

@@ -11,8 +11,14 @@ import numpy as np
 
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.estimation.prediction import NOISY_WALKS
+from qpunet.simulation.planner.erasures import convert_erasures, estimate_erasures
 from qpunet.simulation.planner.faults import COMPOUND_FAULT, FIRST_EDGE, OTHER_FAULT, PairFaultModel
-from qpunet.simulation.planner.network import PAIR_COST, UNREACHABLE_COST, PlanningNetwork
+from qpunet.simulation.planner.network import (
+    PAIR_COST,
+    UNREACHABLE_COST,
+    PlanningNetwork,
+    estimate_reconfiguration_times,
+)
 from qpunet.simulation.planner.refinement.annealing import (
     EDGE_WEIGHT,
     EIGHTH_POWER,
@@ -34,11 +40,13 @@ class Timing(NamedTuple):
         duration_s: that run's mean duration.
         local_s: the part of it that is not spent waiting for pairs.
         load_factor: the remaining part, divided by that solution's `CostModel.compute_load`.
+        attempt_count: the attempts of the mean QPU.
     """
 
     duration_s: float = 0.0
     local_s: float = 0.0
     load_factor: float = 1.0
+    attempt_count: float = 0.0
 
 
 def tabulate_routes(hardware: Hardware, network: PlanningNetwork) -> Array:
@@ -51,9 +59,15 @@ def tabulate_routes(hardware: Hardware, network: PlanningNetwork) -> Array:
     shared = hardware.pair_errors[:, :, 2] + (protocol_errors[:, None] + protocol_errors) * 3 / 4
     routes["flip"] = hardware.pair_errors[:, :, 0] + shared
     routes["phase"] = hardware.pair_errors[:, :, 1] + shared
-    routes["load"] = times * (
-        1 + hardware.purification_rounds[routes["previous"], np.arange(len(routes))]
-    )
+    erasures = estimate_erasures(hardware)
+    for name in ("flip", "phase"):
+        routes[name] += convert_erasures(erasures, routes[name])
+    last_hops = routes["previous"], np.arange(len(routes))
+    reconfiguration_times = estimate_reconfiguration_times(hardware)
+    routes["attempts"] = times / hardware.link_table["attempt_time"][hardware.link_classes]
+    routes["switch"], routes["switch_load"] = hardware.link_switches, times + reconfiguration_times
+    times = times + reconfiguration_times[last_hops] * (times > 0)
+    routes["load"] = times * (1 + hardware.purification_rounds[last_hops])
     for name, value in (("flip", 0.5), ("phase", 0.5), ("load", routes["load"].sum())):
         routes[name][~is_usable] = value
     return routes
@@ -68,6 +82,8 @@ class CostModel:
 
     Attributes:
         walk_work: the entries that annealing evaluates in the time of one `linearize`.
+        edge_weights: those of the predictor's edges at the last `linearize`, without their scales.
+        failure_errors_per_s: the logical errors that QPU failures add. The caller sets it.
     """
 
     def __init__(
@@ -92,19 +108,23 @@ class CostModel:
         qpus["scarcity"] = np.ldexp(1.0, -np.minimum(free_counts, free_shares))
         qpus["stall_count"] = hardware.comm_qubits.clip(1, hardware.link.max_parallel_attempts)
         hold_rates = rates[1] + qpus["scarcity"] * (0.5 / hardware.link.memory_t2 - rates[1])
-        qpus["hold_phase"] = hold_rates * timing.duration_s
+        self._dephasing = dephasing = hardware.qpu_table["attempt_dephasing"]
+        qpus["hold_phase"] = hold_rates * timing.duration_s + dephasing * timing.attempt_count
         qpus["x_excess"], qpus["z_excess"] = (rates.T - self._waiting_rates).T * timing.duration_s
 
         edges, self._walks = faults.edges, faults.select_walks(hardware)
         self.walk_work = edges.predictor.work if edges else 0
         self._edges = slice(FIRST_EDGE, FIRST_EDGE + (len(edges.shares) if edges else 0))
-        self._loads = slice(self._edges.stop, -1)
-        self._resources = np.zeros(self._edges.stop + len(slots) + 1, RESOURCE)
+        self._attempts = slice(self._edges.stop, self._edges.stop + len(slots) * dephasing.any())
+        self._loads, self._switch_count = slice(self._attempts.stop, -1), len(hardware.switch_table)
+        capacities = np.append(hardware.switch_table["analyzer_count"], qpus["stall_count"])
+        self._resources = np.zeros(self._attempts.stop + len(capacities) + 1, RESOURCE)
+        self.edge_weights, self.failure_errors_per_s = np.zeros(0), 0.0
         scales, curves = self._resources["scale"], self._resources["curve"]
         scales[:], curves[self._loads] = 1, EIGHTH_POWER
         curves[self._edges] = LINEAR_EDGE_WEIGHT if self._walks is NOISY_WALKS else EDGE_WEIGHT
         scales[self._edges] = edges.shares if edges else 0
-        scales[self._loads] = 1 / qpus["stall_count"]
+        scales[self._loads] = 1 / capacities
 
     def create_usage(self, entries: Array, nets: Array, values: Array) -> NetUsage:
         """Return the resources that `nets` use under `values`."""
@@ -114,7 +134,12 @@ class CostModel:
         table = self._faults.table
         # Charging writes to the entries, which threads share. `copy` would go field by field.
         entries = entries.view(np.uint8).copy().view(entries.dtype)
-        usage = NetUsage(entries, values, table, self.routes, qpus, resources, changed, has_excess)
+        waits = np.zeros(0)
+        if self._dephasing.any():
+            waits = np.repeat(nets["weight"], nets["stop"] - nets["start"]) * entries["wait"]
+            waits[nets["stop"] - 1] = 0
+        tables = (table, self.routes, qpus, resources, changed, waits)
+        usage = NetUsage(entries, values, *tables, self._switch_count, has_excess)
         charge_nets(usage, nets)
         return usage
 
@@ -124,27 +149,30 @@ class CostModel:
         np.fill_diagonal(links, links.max(axis=1))
         # `scarcity` follows the qubits, so only the slots count.
         values = (self._qpus[name] for name in ("stall_count", "x_excess", "z_excess"))
-        rows = np.column_stack([links, self._slots, *values])
+        switches = self.routes["switch"].copy()
+        np.fill_diagonal(switches, switches.max(axis=1))
+        rows = np.column_stack([links, switches, self._slots, self._dephasing, *values])
         kinds = np.unique(rows, axis=0, return_inverse=True)[1]
         return np.argwhere(kinds[:, None] < kinds)
 
     def compute_load(self, resources: Array) -> float:
-        """Return a smooth maximum of the seconds that each QPU needs to generate its pairs."""
+        """Return a smooth maximum of the seconds that each QPU or switch needs for its pairs."""
         times = (resources["amount"] * resources["scale"])[self._loads]
         return math.sqrt(math.sqrt(math.sqrt(np.square(np.square(np.square(times))).sum())))
 
-    def linearize(self, resources: Array) -> float:
+    def linearize(self, usage: NetUsage) -> float:
         """Return the objective, and set the prices to its derivatives in units of a mean pair."""
-        amounts = resources["amount"]
-        prices = resources["price"]
-        load = self.compute_load(resources)
+        amounts, prices = usage.resources["amount"], usage.resources["price"]
+        load = self.compute_load(usage.resources)
         waiting_s = self._timing.load_factor * load
         prices[:], duration_s = 0, self._timing.local_s + waiting_s
         value, time_price, pair_total = 0.0, 0.0, 0.0
         if self._objective == "duration":
             value, time_price = duration_s, 1.0
         elif self._objective != "ebits":
-            value, time_price, pair_total = self._price_faults(resources, duration_s)
+            value, time_price, pair_total = self._price_faults(usage, duration_s)
+            value += self.failure_errors_per_s * duration_s
+            time_price += self.failure_errors_per_s
         if load:
             eighth_power = np.square(np.square(np.square(load)))
             prices[self._loads] = time_price * waiting_s / (8 * eighth_power)
@@ -154,22 +182,45 @@ class CostModel:
             prices *= amounts[-1] / (pair_total + time_price * waiting_s + tie_break)
         return value + tie_break
 
-    def _price_faults(self, resources: Array, duration_s: float) -> tuple[float, float, float]:
+    def _sum_dephasing(self, usage: NetUsage) -> Array:
+        """Return by fault class the Z errors that attempts cause on waiting qubits."""
+        if not len(usage.waits):
+            return np.zeros(self._edges.stop)
+        error_counts = self._dephasing * usage.resources["amount"][self._attempts]
+        weights = usage.waits * error_counts[usage.values[usage.entries["own"]] * (usage.waits > 0)]
+        return np.bincount(usage.entries["z_class"], weights, self._edges.stop)
+
+    def _price_attempts(self, usage: NetUsage, fault_prices: Array) -> float:
+        """Set the attempts' prices from those of one fault of each class, and return their cost."""
+        if not len(usage.waits):
+            return 0.0
+        attempts, qpus = usage.resources[self._attempts], usage.values[usage.entries["own"]]
+        weights = usage.waits * fault_prices[usage.entries["z_class"]]
+        sums = np.bincount(qpus * (usage.waits > 0), weights, len(attempts))
+        attempts["price"] = self._dephasing * sums
+        return float((attempts["price"] * attempts["amount"]).sum())
+
+    def _price_faults(self, usage: NetUsage, duration_s: float) -> tuple[float, float, float]:
         """Return the objective, its derivative by the duration, and the pairs' share of it."""
-        amounts, prices, edges = resources["amount"], resources["price"], self._faults.edges
+        resources, edges = usage.resources, self._faults.edges
+        amounts, prices = resources["amount"], resources["price"]
         if edges is None:
             prices[OTHER_FAULT], prices[COMPOUND_FAULT] = 1, self._compound_weight
             time_price = self._faults.waits.sum() * self._waiting_rates.sum()
+            self._price_attempts(usage, prices[:FIRST_EDGE])
             pair_total = (prices * amounts).sum()
             return pair_total + time_price * duration_s, time_price, pair_total
         rates = (edges.exposures * self._waiting_rates[:, None]).sum(axis=0)
-        resources["offset"][self._edges] = offsets = edges.probabilities + rates * duration_s
+        dephasing = self._sum_dephasing(usage)[self._edges] * edges.shares
+        offsets = edges.probabilities + rates * duration_s + dephasing
+        resources["offset"][self._edges] = offsets
         probabilities = offsets + amounts[self._edges] * edges.shares
         errors, _, classes, scales, _ = edges.predictor
         compute_weight = self._walks.compute_weight
         weights = compute_weight(probabilities)
         gradient: Array = np.zeros(len(classes))
-        value = errors.count_errors(weights[classes] * scales, gradient, self._walks)
+        self.edge_weights = weights[classes]
+        value = errors.count_errors(self.edge_weights * scales, gradient, self._walks)
         gradient = np.bincount(classes, gradient * scales)
         slopes = (compute_weight(probabilities + _PROBABILITY_STEP) - weights) / _PROBABILITY_STEP
         increases = weights - compute_weight(offsets)
@@ -185,4 +236,6 @@ class CostModel:
         prices[OTHER_FAULT] = 2 * pair_total / (amounts[self._edges].sum() or 1)
         prices[COMPOUND_FAULT] = prices[OTHER_FAULT] / 2 * self._compound_weight
         value += (prices * amounts)[:FIRST_EDGE].sum()
+        fault_prices = np.append(np.zeros(FIRST_EDGE), gradient * slopes * edges.shares)
+        pair_total += self._price_attempts(usage, fault_prices)
         return value, (gradient * slopes * rates).sum(), pair_total

@@ -44,14 +44,17 @@ RESOURCE = np.dtype(
     [(name, "f8") for name in ("amount", "change", "offset", "scale", "price", "cost", "new_cost")]
     + [("curve", "i4"), ("is_changed", "i4")]
 )
-"""A sum over nets: first the probability of each fault class, then each QPU's load in seconds of
-communication qubits, and last the route costs. `change` accumulates until the caller resets it."""
+"""A sum over nets. In order: the probability of each fault class, each QPU's attempts if they
+dephase, each switch's load in seconds of analyzers, each QPU's in seconds of communication qubits,
+and the route costs. `change` accumulates until the caller resets it."""
 
 ROUTE = np.dtype(
-    [(name, "f4") for name in ("cost", "load", "flip", "phase")] + [("previous", "i4")]
+    [(name, "f4") for name in ("cost", "load", "flip", "phase", "attempts", "switch_load")]
+    + [("previous", "i4"), ("switch", "i4")]
 )
 """A pair between two QPUs: its cost, its load at each end, the probabilities of its error's parts,
-and the last QPU before the second on a shortest route."""
+and the last QPU before the second on a shortest route. A link also has its attempts, its switch or
+-1, and its load there."""
 
 QPU = np.dtype(
     [(name, "f8") for name in ("scarcity", "stall_count", "hold_phase", "x_excess", "z_excess")]
@@ -68,6 +71,7 @@ class NetUsage(NamedTuple):
         values: int32 per variable.
         routes: `ROUTE`, shape (qpu_count, qpu_count).
         changed: int32: a count, and then the resources whose `is_changed` is set.
+        waits: by entry, its wait times its net's weight. Empty unless attempts dephase.
     """
 
     entries: Array
@@ -77,6 +81,8 @@ class NetUsage(NamedTuple):
     qpus: Array
     resources: Array
     changed: Array
+    waits: Array
+    switch_count: int
     has_excess: bool
 
 
@@ -91,7 +97,25 @@ def _charge_resource(usage: NetUsage, resource: int, amount: float) -> None:
 
 @inline_int64_kernel
 def _charge_load(usage: NetUsage, qpu: int, load: float) -> None:
+    """A negative `qpu` is one of the resources before the QPUs' loads."""
     _charge_resource(usage, len(usage.resources) - 1 - len(usage.qpus) + qpu, load)
+
+
+@int64_kernel
+def _charge_hops(usage: NetUsage, source: int, target: int, weight: float) -> None:
+    """Charge the analyzers and the attempts of a pair's hops."""
+    for _ in range(_MAX_REPEATER_COUNT + 1):
+        previous = int(usage.routes[source, target].previous)
+        if target == source or previous < 0:
+            break
+        hop = usage.routes[previous, target]
+        if hop.switch >= 0:
+            _charge_load(usage, hop.switch - usage.switch_count, hop.switch_load * weight)
+        if len(usage.waits):
+            offset = usage.switch_count + len(usage.qpus)
+            _charge_load(usage, previous - offset, hop.attempts * weight)
+            _charge_load(usage, target - offset, hop.attempts * weight)
+        target = previous
 
 
 @inline_int64_kernel
@@ -104,6 +128,8 @@ def _charge_pair(
     _charge_resource(usage, len(usage.resources) - 1, route.cost * weight)
     _charge_load(usage, source, route.load * weight)
     _charge_load(usage, target, route.load * weight)
+    if usage.switch_count or len(usage.waits):
+        _charge_hops(usage, source, target, weight)
     repeater = route.previous
     for _ in range(_MAX_REPEATER_COUNT):
         if repeater < 0 or repeater == source:

@@ -53,9 +53,7 @@ def exchange_qpus(
 
     def compute_rank() -> tuple[int, float]:
         charge_nets(usage, nets)
-        return _count_violations(_count_qubits(level, values, limits)), costs.linearize(
-            usage.resources
-        )
+        return _count_violations(_count_qubits(level, values, limits)), costs.linearize(usage)
 
     order = np.argsort(np.random.PCG64(seed).random_raw(len(pairs)), kind="stable")
     best_rank, count = compute_rank(), work // (_CALL_WORK + len(entries) + costs.walk_work)
@@ -110,7 +108,7 @@ def anneal_level(
         changed_nets=np.zeros((len(nets), 2), np.int32),
         search=np.array([(seed << 30, 0, 0, 0)], SEARCH),
     )
-    best_rank = _count_violations(occupancies), costs.linearize(usage.resources)
+    best_rank = _count_violations(occupancies), costs.linearize(usage)
     best_values, prices = None, usage.resources["price"]
     stage_count = work // (_MIN_STAGE_WORK + 2 * costs.walk_work)
     stage_count = min(max(stage_count, _MIN_STAGE_COUNT), _MAX_STAGE_COUNT)
@@ -133,7 +131,7 @@ def anneal_level(
             violation_cost *= 2
             continue
         previous_prices = prices.copy()
-        if (rank := (violation_count, costs.linearize(usage.resources))) < best_rank:
+        if (rank := (violation_count, costs.linearize(usage))) < best_rank:
             best_rank, best_values = rank, values.copy()
         if not remaining:
             break
