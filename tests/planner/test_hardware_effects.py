@@ -8,7 +8,7 @@ from qpunet.simulation.circuit.generators import generate_circuit_text
 from qpunet.simulation.compiler.schedule import ScheduleOptions
 from qpunet.simulation.planner.generators import list_generators
 from qpunet.simulation.planner.refinement.annealing import LINEAR
-from qpunet.simulation.planner.refinement.nets import UNSHARED
+from qpunet.simulation.planner.refinement.nets import TELEPORTED, UNSHARED
 from qpunet.support.threads import ThreadPool
 from tests.planner.test_estimates import MEMORY, create_builder, run_modes
 from tests.support.simulation import compile_text
@@ -88,3 +88,37 @@ def test_plan_keeps_its_pairs_within_racks():
     sections = {"network": {"qpu_count": 8, "data_qubits": 1, "switch": [*racks, spine]}}
     links = compile_text(text, sections, UNSHARED_GATES).summary["links"]
     assert sorted(link["qpus"] for link in links) == [rack["qpus"] for rack in racks]
+
+
+def test_raw_pair_costs_one_pair_in_every_mode():
+    text = "RX 0\nR 1\nCX[bell_pair] 0 1\nM 0 1"
+    sections = {"network": {"qpu_count": 2, "data_qubits": 1}, "plan": {"objective": "ebits"}}
+    trials, estimates = run_modes(text, [0, 1], sections)
+    assert TELEPORTED in estimates
+    assert all(estimates[mode] == pytest.approx(trials[mode].pair_count) == 1 for mode in trials)
+
+
+@pytest.mark.parametrize(
+    ("sections", "expected_text", "expected_s"),
+    [
+        ({}, "QPU 1: its communication qubits need 0.1 s to herald 20 pairs", 0.1),
+        (
+            {"link": {"override": [{"qpus": [1, 2], "success_probability": 0.005}]}},
+            "Link [1, 2]: its 10 pairs take 0.2 s each, which is 91% of the 0.55 s",
+            0.55,
+        ),
+        (
+            {"network": {"switch": [{"analyzer_count": 2, "reconfiguration_time": "1 ms"}]}},
+            "Switch 0: with analyzer_count = 2, it needs at least 0.201 s to herald 20 pairs",
+            0.201,
+        ),
+    ],
+    ids=["QPU", "link", "switch"],
+)
+def test_bottleneck_names_its_resource(sections, expected_text, expected_s):
+    text = "REPEAT 10 {\nCZ 0 1 2 3\n}"
+    plan = {"network": {"qpu_count": 3}, "plan": {"partition": [0, 1, 1, 2]}}
+    summary = compile_text(text, plan, UNSHARED_GATES, sections).summary
+    assert summary["bottleneck"].startswith(expected_text)
+    assert summary["predicted"]["duration_lower_bound_s"] == pytest.approx(expected_s)
+    assert summary["predicted"]["mean_duration_s"] > expected_s

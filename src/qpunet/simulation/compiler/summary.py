@@ -7,6 +7,7 @@ import numpy as np
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.model import Circuit
 from qpunet.simulation.compiler import routing_actions
+from qpunet.simulation.compiler.bottleneck import find_bottleneck
 from qpunet.simulation.compiler.evaluation import Evaluation
 from qpunet.simulation.compiler.schedule import ScheduleOptions
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS
@@ -51,30 +52,6 @@ def _count_correction_bits(evaluation: Evaluation) -> int:
     is_remote = protocols.record_qpus[records] != readers
     keys = np.sort((records * evaluation.hardware.qpu_count + readers)[is_remote])
     return int(np.count_nonzero(np.diff(keys, prepend=-1)))
-
-
-def _bound_generation_times(evaluation: Evaluation) -> Array:
-    """Return each QPU's time to herald its pairs with every communication qubit attempting."""
-    hardware, routes = evaluation.hardware, evaluation.routes
-    table, link = hardware.link_table, hardware.link
-    hop_times = (table["attempt_time"] / table["success_probability"])[routes.hop_classes]
-    hop_qpus = routes.links[routes.hop_links].ravel()
-    totals = np.bincount(
-        hop_qpus, np.repeat(hop_times * 2**routes.hop_rounds, 2), hardware.qpu_count
-    )
-    capacities = np.clip(hardware.comm_qubits, 1, link.max_parallel_attempts)
-    times: Array = totals / capacities
-    return times
-
-
-def _describe_bottleneck(generation_times: Array, busy_times: Array, pair_counts: Array) -> str:
-    if generation_times.max() > busy_times.max():
-        qpu = int(generation_times.argmax())
-        return (
-            f"QPU {qpu}: its communication qubits need {generation_times[qpu]:.4g} s to herald "
-            f"{pair_counts[qpu]:,} pairs"
-        )
-    return f"QPU {busy_times.argmax()}: its operations take {busy_times.max():.4g} s"
 
 
 def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> dict[str, float | None]:
@@ -149,10 +126,7 @@ def summarize_plan(
     qpu_count, styles = hardware.qpu_count, _count_pairs_by_style(evaluation)
     link_pair_counts = np.bincount(routes.hop_links, minlength=len(routes.links))
     pair_counts = np.bincount(routes.links[routes.hop_links].ravel(), minlength=qpu_count)
-    generation_times, busy_times = (
-        _bound_generation_times(evaluation),
-        pilot.busy_times * pilot.tick_s,
-    )
+    bottleneck = find_bottleneck(evaluation)
     detector_qpus = get_detector_qpus(circuit, protocols.record_qpus)
     qubit_counts = np.bincount(placement, minlength=qpu_count)
     detector_counts = np.bincount(detector_qpus, minlength=qpu_count)
@@ -171,8 +145,8 @@ def summarize_plan(
         "correction_bits_per_shot": _count_correction_bits(evaluation),
         "used_qpu_count": len(np.unique(protocols.qubit_qpus)),
         "pairs_by_style": styles,
-        "predicted": _summarize_pilot(evaluation, float(np.max([generation_times, busy_times]))),
-        "bottleneck": _describe_bottleneck(generation_times, busy_times, pair_counts),
+        "predicted": _summarize_pilot(evaluation, bottleneck.duration_s),
+        "bottleneck": bottleneck.description,
         "policy": _summarize_policy(evaluation, options),
         "expected_faults": evaluation.expected_faults,
         "qpus": [

@@ -85,6 +85,7 @@ def _write_entries(
         cursors[qubit] += 1 + is_end[pin]
         _set_variables(variables, pin, entry)
         entry.flip_signature, entry.wait = signatures[pin ^ 1, bases[pin ^ 1]], waits[pin]
+        entry.is_raw_pair = interactions.is_raw_pair[pin >> 1]
         entry.flip_class = classes[pin ^ 1, bases[pin ^ 1]]
         entry.phase_class = classes[pin, bases[pin]]
         entry.x_class, entry.z_class = classes[pin, PAULI_X], classes[pin, PAULI_Z]

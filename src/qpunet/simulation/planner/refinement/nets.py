@@ -29,6 +29,7 @@ ENTRY = np.dtype(
     + [(name, "i4") for name in ("flip_class", "phase_class", "x_class", "z_class")]
     + [(name, "i4") for name in ("own", "partner", "choice", "state_qpu", "gate_qpu")]
     + [(name, "i1") for name in ("side", "is_grouped", "keeps", "is_served")]
+    + [("is_raw_pair", "i4")]
 )
 """A pin. `own`, `partner` and `choice` are variables, and a net's last entry has `NO_VARIABLE` if
 the lifetime ends. The faults and `wait` are from `FaultModel`. `is_grouped` says that the previous
@@ -204,7 +205,8 @@ def _locate_pins(usage: NetUsage, start: int, stop: int) -> bool:
         own, partner = values[np.uint32(entry.own)], values[np.uint32(entry.partner)]
         choice = values[np.uint32(entry.choice)]
         entry.gate_qpu = partner if choice & 1 == entry.side else own
-        entry.state_qpu = entry.gate_qpu if choice >> 1 == TELEPORTED else own
+        is_moved = (choice >> 1 == TELEPORTED) & (entry.is_raw_pair == 0)
+        entry.state_qpu = entry.gate_qpu if is_moved else own
         entry.keeps = entry.is_served = 0
         is_remote |= (own != first_qpu) | (entry.gate_qpu != first_qpu)
     last, following = entries[np.uint32(stop - 2)], entries[np.uint32(stop - 1)]
