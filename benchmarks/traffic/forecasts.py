@@ -109,7 +109,7 @@ def main() -> None:
     options = parser.parse_args()
     generator = random.Random(options.seed)
     sweeps = [draw_sweep(generator, options.scale) for _ in range(options.sweeps)]
-    rows, dry_runs, ended_ids = [], {}, set()
+    rows, usage, dry_runs, ended_ids = [], [], {}, set()
     with qpunet.LocalCluster(cores=options.cores) as cluster:
         clients = []
         for index in range(options.users):
@@ -127,6 +127,8 @@ def main() -> None:
                     continue
                 seconds = client.dry_run(sweep, priority=priority)["remaining_seconds"]
                 dry_runs[client.submit(sweep, priority=priority)] = time.monotonic(), seconds
+            used_s = sum(x["cpu_seconds"] for x in cluster.client.get_cluster_status()["users"])
+            usage.append((time.monotonic(), used_s))
             for summary in cluster.client.list_sweeps():
                 if summary["sweep_id"] not in ended_ids:
                     rows.append(summary | {"time": time.monotonic()})
@@ -134,6 +136,8 @@ def main() -> None:
                     ended_ids.add(summary["sweep_id"])
             time.sleep(1)
     print(f"seed {options.seed}: {time.monotonic() - started_at:.0f} s")
+    periods = np.diff(usage[::20], axis=0)
+    print("cores in use, by period:", *(f"{cpu_s / wall_s:.1f}" for wall_s, cpu_s in periods))
     print_report(rows, dry_runs)
     if options.output:
         options.output.write_text(json.dumps(rows))

@@ -177,14 +177,24 @@ def test_workers_take_most_audits_from_the_hosts(ledger):
         assert sum(name in cluster.hosts for name in auditors) < len(auditors) / 5
 
 
-def test_one_lease_audits_a_family(ledger):
-    cluster = AuditedCluster(ledger, ["a"])
+def list_family_audits(ledger, audits_all):
+    cluster = AuditedCluster(ledger, [])
+    cluster.connect_machine("a", audits_all=audits_all)
     cluster.timeline = "timeline"
     key = cluster.submit_sweep(shots=20_000, configuration_count=6)
     cluster.run_until_idle()
     assert cluster.list_counts(key) == [("completed", 20_000, 0)] * 6
-    leases = [lease for _, lease in cluster.audits if lease.indices]
-    assert max(len(lease.keys) for lease in leases) >= 4  # Others show progress, or are sampled.
+    return [lease for _, lease in cluster.audits if lease.indices]
+
+
+def test_one_lease_audits_a_family(ledger):
+    assert max(len(lease.keys) for lease in list_family_audits(ledger, audits_all=True)) == 6
+
+
+def test_only_the_member_with_a_random_batch_has_an_audit_of_its_own(ledger):
+    leases = list_family_audits(ledger, audits_all=False)
+    shapes = [(len(lease.keys), len(lease.indices)) for lease in leases if 199 in lease.indices]
+    assert sorted(shapes) in ([(6, 1)], [(1, 2), (5, 1)])
     assert sum(len(lease.keys) * len(lease.indices) for lease in leases) < 6 * 200 / 30
 
 

@@ -273,7 +273,8 @@ def test_a_smaller_sweep_finishes_between_larger_older_and_newer_ones():
     simulation.run(70)
     assert_each_batch_ran_once(sweeps[1])
     assert len(sweeps[0][0].committed) > 300
-    assert sweeps[-1][0].committed
+    assert max(sweeps[index][0].first_result_at for index in (1, -1)) < 3
+    assert 0 < len(sweeps[-1][0].committed) < 10  # More would delay the older ones.
 
 
 @pytest.mark.parametrize("machine_count", [1, 4])

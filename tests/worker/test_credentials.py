@@ -5,6 +5,7 @@ import random
 import re
 import socket
 import stat
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -84,6 +85,31 @@ def test_expiry_ends_an_open_session(client, tmp_path, known_batch_digest):
     with pytest.raises(RefusalError, match="expired"):
         check_admission(worker_file)
     assert client.list_worker_files()[0]["state"] == "expired"
+
+
+def test_a_renewal_moves_the_expiry_of_an_open_session(cluster, client, tmp_path):
+    path, config = tmp_path / "worker.toml", cluster.directory.client_file
+    file_id = client.create_worker_file(path, expires="1h")["id"]
+    with RunningWorker(path) as worker:
+        connected_at = worker.wait_until_connected(client)["connected_at"]
+        advice = f"renew-worker-file {file_id}"
+        assert advice in run_qpunet("cluster", "status", config=config).stderr
+        arguments = "cluster", "renew-worker-file", path, "--expires", "40d"
+        expires_at = read_json_output(*arguments, config=config)["expires_at"]
+        assert expires_at == pytest.approx(time.time() + 40 * 86_400, abs=3600)
+        files = client.get_cluster_status()["worker_files"]
+        assert {"id": file_id, "expires_at": expires_at, "worker_count": 1} in files
+        assert worker.find_row(client)["connected_at"] == connected_at
+        metrics = client.request("GET", "/metrics").text
+        seconds = re.search(rf'_expiry_seconds{{id="{file_id}"}} (.*)', metrics)[1]
+        assert float(seconds) == pytest.approx(40 * 86_400, abs=3600)
+        client.renew_worker_file(file_id, expires="1ms")
+        assert worker.process.wait(60) == 3
+    assert client.renew_worker_file(file_id)["state"] == "valid"
+    check_admission(read_worker_file(path))
+    client.revoke_worker_file(file_id)
+    with pytest.raises(QpunetError, match="is revoked"):
+        client.renew_worker_file(file_id)
 
 
 def test_the_tokens_of_users_and_workers_are_not_interchangeable(cluster, worker_file):

@@ -310,6 +310,9 @@ def _print_status(status: dict[str, Any]) -> None:
         print()
         header = ("workers", "busy", "cores each", "memory limit", "optional decoders")
         print_rich(build_table(header, list(map(_format_worker_group, groups))))
+    if files := status.get("worker_files"):
+        print()
+        worker_commands.print_expiries(files)
     columns = ("cpu_seconds", "running_batches", "queued_configurations", "stored_sweep_count")
     users = [
         [

@@ -6,7 +6,7 @@ import signal
 import sys
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
@@ -16,6 +16,11 @@ from qpunet.cli.output import Format, FormatOption, print_json, print_message, p
 
 cluster_app = typer.Typer()
 
+_EXPIRY_WARNING_S = 7 * 86_400
+
+_ExpiresOption = Annotated[
+    str | None, typer.Option(metavar="DURATION", help="Such as 12h or 7d. Default: 30d.")
+]
 _WorkerFileArgument = Annotated[str, typer.Argument(help="Its ID or its path.", show_default=False)]
 
 
@@ -73,9 +78,7 @@ def create_worker_file(
     output: Annotated[
         Path, typer.Option("--output", "-o", dir_okay=False, help="The file to write.")
     ],
-    expires: Annotated[
-        str | None, typer.Option(metavar="DURATION", help="Such as 12h or 7d. Default: 30d.")
-    ] = None,
+    expires: _ExpiresOption = None,
     audit: Annotated[
         AuditMode,
         typer.Option(
@@ -117,6 +120,36 @@ def _read_worker_file_id(id_or_path: str) -> str:
     from qpunet.compute.worker.worker_file import read_worker_file
 
     return read_worker_file(path).id if (path := Path(id_or_path)).is_file() else id_or_path
+
+
+def print_expiries(files: list[dict[str, Any]]) -> None:
+    """Print the `worker_files` of the cluster's status, and warn of those in use that end soon."""
+    from qpunet.analysis.tables import build_table
+
+    rows = [[x["id"], f"{x['worker_count']:,}", _format_timestamp(x["expires_at"])] for x in files]
+    print_rich(build_table(("worker file", "workers", "expires"), rows))
+    for file in files:
+        if file["worker_count"] and file["expires_at"] < time.time() + _EXPIRY_WARNING_S:
+            print_message(
+                f"worker file {file['id']} expires on {_format_timestamp(file['expires_at'])}; to "
+                f"keep its workers, run `qpunet cluster renew-worker-file {file['id']}`"
+            )
+
+
+@cluster_app.command("renew-worker-file")
+def renew_worker_file(
+    worker_file: _WorkerFileArgument,
+    expires: _ExpiresOption = None,
+    output_format: FormatOption = Format.TEXT,
+) -> None:
+    """Let a worker file expire --expires from now. Its workers keep running."""
+    with qpunet.Client() as client:
+        summary = client.renew_worker_file(_read_worker_file_id(worker_file), expires=expires)
+    print_message(
+        f"worker file {summary['id']} expires on {_format_timestamp(summary['expires_at'])}"
+    )
+    if output_format == Format.JSON:
+        print_json(summary)
 
 
 @cluster_app.command("revoke-worker-file")

@@ -458,6 +458,17 @@ class Client:
         """Return each file's `id`, `state`, `audit`, `created_by`, `created_at`, `expires_at`."""
         return list(self._get_document("/v1/worker-files")["worker_files"])
 
+    def renew_worker_file(
+        self, worker_file_id: str, *, expires: str | float | None = None
+    ) -> Document:
+        """Let a worker file expire `expires` from now, and return its summary.
+
+        Its workers keep running. `expires` is as for `create_worker_file`. Only administrators may.
+        """
+        options = {} if expires is None else {"expires": expires}
+        path = f"{_get_worker_file_path(worker_file_id)}/renew"
+        return dict(self.request("POST", path, json=options).json())
+
     def revoke_worker_file(self, worker_file_id: str) -> None:
         """Revoke a worker file. Its workers lose their leases and exit."""
         self.request("DELETE", _get_worker_file_path(worker_file_id))

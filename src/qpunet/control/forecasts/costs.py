@@ -111,8 +111,9 @@ class CostInputs(msgspec.Struct, frozen=True, dict=True):
             (self.code, self.size): 0.15,
             (self.plan_options, "plan"): 0.6,
         }
-        for group, deviation in (((), 0.7), ((self.code, self.decoder), 0.7), (self.sweep_id, 0.3)):
-            features |= {group: deviation, (group, "size"): 0.15 * deviation * log_size}
+        groups = ((), 1.0, 0.1), ((self.code, self.decoder), 1.5, 0.1), (self.sweep_id, 0.25, 0.04)
+        for group, deviation, slope_deviation in groups:
+            features |= {group: deviation, (group, "size"): slope_deviation * log_size}
         return features
 
     @cached_property

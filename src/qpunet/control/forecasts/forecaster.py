@@ -134,7 +134,7 @@ class Forecaster:
         while True:
             await asyncio.sleep(_UPDATE_INTERVAL_S)
             try:
-                await self._update_costs(self._get_scheduler())
+                await self.update_costs()
             except UnavailableError:
                 self._costs.clear()
             except Exception:  # Forecasts are not worth a host.
@@ -146,8 +146,9 @@ class Forecaster:
             await asyncio.sleep(min(used_s, 4 * SLICE_S) * (1 / duty_cycle - 1))
             self._slice_started_at = time.thread_time()
 
-    async def _update_costs(self, scheduler: Scheduler) -> None:
-        """Sweeps without a cost come first, and those that wait have their turn less often."""
+    async def update_costs(self) -> None:
+        """Learn from new measurements. Update all foreground sweeps, and some of the others."""
+        scheduler = self._get_scheduler()
         queue, self._slice_started_at = scheduler.queue, time.thread_time()
         await self._learn_history()
         measurements = list(queue.measurements)

@@ -352,6 +352,13 @@ class RevokeWorkerCredential(RequestEntry, frozen=True):
     token_hash: str
 
 
+class RenewWorkerCredential(RequestEntry, frozen=True):
+    """Sets the Unix time at which a worker file expires. A revoked one stays revoked."""
+
+    token_hash: str
+    expires_at: float
+
+
 class SetTokensDisabled(RequestEntry, frozen=True):
     """Disables or enables the tokens of users and worker files. A revoked one stays revoked.
 
@@ -449,6 +456,7 @@ Entry = (
     | RevokeUser
     | AddWorkerCredential
     | RevokeWorkerCredential
+    | RenewWorkerCredential
     | SetTokensDisabled
     | SetMembers
     | RegisterCertificate

@@ -19,6 +19,7 @@ from qpunet.control.ledger.entries import (
     DeleteSweep,
     EntryPart,
     Outcome,
+    RenewWorkerCredential,
     RequestEstimates,
     RevokeUser,
     RevokeWorkerCredential,
@@ -53,6 +54,7 @@ _USER_ENTRIES = (
     RevokeUser,
     AddWorkerCredential,
     RevokeWorkerCredential,
+    RenewWorkerCredential,
 )
 
 _logger = logging.getLogger(__name__)

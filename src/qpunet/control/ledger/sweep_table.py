@@ -70,12 +70,6 @@ class SweepTable(Table[StoredSweep]):
             yield self.active[key[1]]
             stop = keys.bisect_left(key)
 
-    def get_active_rank(self, sweep: StoredSweep) -> tuple[int, int]:
-        """Return how many active sweeps of the owner precede and follow the active `sweep`."""
-        keys = self._active_keys[sweep.owner]
-        older_count = keys.bisect_left(_get_order_key(sweep))
-        return older_count, len(keys) - older_count - 1
-
     def _remove_ended_sweep(self, sweep: StoredSweep) -> None:
         self.catalog.remove(sweep)
         self.state_counts.subtract(sweep.state_counts)

@@ -44,6 +44,7 @@ from qpunet.control.ledger.entries import (
     PublishEstimate,
     PurgeSweeps,
     RegisterCertificate,
+    RenewWorkerCredential,
     RequestEntry,
     RequestEstimates,
     ReuseBatches,
@@ -184,6 +185,8 @@ def _dispatch_entry(state: LedgerState, entry: Entry) -> Outcome:
             return _add_worker_credential(state, entry)
         case RevokeWorkerCredential():
             return _revoke_worker_credential(state, entry)
+        case RenewWorkerCredential():
+            return _renew_worker_credential(state, entry)
         case SetTokensDisabled():
             return _set_tokens_disabled(state, entry)
         case SetMembers():
@@ -300,6 +303,14 @@ def _revoke_worker_credential(state: LedgerState, entry: RevokeWorkerCredential)
     if credential.is_revoked:
         return DUPLICATE
     state.worker_credentials[entry.token_hash] = replace(credential, is_revoked=True)
+    return APPLIED
+
+
+def _renew_worker_credential(state: LedgerState, entry: RenewWorkerCredential) -> Outcome:
+    credential = state.worker_credentials.get(entry.token_hash)
+    if credential is None or credential.is_revoked:
+        raise RejectionError("the worker file is revoked")
+    state.worker_credentials[entry.token_hash] = replace(credential, expires_at=entry.expires_at)
     return APPLIED
 
 

@@ -80,6 +80,7 @@ class _Application(FastAPI):
                     models.PriorityRequest,
                     models.NewAccount,
                     worker_routes.WorkerFileRequest,
+                    worker_routes.RenewalRequest,
                     host_routes.NewHost,
                 )
             ],

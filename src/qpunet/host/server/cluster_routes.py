@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 import msgspec
 import prometheus_client
@@ -100,6 +100,16 @@ def _group_workers(workers: list[WorkerStatus]) -> list[models.WorkerGroup]:
     ]
 
 
+def _list_worker_files(agent: Agent, workers: list[WorkerStatus]) -> list[models.WorkerFileUse]:
+    files = agent.host.state.worker_credentials.rows.values()
+    counts = Counter(worker.worker_file for worker in workers)
+    return [
+        models.WorkerFileUse(id=file.id, expires_at=file.expires_at, worker_count=counts[file.id])
+        for file in sorted(files, key=lambda file: file.expires_at)
+        if file.get_state(time.time()) == "valid"
+    ]
+
+
 def _list_user_shares(agent: Agent, scheduler: SchedulerStatus) -> list[models.UserShare]:
     queued_counts, storage = (
         agent.host.state.sweeps.queued_counts,
@@ -146,6 +156,7 @@ async def get_cluster_status(
         processes=msgspec.to_builtins(processes),
         workers=workers if detail else [],
         worker_groups=_group_workers(workers),
+        worker_files=_list_worker_files(agent, workers),
         users=_list_user_shares(agent, scheduler_status),
         events=msgspec.to_builtins(events[::-1][:MAX_EVENT_COUNT]),
     )

@@ -1,5 +1,6 @@
 """A host's Prometheus metrics."""
 
+import time
 from collections import Counter
 from collections.abc import Iterator
 
@@ -57,6 +58,13 @@ class Metrics(Collector):
         workers.add_metric(["busy"], busy_count)
         workers.add_metric(["idle"], len(status.workers) - busy_count)
         yield workers
+        expiries = GaugeMetricFamily(
+            "qpunet_worker_file_expiry_seconds", "Until a valid worker file expires.", labels=["id"]
+        )
+        for file in host.state.worker_credentials.rows.values():
+            if file.get_state(now := time.time()) == "valid":
+                expiries.add_metric([file.id], file.expires_at - now)
+        yield expiries
         events = CounterMetricFamily("qpunet_worker_events", "At this host.", labels=["event"])
         for event, count in self._agent.workers.event_counts.items():
             events.add_metric([event], count)

@@ -224,6 +224,14 @@ class DeleteReply(BaseModel):
     freed_bytes: int
 
 
+class WorkerFileUse(BaseModel):
+    """A valid worker file, and its connected workers, which exit at the Unix time `expires_at`."""
+
+    id: str
+    expires_at: float
+    worker_count: int
+
+
 class UserShare(BaseModel):
     """A user's load. `cpu_seconds` counts from the last change of leader.
 
@@ -249,6 +257,7 @@ class ClusterStatus(BaseModel):
     processes: list[ProcessSummary]
     workers: list[WorkerStatus]
     worker_groups: list[WorkerGroup]
+    worker_files: list[WorkerFileUse]
     users: list[UserShare]
     events: list[ProcessEventSummary]
 

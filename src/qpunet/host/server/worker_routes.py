@@ -10,6 +10,7 @@ from pydantic import BaseModel, Field, StrictFloat
 from qpunet.compute.worker.worker_file import DEFAULT_LIFETIME, WorkerFile
 from qpunet.control.ledger.entries import (
     AddWorkerCredential,
+    RenewWorkerCredential,
     RevokeWorkerCredential,
     SetTokensDisabled,
 )
@@ -32,13 +33,18 @@ router = APIRouter(
 )
 
 
-class WorkerFileRequest(FrozenModel):
+class RenewalRequest(FrozenModel):
+    """`expires` is a duration from now, such as "12h"."""
+
+    expires: StrictFloat | Annotated[str, Field(max_length=64)] = DEFAULT_LIFETIME
+
+
+class WorkerFileRequest(RenewalRequest):
     """`expires` is a duration, such as "12h". A client that chooses `token` can retry safely.
 
     With `audit = "all"`, another machine repeats every result of the file's workers.
     """
 
-    expires: StrictFloat | Annotated[str, Field(max_length=64)] = DEFAULT_LIFETIME
     token: Token | None = None
     audit: AuditMode = "sample"
 
@@ -144,6 +150,21 @@ async def revoke_worker_file(
 ) -> None:
     """Revoke a worker file. Its workers lose their leases and exit."""
     await changes.append(RevokeWorkerCredential(_get_credential(agent, worker_file_id).token_hash))
+
+
+@router.post(
+    "/{worker_file_id}/renew", openapi_extra=describe_body(RenewalRequest, is_required=False)
+)
+async def renew_worker_file(
+    request: Request, agent: AgentDependency, changes: ChangesDependency, worker_file_id: str
+) -> WorkerFileSummary:
+    """Set a new expiry, even of an expired file. Running workers need no restart."""
+    options = parse_json(RenewalRequest, await read_body(request, _MAX_BODY_BYTES) or b"{}")
+    expires_at = time.time() + parse_duration("expires", options.expires)
+    entry = RenewWorkerCredential(_get_credential(agent, worker_file_id).token_hash, expires_at)
+    if (await changes.append(entry, options.expires)).status == "rejected":
+        raise HTTPException(status.HTTP_409_CONFLICT, f"worker file {worker_file_id} is revoked")
+    return _summarize_credential(_get_credential(agent, worker_file_id))
 
 
 @router.post("/{worker_file_id}/enable", status_code=status.HTTP_204_NO_CONTENT)

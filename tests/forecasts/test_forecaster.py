@@ -1,0 +1,95 @@
+"""Forecasts from the ledger's measurements, which here follow a known law."""
+
+import asyncio
+import json
+from unittest.mock import Mock
+
+import pytest
+import stim
+from msgspec.structs import replace
+
+from qpunet.control.forecasts.costs import measure_circuit_size
+from qpunet.control.forecasts.forecaster import GET_FORECASTS, Forecaster
+from qpunet.control.scheduler.ledger_feed import LedgerFeed
+from qpunet.control.scheduler.scheduler import Scheduler
+from tests.support.ledger_entries import (
+    BATCH_SIZE,
+    create_plan,
+    create_result,
+    create_sweep,
+    get_key,
+    wrap_results,
+)
+from tests.support.ledger_state import ledger  # noqa: F401
+
+# ruff: noqa: F811
+
+GENERATOR = "surface_code:rotated_memory_x"
+
+
+def submit_sweep(ledger, name, distances, max_errors=None, measured_count=0):
+    """A batch takes distance^3 seconds, and has 10 errors. A configuration has 1,000 batches."""
+    sweep = create_sweep(name, shots=1000 * BATCH_SIZE, max_errors=max_errors)
+    circuits = ({"generator": GENERATOR, "distance": d, "rounds": d} for d in distances)
+    texts = (json.dumps({"circuit": circuit, "label": name}) for circuit in circuits)
+    specs = [replace(sweep.configurations[0], configuration_json=text) for text in texts]
+    ledger.apply(sweep := replace(sweep, configurations=specs))
+    for index, distance in enumerate(distances[:measured_count]):
+        ledger.apply(create_plan(key := get_key(sweep, index)))
+        costs = {"qpu_cpu_ns": distance**3 * 10**9, "link_bytes": 10**15}
+        result = replace(create_result(key, 0, errors=10), costs=costs)
+        assert ledger.apply(wrap_results(key, {0: result})).status == "applied"
+    return sweep.sweep_id
+
+
+def get_forecasts(ledger, sweep_ids, core_count=1):
+    scheduler, ledger.register = Scheduler(), Mock()
+    scheduler.capacity = Mock(effective_core_count=core_count)
+    feed = LedgerFeed(scheduler, ledger.state)
+    while feed.update_next():
+        pass
+
+    async def request_forecasts():
+        forecaster = Forecaster(ledger, lambda: scheduler)
+        for _ in range(3):
+            await forecaster.update_costs()
+        return await dict(call.args for call in ledger.register.call_args_list)[GET_FORECASTS](
+            sweep_ids
+        )
+
+    return asyncio.run(request_forecasts())
+
+
+@pytest.mark.parametrize(("max_errors", "batch_count"), [(None, 1000), (500, 50)])
+def test_measured_configurations_give_the_exact_time_left(ledger, max_errors, batch_count):
+    sweep_id = submit_sweep(ledger, "a", (3, 5, 15), max_errors, measured_count=3)
+    expected_seconds = (batch_count - 1) * (3**3 + 5**3 + 15**3) / 4
+    forecast = get_forecasts(ledger, [sweep_id], core_count=4)[sweep_id]
+    assert forecast.start_seconds == 0
+    assert forecast.finish_seconds == pytest.approx(
+        expected_seconds, rel=0.1 if max_errors else 1e-3
+    )
+
+
+def test_a_waiting_sweep_gets_its_costs_from_an_earlier_one(ledger):
+    first_id = submit_sweep(ledger, "a", (5, 9, 13, 17), measured_count=4)
+    second_id = submit_sweep(ledger, "b", (7, 11, 15) * 100)
+    first, second = map(get_forecasts(ledger, [first_id, second_id]).get, [first_id, second_id])
+    assert second.start_seconds == pytest.approx(first.finish_seconds, rel=1e-3)
+    ratio = (second.finish_seconds - second.start_seconds) / (10**5 * (7**3 + 11**3 + 15**3))
+    assert 1 / 1.5 < ratio < 1.5
+
+
+def test_there_is_no_forecast_without_a_computing_machine(ledger):
+    assert not get_forecasts(ledger, [submit_sweep(ledger, "a", (3,))], core_count=0)
+
+
+@pytest.mark.parametrize(("distance", "rounds"), [(5, 5), (11, 300)])
+def test_a_files_size_is_that_of_the_generated_circuit(distance, rounds):
+    circuit = stim.Circuit.generated(
+        GENERATOR, distance=distance, rounds=rounds, after_clifford_depolarization=0.001
+    )
+    for text in (circuit, circuit.flattened()):
+        assert measure_circuit_size(str(text).encode()) == pytest.approx(
+            distance**2 * rounds, rel=0.3
+        )
