@@ -27,7 +27,7 @@ from qpunet.simulation.kernels.hints import keep_code_compact
 from qpunet.simulation.kernels.intrinsics import Pointer, get_pointers, to_pointer
 from qpunet.simulation.kernels.jit import inline_int64_kernel, int64_kernel
 from qpunet.simulation.kernels.lanes import count_set_bits
-from qpunet.simulation.kernels.simd import convert, load, pack_mask, store
+from qpunet.simulation.kernels.simd import convert, load, pack_mask, prefetch, store
 from qpunet.support.arrays import Array, Row
 
 ERASED_PAIR = np.dtype([("request", "i4"), ("site", "i4"), ("probability", "f4")])
@@ -39,15 +39,17 @@ FAILURE_SITE = np.dtype(
 )
 """A wait between two times, each a register plus ticks."""
 
+BUCKET_COUNT = 64
 FAILURE_BLOCK = np.dtype(
-    [(name, "i8") for name in ("first_site", "first_start", "first_stop")]
+    [("first_start", "i8"), ("first_stop", "i8")]
     + [("min_offset", "f8"), ("max_offset", "f8")]
 )
-"""Where the block's sites begin, and in `block_addresses` its distinct start and stop registers.
+"""Where in `block_addresses` the block's distinct start registers begin, and its stop registers.
 The offsets bound those of its sites. One more row ends the last block."""
 
 _FAILURE = np.dtype([("time", "f8"), ("qpu", "i8")])
 _LOWEST, _HIGHEST = 0, LANE_COUNT
+_SITE_BYTES, _PREFETCHED_LINE_COUNT = FAILURE_SITE.itemsize, 5
 _MIN_ROW_COUNT, _EVENTS_PER_ROW = 32, 1024
 
 
@@ -55,14 +57,16 @@ class Erasures(NamedTuple):
     """The arrays that a link program has only if it has heralded errors.
 
     Attributes:
-        failure_sites: by block, and then by QPU.
+        failure_sites: by *bucket*, which is `block * BUCKET_COUNT + qpu % BUCKET_COUNT`.
         failure_qpus: int32, by site.
+        bucket_offsets: int32, the first site of each bucket, and the end.
         failure_rates: float64, by QPU: the failures a tick of that QPU and the lower ones.
     """
 
     erased_pairs: Array
     failure_sites: Array
     failure_qpus: Array
+    bucket_offsets: Array
     failure_blocks: Array
     block_addresses: Array
     failure_rates: Array
@@ -70,12 +74,13 @@ class Erasures(NamedTuple):
 
 _STATE = np.dtype(
     [(name, "i8") for name in Erasures._fields]
-    + [(name, "i8") for name in ("failures", "cursors", "bounds", "gaps", "heralded_lanes")]
+    + [(name, "i8") for name in ("failures", "cursors", "pending", "bounds", "gaps", "heralded_lanes")]
     + [(name, "i8") for name in ("pair_count", "qpu_count", "herald_count", "row_capacity")]
     + [("row_count", "i8"), ("pair_key", "u8"), ("failure_key", "u8")]
 )
 """Addresses, sizes and stream keys. Row k of `failures` has each lane's failure number k, and a
-lane's cursor is its first failure after the start of the latest block."""
+lane's cursor is its first failure after the start of the latest block. `pending` lists the failures
+within that block's bounds."""
 
 
 def create_erasure_state(erasures: Erasures, event_capacity: int) -> list[Array]:
@@ -88,6 +93,7 @@ def create_erasure_state(erasures: Erasures, event_capacity: int) -> list[Array]
     arrays = erasures._asdict() | {
         "failures": np.empty(row_capacity * LANE_COUNT, _FAILURE),
         "cursors": np.empty(LANE_COUNT, np.int64),
+        "pending": np.empty(row_capacity * LANE_COUNT, np.int64),
         "bounds": np.empty(2 * LANE_COUNT, np.int64),
         "gaps": np.empty(LANE_COUNT, np.float32),
         "heralded_lanes": np.empty(herald_count, np.int64),
@@ -101,7 +107,8 @@ def create_erasure_state(erasures: Erasures, event_capacity: int) -> list[Array]
 
 
 @inline_int64_kernel
-def _search_sorted(values: Pointer, start: int, stop: int, value: float) -> int:
+def _search_sorted(values: Pointer, stop: int, value: float) -> int:
+    start = 0
     while start < stop:
         middle = (start + stop) // 2
         start, stop = (middle + 1, stop) if values[middle] < value else (start, middle)
@@ -121,8 +128,15 @@ def _draw_failures(state: Row) -> None:
         previous_time = failures[index - LANE_COUNT].time if row else 0.0
         failures[index].time = previous_time + gaps[lane] / total_rate
         uniform = (np.int64(derive_key(state.failure_key, index) >> np.uint64(12)) + 1) * 2.0**-52
-        failures[index].qpu = _search_sorted(rates, 0, state.qpu_count - 1, uniform * total_rate)
+        failures[index].qpu = _search_sorted(rates, state.qpu_count - 1, uniform * total_rate)
     state.row_count = row + 1
+
+
+@inline_int64_kernel
+def _get_bucket(state: Row, block: int, qpu: int) -> tuple[int, int]:
+    offsets = to_pointer(state.bucket_offsets, np.int32)
+    bucket = block * BUCKET_COUNT + (qpu & BUCKET_COUNT - 1)
+    return offsets[bucket], offsets[bucket + 1]
 
 
 @inline_int64_kernel
@@ -130,14 +144,13 @@ def _apply_failure(sampler: Row, registers: Pointer, block: int, index: int) -> 
     """Add an event for each wait of `block` that contains `failures[index]`."""
     state, lane = to_pointer(sampler.erasures, _STATE)[0], index % LANE_COUNT
     failure, qpus = to_pointer(state.failures, _FAILURE)[index], state.failure_qpus
-    blocks = to_pointer(state.failure_blocks, FAILURE_BLOCK)
-    start, stop = blocks[block].first_site, blocks[block + 1].first_site
-    for row in range(_search_sorted(to_pointer(qpus, np.int32), start, stop, failure.qpu), stop):
-        if to_pointer(qpus, np.int32)[row] != failure.qpu:
-            break
+    first_site, stop_site = _get_bucket(state, block, failure.qpu)
+    for row in range(first_site, stop_site):
         site = to_pointer(state.failure_sites, FAILURE_SITE)[row]
         start_time = registers[site.start_address + lane] + site.start_offset
-        if start_time < failure.time <= registers[site.stop_address + lane] + site.stop_offset:
+        stop_time = registers[site.stop_address + lane] + site.stop_offset
+        is_hit = (start_time < failure.time) & (failure.time <= stop_time)
+        if is_hit and to_pointer(qpus, np.int32)[row] == failure.qpu:
             key, heralded = derive_key(state.failure_key, index), state.heralded_lanes
             lanes = to_pointer(heralded, np.int64)[site.herald]
             to_pointer(heralded, np.int64)[site.herald] = lanes | 1 << lane
@@ -170,11 +183,14 @@ def sample_failures(sampler: Row, registers: Array, block: int) -> None:
     keep_code_compact()
     state, times = to_pointer(sampler.erasures, _STATE)[0], get_pointers(registers)
     blocks = to_pointer(state.failure_blocks, FAILURE_BLOCK)
-    if state.herald_count == 0 or blocks[block].first_site == blocks[block + 1].first_site:
+    if state.herald_count == 0 or blocks[block].first_start == blocks[block].first_stop:
         return
+    for bucket in range(block * BUCKET_COUNT, (block + 1) * BUCKET_COUNT + 1, 16):
+        prefetch(to_pointer(state.bucket_offsets, np.int32), bucket)
     _bound_block(state, times, block)
     failures, bounds = to_pointer(state.failures, _FAILURE), to_pointer(state.bounds, np.int64)
-    cursors = to_pointer(state.cursors, np.int64)
+    cursors, pending = to_pointer(state.cursors, np.int64), to_pointer(state.pending, np.int64)
+    pending_count = 0
     for lane in range(LANE_COUNT):
         start, index = bounds[_LOWEST + lane] + blocks[block].min_offset, cursors[lane]
         stop = bounds[_HIGHEST + lane] + blocks[block].max_offset
@@ -183,7 +199,11 @@ def sample_failures(sampler: Row, registers: Array, block: int) -> None:
         cursors[lane] = index
         while failures[index].time <= stop:
             if failures[index].time > start:
-                _apply_failure(sampler, times, block, index)
+                pending[pending_count], pending_count = index, pending_count + 1
+                first_site, _ = _get_bucket(state, block, failures[index].qpu)
+                for line in range(_PREFETCHED_LINE_COUNT):
+                    address = first_site * _SITE_BYTES + 64 * line
+                    prefetch(to_pointer(state.failure_sites, np.uint8), address)
             else:
                 cursors[lane] = index
             index += LANE_COUNT
@@ -192,6 +212,8 @@ def sample_failures(sampler: Row, registers: Array, block: int) -> None:
                     sampler.event_count = max(sampler.event_count, sampler.event_capacity + 1)
                     return
                 _draw_failures(state)
+    for position in range(pending_count):
+        _apply_failure(sampler, times, block, pending[position])
 
 
 @int64_kernel

@@ -3,8 +3,9 @@
 import numpy as np
 
 from qpunet.simulation.compiler.evaluation import Evaluation
-from qpunet.simulation.engine.erasures import ERASED_PAIR, FAILURE_BLOCK, FAILURE_SITE, Erasures
+from qpunet.simulation.engine.erasures import BUCKET_COUNT, ERASED_PAIR, FAILURE_BLOCK, FAILURE_SITE, Erasures
 from qpunet.simulation.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, count_segments
+from qpunet.simulation.kernels.sorting import sort_by_key
 from qpunet.support.arrays import Array
 
 
@@ -26,14 +27,13 @@ def list_failure_sites(evaluation: Evaluation, numbers: Array) -> Array:
 
 
 def _build_blocks(sites: Array, site_blocks: Array, block_count: int) -> tuple[Array, Array]:
-    """Return `failure_blocks` and `block_addresses` for sites that ascend by block."""
+    """Return `failure_blocks` and `block_addresses` for the sites."""
     blocks, indices = np.zeros(block_count + 1, FAILURE_BLOCK), np.arange(block_count + 1)
     keys = np.append(
         2 * site_blocks << 32 | sites["start_address"],
         2 * site_blocks + 1 << 32 | sites["stop_address"],
     )
     keys = np.unique(keys)
-    blocks["first_site"] = np.searchsorted(site_blocks, indices)
     blocks["first_start"] = np.searchsorted(keys, 2 * indices << 32)
     blocks["first_stop"] = np.searchsorted(keys, 2 * indices + 1 << 32)
     np.minimum.at(blocks["min_offset"], site_blocks, sites["start_offset"])
@@ -59,7 +59,14 @@ def lower_erasures(
     pairs["probability"] = erasures.pair_probabilities[pairs["request"]]
     qpus = evaluation.protocols.qubit_qpus[waits["qubit"]].astype(np.int32)
     site_blocks = -(-waits["stop"].astype(np.int64) // SEGMENT_STEPS)
-    order, block_count = np.lexsort((qpus, site_blocks)), count_segments(evaluation.pilot.timeline)
-    sites = failure_sites[order]
-    blocks = _build_blocks(sites, site_blocks[order], block_count + 1)
-    return Erasures(pairs, sites, qpus[order], *blocks, np.cumsum(erasures.failure_rates))._asdict()
+    block_count = (count_segments(evaluation.pilot.timeline) + 1) * bool(len(waits))
+    buckets = site_blocks * BUCKET_COUNT + qpus % BUCKET_COUNT
+    order, offsets = sort_by_key(buckets.astype(np.int32), block_count * BUCKET_COUNT)
+    return Erasures(
+        pairs,
+        failure_sites.take(order),
+        qpus[order],
+        offsets.astype(np.int32),
+        *_build_blocks(failure_sites, site_blocks, block_count),
+        np.cumsum(erasures.failure_rates),
+    )._asdict()
