@@ -67,6 +67,34 @@ def test_pair_is_erased_with_any_of_its_elementary_pairs(hop_count, round_count)
     assert_same_bits(get_targets(batch), expected)
 
 
+@pytest.mark.parametrize(
+    ("deadline", "erasure", "attempt_count"), [("20 ms", 0, 20), ("7.5 ms", 0.2, 7), ("1 us", 0, 0)]
+)
+def test_late_pair_is_erased(deadline, erasure, attempt_count):
+    link = {"deadline": deadline, "erasure_probability": erasure}
+    batch = simulate_cut(REMOTE_GATE, [0, 0, 1, 1], link=link)
+    probability = 1 - (1 - 0.95**attempt_count) * (1 - erasure)
+    for text in (spell_erased_gate(probability), batch.compiled.export(should_order_faults=False)):
+        assert_same_bits(get_targets(batch), sample_targets(text, SHOT_COUNT))
+    assert batch.statistics.erased_pair_count == get_heralds(batch).sum()
+
+
+def test_late_pair_coincides_with_the_longest_wait():
+    link, qpu = {"deadline": "20 ms"}, {"t1": 0.05, "t2": 0.1}
+    batch = simulate_cut("M 0 1\nCZ 0 1\nM 0", [0, 1], link=link, qpu=qpu)
+    flips, is_late = batch.get_samples("measurements")[:, 2], get_heralds(batch)[:, 0]
+    assert_rate(flips[is_late], -math.expm1(-0.4) / 2)
+
+
+def test_swapped_pair_is_late_unless_both_hops_succeed():
+    link, network = {"override": [{"qpus": [1, 2], "deadline": "30 ms"}]}, {"topology": "line"}
+    batch = simulate_cut(REMOTE_GATE, [0, 0, 2, 2], 50_000, link=link, network=network)
+    probability = 1 - (1 - 0.95**30) ** 2
+    assert_same_bits(get_targets(batch), sample_targets(spell_erased_gate(probability), 50_000))
+    expected_faults = batch.compiled.summary["expected_faults"]
+    assert expected_faults["pair_erasure"] == pytest.approx(0.75 * probability, rel=0.1)
+
+
 def test_failure_depolarizes_all_qubits_of_its_qpu_together():
     qpu = {"measurement_time": 0.1, "override": [{"qpus": [0], "failure_rate": 4}]}
     detectors = simulate_cut(FAILING_QUBITS, [0, 0, 1], qpu=qpu).get_samples("detectors")
@@ -178,6 +206,7 @@ def test_bits_depend_on_neither_slices_nor_shared_timelines(tmp_path):
     [
         ({"link": {"erasure_probability": 0.1}}, "link.erasure_probability = 0.1"),
         ({"link": {"override": [{"qpus": [0, 1], "erasure_probability": 1}]}}, "probability = 1"),
+        ({"link": {"deadline": "1 s"}}, "link.deadline = 1"),
         ({"qpu": {"failure_rate": 1e9}}, "qpu.failure_rate up to 1e.09.*limit of 16,384"),
     ],
 )

@@ -236,6 +236,11 @@ def generate_switch_case(seed):
     network, link = case.sections["network"], case.sections["link"]
     switch_count = generator.choice([0, 1, 1, 1, 1, 2, 3])
     network["switch"] = [_draw_switch(generator, network["qpu_count"]) for _ in range(switch_count)]
+    if switch_count == 0 or generator.random() < 0.25:
+        case.sections.pop("budget", None)
+        tables = [*link.get("override", []), *network["switch"]]
+        for table in [link, *(table for table in tables if generator.random() < 0.5)]:
+            table["deadline"] = generator.choice(["500us", "1ms", "2500us", "3ms", "6ms", "21ms"])
     if generator.random() < 0.3:  # Pairs expire only if they are made long before their gates.
         link["cutoff"] = generator.choice(["1ms", "2ms", "4ms"])
         case.schedule["prefetch_depth"] = 4

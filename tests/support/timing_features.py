@@ -27,7 +27,8 @@ EXPECTED_FEATURES = {
 EXPECTED_SWITCH_FEATURES = {
     *("reconfiguration", "configured analyzer", "wait for an analyzer", "turn on an analyzer"),
     *("wait for the link's own analyzer", "recall", "request interrupted by a recall"),
-    *("borrow", "yield", "preemption", "prefetch"),
+    *("late direct pair", "late routed pair", "expiry of a late pair"),
+    *("attempt cut short by the deadline", "borrow", "yield", "preemption", "prefetch"),
     *("swap", "segment expiry", "purification", "routed expiry by cutoff", "instant attempts"),
     *("planner's routing", "random order", "random timers"),
 }

@@ -216,6 +216,7 @@ class LinkValues(FrozenModel):
 
     success_probability: _SuccessProbability | None = None
     attempt_time: Duration | None = None
+    deadline: TimeLimit | None = None
     fidelity: _Fidelity | None = None
     pair_bias: _PairBias | None = None
     erasure_probability: Probability | None = None
@@ -275,6 +276,7 @@ class Link(FrozenModel):
 
     success_probability: _SuccessProbability = 0.05
     attempt_time: Duration = 1e-3
+    deadline: TimeLimit = math.inf
     fidelity: _Fidelity = 0.97
     pair_bias: _PairBias = (1.0, 1.0, 1.0)
     erasure_probability: Probability = 0.0

@@ -13,6 +13,7 @@ import numpy as np
 
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.model import Parities
+from qpunet.simulation.compiler.hardware import compute_attempt_limits
 from qpunet.simulation.compiler.lowering.link_timeline import TimingProblem
 from qpunet.simulation.compiler.pilot import Pilot
 from qpunet.simulation.compiler.protocols import DistributedCircuit
@@ -147,6 +148,38 @@ def _number_failure_heralds(qubits: Array, measurement_count: int) -> Array:
     return heralds
 
 
+def _compute_late_probabilities(problem: TimingProblem, fractions: Array) -> Array:
+    """Use the closed form, or pool the pilot's `fractions` over requests of one kind."""
+    routes, table = problem.routes, problem.hardware.link_table
+    ends = problem.graph.requests["qpus"][problem.request_pairs]
+    keys = np.column_stack((ends, problem.is_prefetched))
+    _, kinds, counts = np.unique(keys, axis=0, return_inverse=True, return_counts=True)
+    limits = np.minimum(compute_attempt_limits(table), 2.0**62).astype(np.int64)
+    exact = 1 - _compute_any_probability(table["success_probability"], limits)
+    probabilities = np.where(
+        routes.is_direct & ~problem.is_prefetched,
+        exact[routes.hop_classes[np.cumsum(routes.hop_counts) - 1]],
+        (np.bincount(kinds, fractions) / counts)[kinds],
+    )
+    return np.where(problem.can_be_late, probabilities.clip(_MIN_PROBABILITY), 0)
+
+
+def _repeat_pilot(pilot: Pilot, waits: Array, rates: Array) -> tuple[float, Array]:
+    """Set the probabilities of `waits`, whose QPUs fail at `rates` a tick.
+
+    Returns:
+        The mean number of failures within them, and each request's fraction of late pairs.
+    """
+    sampler = ClockSampler(pilot.timeline, pilot.faults)
+    hit_counts, late_counts = np.zeros(len(waits)), np.zeros(len(pilot.timeline.requests))
+    for key in range(pilot.shot_count // LANE_COUNT):
+        sampler.run(key)
+        _add_failure_means(waits, rates, sampler.clocks, hit_counts)
+        late_counts += np.bitwise_count(sampler.late_masks[: len(late_counts)])
+    waits["probability"] = (waits["probability"] / pilot.shot_count).clip(_MIN_PROBABILITY, 1)
+    return math.fsum(hit_counts) / pilot.shot_count, late_counts / pilot.shot_count
+
+
 def find_erasure_sites(distributed: DistributedCircuit, pilot: Pilot) -> ErasureSites:
     """Return the sites of a circuit from `write_protocols`, with the pilot's means.
 
@@ -155,19 +188,16 @@ def find_erasure_sites(distributed: DistributedCircuit, pilot: Pilot) -> Erasure
     """
     problem, hardware = pilot.problem, pilot.problem.hardware
     erased, rates = _compute_pair_probabilities(problem), hardware.qpu_table["failure_rate"]
-    if not (erased.any() or rates.any()):
-        return ErasureSites(np.zeros(0, ERASURE_SITE), erased, rates)
     waits = _list_failure_sites(distributed, pilot) if rates.any() else np.zeros(0, ERASURE_SITE)
     qpus = distributed.qubit_qpus[waits["qubit"]]
     rates = rates * pilot.tick_s * (np.bincount(qpus, minlength=len(rates)) > 0)
-    hit_counts = np.zeros(len(waits))
-    if len(waits):
-        sampler = ClockSampler(pilot.timeline, pilot.faults)
-        for key in range(pilot.shot_count // LANE_COUNT):
-            sampler.run(key)
-            _add_failure_means(waits, rates[qpus], sampler.clocks, hit_counts)
-    failure_count = math.fsum(rates) / pilot.tick_s * pilot.mean_duration_s
-    event_count = failure_count + math.fsum(hit_counts) / pilot.shot_count
+    event_count, late = math.fsum(rates) / pilot.tick_s * pilot.mean_duration_s, 0 * erased
+    if len(waits) or problem.can_be_late.any():
+        hit_count, late_fractions = _repeat_pilot(pilot, waits, rates[qpus])
+        event_count += hit_count
+        late = _compute_late_probabilities(problem, late_fractions)
+    elif not erased.any():
+        return ErasureSites(waits, erased, rates)
     if not event_count <= _MAX_FAILURE_EVENT_COUNT:
         raise RefusalError(
             f"with qpu.failure_rate up to {hardware.qpu_table['failure_rate'].max():g}, a shot has "
@@ -175,10 +205,9 @@ def find_erasure_sites(distributed: DistributedCircuit, pilot: Pilot) -> Erasure
             f"of {_MAX_FAILURE_EVENT_COUNT:,}; lower the rate or shorten the circuit"
         )
     pairs = _list_pair_sites(distributed, problem, "b")
-    pairs["probability"] = erased[pairs["request"]]
+    pairs["probability"] = (late + (1 - late) * erased)[pairs["request"]]
     pairs = pairs[pairs["probability"] > 0]
     pairs["herald"] = np.arange(len(pairs))
-    waits["probability"] = (waits["probability"] / pilot.shot_count).clip(_MIN_PROBABILITY, 1)
     heralds = _number_failure_heralds(waits["qubit"], distributed.circuit.measurement_count)
     waits["herald"] = len(pairs) + heralds
     sites = np.append(pairs, waits)

@@ -41,8 +41,7 @@ FAILURE_SITE = np.dtype(
 
 BUCKET_COUNT = 64
 FAILURE_BLOCK = np.dtype(
-    [("first_start", "i8"), ("first_stop", "i8")]
-    + [("min_offset", "f8"), ("max_offset", "f8")]
+    [("first_start", "i8"), ("first_stop", "i8"), ("min_offset", "f8"), ("max_offset", "f8")]
 )
 """Where in `block_addresses` the block's distinct start registers begin, and its stop registers.
 The offsets bound those of its sites. One more row ends the last block."""
@@ -74,7 +73,10 @@ class Erasures(NamedTuple):
 
 _STATE = np.dtype(
     [(name, "i8") for name in Erasures._fields]
-    + [(name, "i8") for name in ("failures", "cursors", "pending", "bounds", "gaps", "heralded_lanes")]
+    + [
+        (name, "i8")
+        for name in ("failures", "cursors", "pending", "bounds", "gaps", "heralded_lanes")
+    ]
     + [(name, "i8") for name in ("pair_count", "qpu_count", "herald_count", "row_capacity")]
     + [("row_count", "i8"), ("pair_key", "u8"), ("failure_key", "u8")]
 )
@@ -238,14 +240,14 @@ def sample_erased_pairs(sampler: Row, late_masks: Array, shot_count: int) -> Non
     """Write the pairs' heralds of a finished lane group, and count those of `shot_count` lanes.
 
     Args:
-        late_masks: empty, or by request the lanes in which it is late.
+        late_masks: by request, the lanes in which it is late.
     """
     keep_code_compact()
     state, masks = to_pointer(sampler.erasures, _STATE)[0], to_pointer(sampler.masks, np.int64)
     first_site = sampler.shot_in_tile // LANE_COUNT * sampler.packed_site_count
     for index in range(state.pair_count):
         pair = to_pointer(state.erased_pairs, ERASED_PAIR)[index]
-        lanes = np.int64(late_masks[pair.request]) if len(late_masks) else 0
+        lanes = np.int64(late_masks[pair.request])
         if pair.probability > 0:
             uniform = to_uniform(draw_words(state.pair_key, index))
             lanes |= np.int64(pack_mask(uniform < pair.probability))

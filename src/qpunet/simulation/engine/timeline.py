@@ -228,7 +228,7 @@ def simulate_shots(
         is_tile_end = next_shot % TILE_SHOTS == 0 or (is_last and next_shot == end_shot)
         for sampler in workspace.samplers:
             if sampler.erasures:
-                sample_erased_pairs(sampler, workspace.registers[:0], shot_count)
+                sample_erased_pairs(sampler, workspace.late_masks, shot_count)
             accept_candidates(sampler, sampler.draw_count)
             flush_infidelities(sampler, shot_count)
             if is_tile_end and not finish_tile(sampler):

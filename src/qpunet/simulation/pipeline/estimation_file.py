@@ -54,6 +54,11 @@ def _check_heralded_errors(evaluation: Evaluation) -> None:
             "an estimate cannot cover qpu.failure_rate, because one failure erases many qubits "
             "together; sample more shots instead"
         )
+    if evaluation.pilot.problem.can_be_late.any():
+        raise RefusalError(
+            "an estimate cannot cover link.deadline, because a late pair coincides with a long "
+            "wait; sample more shots instead"
+        )
 
 
 def _list_wait_terms(evaluation: Evaluation, operation_faults: Array) -> Array:

@@ -3,7 +3,13 @@
 import numpy as np
 
 from qpunet.simulation.compiler.evaluation import Evaluation
-from qpunet.simulation.engine.erasures import BUCKET_COUNT, ERASED_PAIR, FAILURE_BLOCK, FAILURE_SITE, Erasures
+from qpunet.simulation.engine.erasures import (
+    BUCKET_COUNT,
+    ERASED_PAIR,
+    FAILURE_BLOCK,
+    FAILURE_SITE,
+    Erasures,
+)
 from qpunet.simulation.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, count_segments
 from qpunet.simulation.kernels.sorting import sort_by_key
 from qpunet.support.arrays import Array
