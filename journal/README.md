@@ -128,6 +128,9 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Fits](fits.md)
 - [Predictions never overrule measurements](predictions-and-measurements.md)
 - [Solving for a hardware requirement](solve.md)
+- [One sign-in for all tabs of the dashboard](dashboard-tabs.md)
+- [Rates per second, and saturated rates](rates-per-second.md)
+- [One schema for results, and one for plan summaries](typed-results.md)
 
 ## Tests and layout
 

@@ -188,3 +188,36 @@ def test_deletion_needs_a_confirmation_and_reaches_every_view(page, owner):
     tab.bring_to_front()
     expect(tab.locator("#deleted")).to_contain_text(f"Sweep {deleted_id} was deleted")
     assert tab.locator("#ranking").count() == 0
+
+
+@IN_EACH_BROWSER
+def test_waiting_sweep_has_an_expected_start_and_finish(page, owner):
+    user, client = owner
+    first_id, waiting_id = (
+        client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=None, seed=seed), priority=-seed)
+        for seed in (0, 1)
+    )
+    open_dashboard(page, client, f"user={user}")
+    forecast = re.compile(r"^in [\d.]+ (s|min|h|days) \(.*\d:\d\d.*\)$")
+    for title in ("Expected start", "Expected finish"):
+        expect(page.locator(f'#queue-{waiting_id} td[abbr="{title}"]')).to_have_text(forecast)
+    expect(page.locator(f'#queue-{first_id} td[abbr="Expected start"]')).to_have_text("started")
+
+
+@IN_EACH_BROWSER
+def test_sweeps_page_shows_erased_pairs_switches_and_rates_per_second(page, owner):
+    _, client = owner
+    axes = {"link.erasure_probability": [0, 0.2]}
+    network = {"qpu_count": 2, "switch": [{"analyzer_count": 2, "reconfiguration_time": "1 ms"}]}
+    results = client.run(create_sweep(network=network, sweep=axes))
+    result = results.configurations[1]
+    open_dashboard(page, client, f"sweep={results.sweep_id}&selected=1&y=second_rate")
+    expect(page.locator("#detail")).to_contain_text(result["plan"]["bottleneck"])
+    expect(page.locator("#curves")).to_contain_text("per second against erasure probability")
+    assert "switch=1 switch on all QPUs" in page.locator("#curves .plot").evaluate(
+        "p => p.figure.fixed"
+    )
+    columns = {"Erased": "erased_pairs_per_shot", "Per second": "logical_error_rate_per_second"}
+    for title, key in columns.items():
+        text = page.locator(f'[id="row 1"] td[abbr="{title}"]').text_content()
+        assert 0 < float(text) == pytest.approx(result[key], rel=0.01)

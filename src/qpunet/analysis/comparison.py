@@ -5,7 +5,7 @@ row on one QPU is an uncut reference if its circuit is also cut, and is then out
 """
 
 from collections import defaultdict
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
 
@@ -21,7 +21,7 @@ from qpunet.analysis.keys import (
     SERIES_KEY,
     USED_DECODER_KEY,
 )
-from qpunet.analysis.naming import list_varying_keys
+from qpunet.analysis.naming import format_indices, list_varying_keys
 from qpunet.analysis.ranking import rank_group
 from qpunet.analysis.rows import (
     Row,
@@ -275,8 +275,24 @@ class _Comparer:
         }
 
 
+def _describe_decoder_choices(rows: Sequence[Row]) -> Iterator[str]:
+    """Heralds change the decoder of `auto`, so that worse hardware can have fewer errors."""
+    automatic = [row for row in rows if row.routing and row.parameters["decoder"] == "auto"]
+    circuits = group_rows(automatic, _list_circuit_keys(automatic))
+    mixed = [r for g in circuits if len({r.results[0]["decoder"] for r in g}) > 1 for r in g]
+    choices = [
+        f"{group[0].results[0]['decoder']} for {format_indices(group)}"
+        for group in group_by(mixed, lambda row: row.results[0]["decoder"])
+    ]
+    if choices:
+        yield (
+            f'decoder = "auto" chose {"; ".join(choices)}. '
+            "Set one decoder to compare the hardware and the plans alone."
+        )
+
+
 def _list_notes(rows: Sequence[Row], combination: Combination) -> list[str]:
-    notes = []
+    notes = [*_describe_decoder_choices(rows)]
     if len(versions := {row.settings[ENGINE_KEY] for row in rows}) > 1:
         notes.append(
             f"Engine versions {' and '.join(map(str, sorted(versions)))} simulate different "
@@ -294,8 +310,7 @@ def _list_notes(rows: Sequence[Row], combination: Combination) -> list[str]:
         if pooled.get("state") == CONFLICT and pooled not in sources:
             notes.append(f"The pooled runs of #{row.index} have no estimate: {pooled['reason']}.")
     for reason, omitted in combination.omissions.items():
-        indices = [f"#{row.index}" for row in omitted]
-        notes.append(f"No X plus Z for {format_list(indices)}: {reason}.")
+        notes.append(f"No X plus Z for {format_indices(omitted)}: {reason}.")
     return notes
 
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 
 from qpunet.analysis.formatting import format_cpu_time, format_list
-from qpunet.analysis.identity import Result, get_engine_version
+from qpunet.analysis.identity import Result, count_kept_shots, get_engine_version
 from qpunet.analysis.rows import Point, Row, are_distinguishable, build_row
 from qpunet.spec.configuration import DEFAULT_PRECISION
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -24,8 +24,7 @@ def lacks_estimate(result: Result) -> bool:
         return False
     if result.get("estimate") or get_engine_version(result) != ENGINE_VERSION:
         return False
-    kept_shots = result["committed_shots"] - result["discards"]
-    return needs_estimate(result["errors"], kept_shots, DEFAULT_PRECISION)
+    return needs_estimate(result["errors"], count_kept_shots(result), DEFAULT_PRECISION)
 
 
 def _narrow_rate(row: Row, is_lowest: bool) -> Point:

@@ -292,7 +292,7 @@ def _fit_crossing(
         gaps.append((first.position, last.position))
 
     def convert_position(position: float) -> float:
-        limit = _MAX_STRENGTHS.get(shorten_key(x_key), math.inf)
+        limit = _MAX_STRENGTHS.get(x_key.rpartition(".")[2], math.inf)
         return convert_to_strength(x_key, min(math.exp(position), limit))
 
     def list_bounds(margin: float) -> list[float]:

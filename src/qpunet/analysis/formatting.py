@@ -13,6 +13,7 @@ from qpunet.spec.units import format_time, parse_time
 MISSING = "-"
 
 _TIME_SUFFIXES = ("_time", "t1", "t2", "cutoff", "deadline", "max_duration", "_s")
+_SWITCH_ONLY_KEYS = ("analyzer_count", "reconfiguration_time")
 _MAX_LIST_TEXT_LENGTH = 24
 _MAX_DESCRIPTION_LENGTH = 80
 _MAX_LISTED_COUNT = 8
@@ -92,7 +93,7 @@ def _describe_switches(switches: Sequence[Mapping[str, Any]], is_complete: bool)
         parts = [
             count and f"{count} analyzer{'s' * (count != 1)}",
             seconds and _format_exact_time(seconds),
-            _describe_settings(switch, ("qpus", "analyzer_count", "reconfiguration_time")),
+            _describe_settings(switch, ("qpus", *_SWITCH_ONLY_KEYS)),
         ]
         return ", ".join(filter(None, parts))
 
@@ -100,7 +101,10 @@ def _describe_switches(switches: Sequence[Mapping[str, Any]], is_complete: bool)
     for text, group in itertools.groupby(switches, describe_switch):  # Their order matters.
         ranges = [_describe_ranges(switch.get("qpus") or ()) or "all QPUs" for switch in group]
         count_text = f"{len(ranges):,} switch{'es' * (len(ranges) != 1)}"
-        texts.append(f"{text} on {' '.join(ranges) if is_complete else count_text}".lstrip())
+        if is_complete:
+            texts.append(f"{text or count_text} on {' '.join(ranges)}")
+        else:
+            texts.append(f"{text} on {count_text}" if text else count_text)
     return "; ".join(texts)
 
 
@@ -130,7 +134,7 @@ def format_parameter(key: str, value: Any) -> str:
         return "none"
     if isinstance(value, list):
         text = json.dumps(value, separators=(",", ":"))
-        if len(text) <= _MAX_LIST_TEXT_LENGTH:
+        if len(text) <= _MAX_LIST_TEXT_LENGTH and key != "network.switch":
             return text
         if len(description := _describe_list(key, value, True)) <= _MAX_DESCRIPTION_LENGTH:
             return description
@@ -160,7 +164,9 @@ def _format_scalar(key: str, value: object) -> str:
 
 
 def shorten_key(key: str) -> str:
-    """Return a dotted key without its table."""
+    """Return a dotted key without its table, unless a key of `[link]` would read the same."""
+    if key.startswith("network.switch.") and not key.endswith(_SWITCH_ONLY_KEYS):
+        return key.removeprefix("network.")
     return key.rpartition(".")[2]
 
 

@@ -46,6 +46,11 @@ class Identity(NamedTuple):
     options: Hashable
 
 
+def count_kept_shots(result: Result) -> int:
+    """Return the committed shots that postselection kept."""
+    return int(result["committed_shots"] - result["discards"])
+
+
 def get_engine_version(result: Result) -> int | None:
     """Return the engine that planned `result`, or None if it has no plan.
 

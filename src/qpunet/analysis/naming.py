@@ -70,6 +70,11 @@ def summarize_values(rows: Iterable[Row], key: str) -> str:
     return format_list(texts, "/")
 
 
+def format_indices(rows: Iterable[Row]) -> str:
+    """Return a text such as `#0, #3`."""
+    return format_list([f"#{row.index}" for row in rows])
+
+
 def describe_rows(rows: Sequence[Row], keys: Iterable[str]) -> str:
     """Return `key=values` for those of `keys` that have a value in `rows`."""
     return ", ".join(

@@ -5,7 +5,7 @@ import math
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from qpunet.analysis.estimate_advice import can_estimates_separate
-from qpunet.analysis.formatting import format_list
+from qpunet.analysis.naming import format_indices
 from qpunet.analysis.rows import COST_METRICS, Point, Row, are_distinguishable, has_erasures
 from qpunet.analysis.saturation import get_displayed_points, is_saturated
 from qpunet.spec.aliases import Document
@@ -52,10 +52,6 @@ def _find_pareto_fronts(rows: Iterable[Row], metric: str) -> Document:
     return fronts
 
 
-def _list_indices(rows: Sequence[Row]) -> str:
-    return format_list([f"#{row.index}" for row in rows])
-
-
 def _is_active(result: Mapping[str, object] | None) -> bool:
     return bool(result and result["state"] in ACTIVE_STATES)
 
@@ -72,7 +68,7 @@ def _describe_measurements(ranked: Sequence[Row], tied: Sequence[Row], estimate_
             quantity = f"{'estimated ' * point.is_estimated}error rate"
         return f"{subject} has the lowest {quantity}, by more than sampling error."
     limit = "the estimates' precision" if point and point.is_estimated else "the shots taken"
-    sentences = [f"{subject} cannot be told apart from {_list_indices(tied)} at {limit}."]
+    sentences = [f"{subject} cannot be told apart from {format_indices(tied)} at {limit}."]
     if all(can_estimates_separate(best, row) for row in tied):
         sentences.append(f"To settle it, {estimate_hint}.")
     return " ".join(sentences)
@@ -81,7 +77,7 @@ def _describe_measurements(ranked: Sequence[Row], tied: Sequence[Row], estimate_
 def _describe_predictions(best: Row, tied: Sequence[Row]) -> str:
     if tied:
         return (
-            f"The predicted error rates of {_list_indices([best, *tied])} are too close to order."
+            f"The predicted error rates of {format_indices([best, *tied])} are too close to order."
         )
     return (
         f"#{best.index} has the lowest predicted error rate. No rate is measured. "
@@ -114,7 +110,7 @@ def _describe_excluded_rows(best: Row, excluded_rows: Iterable[Row]) -> str:
     if not better:
         return ""
     quantity = "rate" if best.measured_point else "predicted rate"
-    return f"Outside this table, the {quantity} is lower for {_list_indices(better)}."
+    return f"Outside this table, the {quantity} is lower for {format_indices(better)}."
 
 
 def _describe_second_rates(ranked: Sequence[Row]) -> str:
@@ -123,7 +119,7 @@ def _describe_second_rates(ranked: Sequence[Row]) -> str:
     if not (first := points[ranked[0]]) or not has_erasures(ranked):
         return ""
     lower = [r for r, p in points.items() if p and p < first and are_distinguishable(p, first)]
-    return f"Per second, the rate is lower for {_list_indices(lower)}." if lower else ""
+    return f"Per second, the rate is lower for {format_indices(lower)}." if lower else ""
 
 
 def _describe_lowered_distances(rows: Sequence[Row]) -> Iterator[str]:
@@ -135,7 +131,7 @@ def _describe_lowered_distances(rows: Sequence[Row]) -> Iterator[str]:
             groups.setdefault(loss, []).append(row)
     for (after, before), members in sorted(groups.items()):
         verb = "lower" if members[1:] else "lowers"
-        yield f"{_list_indices(members)} {verb} the circuit distance from {before} to {after}."
+        yield f"{format_indices(members)} {verb} the circuit distance from {before} to {after}."
 
 
 def rank_group(
@@ -157,9 +153,9 @@ def rank_group(
     sentences, winner = [], None
     if len(cuts) > 1 and missing:
         sentences.append(
-            f"No winner: there are no shots of {_list_indices(missing)}."
+            f"No winner: there are no shots of {format_indices(missing)}."
             if is_sampling
-            else f"No winner: there is no reliable prediction for {_list_indices(missing)}. "
+            else f"No winner: there is no reliable prediction for {format_indices(missing)}. "
             "Run the sweep to compare the cuts."
         )
     elif len(identical) < len(ranked):
@@ -172,7 +168,7 @@ def rank_group(
             _describe_excluded_rows(ranked[0], excluded_rows),
         ]
     if len(identical) > 1:
-        sentences.append(f"{_list_indices(identical)} have the same plan.")
+        sentences.append(f"{format_indices(identical)} have the same plan.")
     sentences += _describe_lowered_distances(cuts)
     metrics = dict.fromkeys(m for row in cuts for m in row.points if m not in COST_METRICS)
     fronts = {

@@ -6,7 +6,7 @@ from typing import Any, Literal, NotRequired, TypedDict
 
 import msgspec
 
-from qpunet.analysis.identity import Result, get_engine_version
+from qpunet.analysis.identity import Result, count_kept_shots, get_engine_version
 from qpunet.analysis.keys import DEFAULT_PARAMETERS
 from qpunet.spec.aliases import Document
 from qpunet.spec.plan_summary import Digest
@@ -91,7 +91,7 @@ def _find_problems(run: Result) -> Iterator[tuple[str, str]]:
         for key in ("impossible_fraction", "outcome_counts", "measurement_counts"):
             if key not in run:
                 yield key, "is missing, but observable_errors is empty"
-    kept_shots = run["committed_shots"] - run["discards"]
+    kept_shots = count_kept_shots(run)
     if run["committed_shots"] and not run["plan"]:
         yield "plan", f"is null, but committed_shots = {run['committed_shots']}"
     if run.get("timeline_digest") and not run.get("engine_version"):

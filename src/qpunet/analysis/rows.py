@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, TypeVar
 from qpunet.analysis.identity import (
     Identity,
     Result,
+    count_kept_shots,
     extract_settings,
     identify_result,
     identify_routing,
@@ -150,8 +151,7 @@ def predict_cpu_seconds(result: Result) -> float | None:
 
 def count_impossible_shots(result: Result) -> int:
     """Return the shots that the noiseless circuit cannot produce. It is 0 with observables."""
-    kept_shots: int = result["committed_shots"] - result["discards"]
-    return round(float(result.get("impossible_fraction") or 0) * kept_shots)
+    return round(float(result.get("impossible_fraction") or 0) * count_kept_shots(result))
 
 
 def read_rate(figures: Result | None, suffix: str = "") -> Point | None:
@@ -174,8 +174,8 @@ def get_own_estimate(result: Result) -> Document | None:
 
 def find_estimate_conflict(result: Result, estimated: Point) -> str | None:
     """Return the reason if the sampled counts of `result` refute the `estimated` rate per shot."""
-    kept_shots = result["committed_shots"] - result["discards"]
-    return find_count_conflict(estimated.value, estimated[1:3], result["errors"], kept_shots)
+    counts = result["errors"], count_kept_shots(result)
+    return find_count_conflict(estimated.value, estimated[1:3], *counts)
 
 
 def add_second_rates(points: dict[str, Point]) -> dict[str, Point]:
@@ -203,9 +203,8 @@ def _read_points(result: Result) -> dict[str, Point]:
         "sampled_round_rate": read_rate(result, "_per_round"),
     }
     if (fraction := result.get("impossible_fraction")) is not None:
-        kept_shots = result["committed_shots"] - result["discards"]
-        interval = compute_confidence_interval(count_impossible_shots(result), kept_shots)
-        points["impossible"] = Point(fraction, *interval)
+        counts = count_impossible_shots(result), count_kept_shots(result)
+        points["impossible"] = Point(fraction, *compute_confidence_interval(*counts))
     values = {
         "predicted": result.get("predicted_error_rate"),
         "faults": sum_expected_faults(result),

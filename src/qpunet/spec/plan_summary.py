@@ -15,6 +15,11 @@ _Figure = Annotated[float, Meta(ge=0, le=1e30)]
 _Unit = Annotated[float, Meta(ge=1e-30, le=1e30)]
 QpuPair = Annotated[list[_Count], Meta(min_length=2, max_length=2)]
 
+NETWORK_KEYS = ("qpus", "links")
+"""The fields that a result extends with sampled figures, and lists beside its `plan`."""
+DETAIL_KEYS = ("partition", "qubit_coordinates", "timeline", "alternatives")
+"""The other large fields, which only a detailed result has."""
+
 
 class QpuSummary(TypedDict, total=False):
     qubit_count: Required[_Count]

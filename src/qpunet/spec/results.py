@@ -10,7 +10,7 @@ from typing import Any, Final, TypeVar, cast
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics, Tally
 from qpunet.spec.configuration import Configuration, count_generated_rounds
 from qpunet.spec.parameters import get_parameters
-from qpunet.spec.plan_summary import PlanSummary
+from qpunet.spec.plan_summary import DETAIL_KEYS, NETWORK_KEYS, PlanSummary
 from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
 from qpunet.spec.result_schema import (
     Accuracy,
@@ -29,8 +29,6 @@ from qpunet.spec.states import ACTIVE_STATES, get_sweep_state
 RESULTS_VERSION: Final = 2
 
 _Document = TypeVar("_Document", bound=Mapping[str, Any])
-_NETWORK_KEYS = ("qpus", "links")
-_PLAN_DETAIL_KEYS = ("partition", "qubit_coordinates", "alternatives", "timeline")
 
 
 @dataclass(frozen=True)
@@ -282,7 +280,7 @@ def build_configuration_result(
         **_build_communication(totals, plan),  # type: ignore[typeddict-item]
         "outcome_digest": totals.outcome_digest if totals.tally.shot_count else None,
         "costs": dict(totals.costs),
-        "plan": _omit_keys(plan, _NETWORK_KEYS) or None,
+        "plan": _omit_keys(plan, NETWORK_KEYS) or None,
     }
     result = add_second_figures(result, result["mean_duration_s"])
     if decoder_version:
@@ -302,8 +300,8 @@ def _omit_keys(document: _Document, keys: Sequence[str]) -> _Document:
 
 def remove_details(result: ConfigurationResult) -> ConfigurationResult:
     """Return a configuration's result without the parts that grow with the network."""
-    plan = result["plan"] and _omit_keys(result["plan"], _PLAN_DETAIL_KEYS)
-    return {**_omit_keys(result, (*_NETWORK_KEYS, "pooled_from")), "plan": plan or None}
+    plan = result["plan"] and _omit_keys(result["plan"], DETAIL_KEYS)
+    return {**_omit_keys(result, (*NETWORK_KEYS, "pooled_from")), "plan": plan or None}
 
 
 def build_sweep_results(

@@ -55,7 +55,7 @@ function createHostTable({ hosts, processes }) {
     ["Host", (host) => host.host + (host.is_leader ? " (leader)" : ""), "name"],
     ["State", (host) => markUnhealthy([host], [host.state, host.reason].filter(Boolean).join(": ")), "name"],
     ...ROLES.map((role) => [role, (host) => describeRole(host, role)]),
-    ["Workers", (host) => formatNumber(host.worker_count)],
+    ["Workers", (host) => formatNumber(host.worker_count || null)],
   ];
   return createTable(columns, hosts);
 }

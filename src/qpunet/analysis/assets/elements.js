@@ -4,10 +4,10 @@
 
 const NUMBER_PATTERN = /(\d[\d.,]{0,24}(?:e[-+]?\d+)?)/;
 
-/** Text wraps after the minus of an exponent, and on paper anywhere, so that tables fit. Its numbers must not. */
+/** Text wraps after the minus of an exponent, and anywhere in a narrow cell, so that tables fit. Its numbers must not. */
 function protectNumbers(child) {
   const createNumber = (textContent) => Object.assign(document.createElement("span"), { className: "number", textContent, properties: {} });
-  if (typeof child === "object" || !(isPrinting || /\de-\d/.test(child))) return child;
+  if (typeof child === "object" || !(isPrinting || /\de-\d|\d,\d{3}/.test(child))) return child;
   return String(child).split(NUMBER_PATTERN).map((part, index) => (index % 2 ? createNumber(part) : part));
 }
 

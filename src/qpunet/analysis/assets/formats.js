@@ -70,8 +70,9 @@ function describeStates(items) {
   return [...Map.groupBy(items, (item) => item.state)].map(([state, list]) => `${list.length} ${state}`).join(", ");
 }
 
+/** A value that a switch sets for its links keeps "switch.", unlike that of `[link]`. */
 function shortenKey(key) {
-  return key.split(".").pop();
+  return key.match(/switch\.(?!analyzer_count|reconfiguration_time).*|[^.]*$/)[0];
 }
 
 /** A label or a circuit's name explains itself, and any other value needs its key. */

@@ -29,6 +29,7 @@ const KEY_TITLES = {
   "link.erasure_probability": "Erasure probability per pair",
   "link.deadline": "Deadline of a request",
   "network.switch": "Switch layout",
+  "network.switch.analyzer_count": "Analyzers per switch",
   "qpu.attempt_dephasing": "Dephasing probability per attempt",
   "qpu.failure_rate": "Failures of a QPU per second",
   "qpu.t1": "Data-qubit T1",
@@ -48,7 +49,7 @@ const isOffAxis = (row, metric) => !LINEAR_METRICS.includes(metric) && row.point
 const isRejected = (row) => ["refused", "failed"].includes(row.state);
 
 function getKeyTitle(key) {
-  const words = key.replace(/^qpu\./, "").replace(/[._]/g, " ");
+  const words = key.replace(/^qpu\.|^network\.(?=switch)/, "").replace(/[._]/g, " ");
   return KEY_TITLES[key] ?? words[0].toUpperCase() + words.slice(1);
 }
 

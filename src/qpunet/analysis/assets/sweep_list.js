@@ -84,7 +84,7 @@ function createSweepList(list, content) {
     ["Submitted", (summary) => formatDate(summary.submitted_at), "name"],
     ["Priority", (summary) => isActive(summary) && summary.priority],
     ["Configurations", (summary) => Object.entries(summary.state_counts).map(([state, n]) => `${n} ${state}`).join(", "), "name"],
-    ["Committed shots", (summary) => [formatShots(summary), isActive(summary) && summary.remaining_shots > 0 && createBlock("", createBar(summary))]],
+    ["Committed shots", (summary) => [formatShots(summary), isActive(summary) && summary.remaining_shots > 0 && createBlock("", createBar(summary))], "name"],
     ["Shots/s", formatShotRate],
     ["Expected start", formatExpectedStart, "name"],
     ["Expected finish", formatExpectedFinish, "name"],

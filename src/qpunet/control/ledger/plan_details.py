@@ -10,9 +10,10 @@ from collections.abc import Callable
 import msgspec
 from msgspec.structs import replace
 
+from qpunet.spec.plan_summary import DETAIL_KEYS, NETWORK_KEYS
 from qpunet.spec.plans import Plan
 
-_SUMMARY_KEYS = ("qpus", "links", "partition", "qubit_coordinates", "timeline", "alternatives")
+_SUMMARY_KEYS = (*NETWORK_KEYS, *DETAIL_KEYS)
 """Only detailed results have them."""
 
 _SERIALIZED_PLAN = "serialized_plan"

@@ -15,14 +15,12 @@ from qpunet.control.replication.host import LedgerHost
 from qpunet.host.server.snapshots import ConfigurationRow, describe_validity, read_row
 from qpunet.spec.aliases import Document
 from qpunet.spec.estimates import build_empty_estimate
-from qpunet.spec.plan_summary import PlanSummary
+from qpunet.spec.plan_summary import DETAIL_KEYS, PlanSummary
 from qpunet.spec.results import CommittedTotals, build_configuration_result
 from qpunet.support.errors import SweepDeletedError, UnavailableError
 
 _PREFETCH_DUTY_CYCLE = 0.03
 _MAX_PREFETCH_COUNT = 1000
-_COPIED_PLAN_KEYS = ("partition", "qubit_coordinates", "timeline", "alternatives")
-"""The parts of a plan's summary that results include unchanged, and so need no decoding."""
 
 _Entries = BoundedCache[ConfigurationKey, tuple[int, bytes]]
 """The revision of each result, and its compressed JSON."""
@@ -55,7 +53,8 @@ def _encode_result(
     get_plan = state.get_plan if is_detailed else state.get_stored_plan
     plan = get_plan(status.key) if status.batch_size else None
     values = _SUMMARY_DECODER.decode(plan.summary_json if plan else "{}")
-    copied_values = {key: values.pop(key) for key in _COPIED_PLAN_KEYS if key in values}
+    # Results include the details unchanged, so they need no decoding.
+    copied_values = {key: values.pop(key) for key in DETAIL_KEYS if key in values}
     summary: PlanSummary = msgspec.json.decode(msgspec.json.encode(values)) | copied_values
     result = build_configuration_result(
         status.key.configuration_index,

@@ -1,4 +1,4 @@
-"""Rates per second and erased pairs, in results, pools, X plus Z, tables and frames."""
+"""Rates per second, erased pairs and switches, in results, pools, X plus Z, tables and frames."""
 
 import pytest
 
@@ -76,7 +76,27 @@ def test_switch_layouts_have_readable_and_distinct_labels():
     assert describe_layout(*build_racks(2), spine) == (
         "2 analyzers, 1 ms on 0..3 4..7; 1 analyzer, fidelity=0.9 on 0,4,5,10"
     )
+    assert describe_layout({}) == "1 switch on all QPUs"
     racks = build_racks(16)
     labels = {describe_layout(*racks), describe_layout(*racks[::-1])}
     assert len(labels) == 2
     assert all(label.startswith("2 analyzers, 1 ms on 16 switches (") for label in labels)
+
+
+def test_fidelities_of_a_switch_and_of_links_have_different_names():
+    network = {"qpu_count": 3, "switch": [{"qpus": [0, 1]}]}
+    axes = {"network.switch.fidelity": [0.8, 0.9], "link.fidelity": [0.95, 0.99]}
+    results = build_results(Sweep(circuit=SURFACE_CODE, network=network, sweep=axes), [(9,)] * 4)
+    comparison = results.compare()
+    assert comparison["configurations"][0]["label"] == "switch.fidelity=0.8, fidelity=0.95"
+    assert "switch=1 switch on 0,1" in comparison["fixed_label"]
+
+
+@pytest.mark.parametrize("decoder", ["matching", "matching-correlated"])
+def test_note_says_where_auto_chose_another_decoder(decoder):
+    results = build_timed_results(
+        {"link.erasure_probability": [0, 0.01]}, [(9,)] * 2, [1, 1], [0, 1]
+    )
+    results.configurations[1]["decoder"] = decoder
+    expected = "chose matching for #0; matching-correlated for #1"
+    assert (expected in str(results)) == (decoder != "matching")
