@@ -58,6 +58,11 @@ def _call_llvm(builder: Any, name: str, result: Any, values: Any) -> Any:
     return builder.call(cgutils.get_or_insert_function(builder.module, signature, name), values)
 
 
+def _has_feature(context: Any, name: str) -> bool:
+    """Return whether the processor that `context` compiles for has the instruction set `name`."""
+    return f"+{name}" in context.codegen().magic_tuple()[2].split(",")
+
+
 def _emit_shuffle(builder: Any, first: Any, second: Any, lanes: Sequence[int]) -> Any:
     return builder.shuffle_vector(first, second, ir.VectorType(_INDEX, len(lanes))([*lanes]))
 
@@ -79,9 +84,18 @@ def _create_bit_lister(ranks: Sequence[int]) -> Any:
 
 @intrinsic
 def _permute_lanes(_: Any, source: Any, indices: Any) -> Any:
-    """Return `source[indices]`, in the form that LLVM matches with one instruction."""
+    """Return `source[indices]` for `LINE_LANES` of int32.
 
-    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+    With AVX-512, LLVM merges the generic form with later shuffles, and then moves lane by lane.
+    """
+
+    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        if _has_feature(context, "avx2"):
+            signature = ir.FunctionType(values[0].type, [value.type for value in values])
+            function = cgutils.get_or_insert_function(
+                builder.module, signature, "llvm.x86.avx2.permd"
+            )
+            return builder.call(function, values)
         result = values[0].type(None)
         for lane in map(_INDEX, range(source.lane_count)):
             item = builder.extract_element(values[0], builder.extract_element(values[1], lane))
