@@ -149,3 +149,16 @@ def test_leases_of_a_large_cluster_have_a_range_of_batches():
         leases.update(x.assignment for x in executor.leases.values() if x.assignment.indices)
     assert all(job.committed == Counter(range(60)) for job in jobs)
     assert len(leases) < 20
+
+
+def test_a_member_whose_compilation_is_repeated_still_shares_its_timeline():
+    simulation = Simulation(machine_count=2, hosts_per_machine=1)
+    jobs = simulation.submit_jobs(create_family([300] * 4))
+    simulation.run(0.5)
+    [hung] = [x for [x] in simulation.machines.values() if x.leases]
+    hung.speed = 0
+    simulation.run(20)
+    hung.speed = 1
+    simulation.run_until_idle(timeout=1000)
+    assert all(job.finished_at for job in jobs)
+    assert simulation.timeline_count < 400

@@ -1,5 +1,7 @@
 """Slow, paused, failing and unsuitable machines, and users whose units are very long."""
 
+import random
+
 import pytest
 
 from qpunet.control.scheduler.machines import MachineTable
@@ -416,3 +418,32 @@ def test_running_work_has_a_reason_while_every_machine_is_drained():
         simulation.scheduler.handle_event(host.info.name, 0, event, simulation.now)
         reason = simulation.scheduler.get_status(simulation.now).get_wait_reason(key, False)
         assert reason is expected or expected in reason
+
+
+def test_a_worker_that_has_no_successor_serves_a_user_without_programs():
+    simulation, workers = create_cluster(0, 3)
+    simulation.submit("ada", 1, 10_000, batch_seconds=1, compile_seconds=1)
+    simulation.run(5)
+    for worker in workers[1:]:
+        simulation.disconnect(worker)
+    jobs = simulation.submit("bob", 2, 4, batch_seconds=1, compile_seconds=1)
+    simulation.run(90)
+    assert all(job.finished_at for job in jobs)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_only_the_first_sweeps_wait_for_a_hung_workers_timeout(seed):
+    generator, simulation = random.Random(seed), Simulation(machine_count=0)
+    hung, _ = (simulation.add_machine(1, is_worker=True) for _ in range(2))
+    hung.speed, latest_jobs = 0, {}
+    for step in range(3000):
+        for user in "abc":
+            if all(job.finished_at for job in latest_jobs.get(user, ())):
+                options = {"traits": WorkTraits(f"{user}{step}", f"{user}{step}"), "timeline": "t"}
+                latest_jobs[user] = simulation.submit(
+                    user, generator.choice([1, 2]), generator.choice([1, 8]), 0.3, 1, **options
+                )
+        simulation.run(0.1)
+    for job in simulation.jobs.values():
+        timeout_count = 1 if job.submitted_at > 30 else 2
+        assert (job.finished_at or simulation.now) < job.submitted_at + 30 * timeout_count

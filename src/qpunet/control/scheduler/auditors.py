@@ -275,7 +275,7 @@ class Auditors:
             compile_s = _COLD_COMPILE_FACTOR * work.sweep.estimate_compile_seconds()
             if workers[0].machine.estimate_backlog_s() > compile_s:
                 workers[:0] = list_usable(idle)[:1]
-        return workers
+        return sorted(workers, key=lambda x: x.machine.is_hung)
 
     def _list_neighbors(self, window: Window) -> list[Machine]:
         """Return the worker's successors of other hostnames, in the order for its sweep."""

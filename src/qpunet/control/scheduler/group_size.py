@@ -13,12 +13,13 @@ class LifetimeEstimate:
 
     def __init__(self) -> None:
         self._connected_seconds = self._departure_count = self._updated_at = 0.0
+        self.last_arrival_time = -math.inf
         self._arrival_times: dict[Machine, float] = {}
 
     def record_arrival(self, machine: Machine, now: float) -> None:
         if machine.is_worker:
             self._advance_time(now)
-            self._arrival_times[machine] = now
+            self._arrival_times[machine] = self.last_arrival_time = now
 
     def record_departure(self, machine: Machine) -> None:
         if self._arrival_times.pop(machine, None) is not None:

@@ -132,6 +132,7 @@ class LeaseTable:
             lease.charged_seconds += usage.cpu_seconds
         if (seconds := usage.cpu_seconds - lease.cpu_seconds) > 0:
             lease.cpu_seconds, lease.progressed_at = usage.cpu_seconds, now
+            lease.executor.machine.is_hung = False
             sweep.cpu_seconds += seconds
             is_overhead = lease.assignment.is_audit or lease.assignment.kind == "prepare"
             self.productive_seconds += 0.0 if is_overhead else seconds

@@ -151,6 +151,7 @@ class Machine:
         has_run: whether it has ever had a lease of batches.
         has_window: whether this leader has seen any held batch or run of it.
         is_returning: its worker has had another session under this leader.
+        is_hung: all of its leases have stalled, and none has used CPU time since.
         failure_counts: by sweep ID, the works that have failed on it since its last result.
         suspended_until: by sweep ID, the time before which it starts no work of that sweep.
     """
@@ -177,6 +178,7 @@ class Machine:
     has_run: bool = False
     has_window: bool = False
     is_returning: bool = False
+    is_hung: bool = False
     failure_counts: dict[str, int] = field(default_factory=dict)
     suspended_until: dict[str, float] = field(default_factory=dict)
     next_priority_time: float = -math.inf

@@ -55,8 +55,8 @@ _SEARCH_PERIOD_S = 15.0
 _FILLING_LOAD = 0.4
 """About the load of batches at which every core has work, without any to spare."""
 
-_SHORT_LIFETIME_S = 300.0
-"""A worker with a shorter lifetime keeps its programs. Its successors serve the users who lag."""
+_SHORT_LIFETIME_S, _MAX_ARRIVAL_INTERVAL_S = 300.0, 60.0
+"""A worker with a shorter lifetime keeps its programs, while new ones serve the users who lag."""
 
 _MIN_RESUME_RATIO = 10
 """A worker takes a family for its lost batches if it should outlive this many of its builds."""
@@ -329,7 +329,8 @@ class Placement:
 
     def _is_short_lived(self, machine: Machine) -> bool:
         lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
-        return lifetime_s < _SHORT_LIFETIME_S
+        has_successors = self.now < self.lifetime.last_arrival_time + _MAX_ARRIVAL_INTERVAL_S
+        return has_successors and lifetime_s < _SHORT_LIFETIME_S
 
     def _list_starters(self) -> list[UserQueue]:
         """Return the users who may have work for a further machine, the most due last."""
@@ -359,7 +360,7 @@ class Placement:
         for sweep in sweeps:
             # Until the first plan, nothing says what further compilations will cost.
             is_speculative = not sweep.has_plan and sweep.lease_count >= self.cores_per_user
-            if is_speculative and copy_ratio == _MIN_COPY_RATIO:
+            if is_speculative and sweep.active and copy_ratio == _MIN_COPY_RATIO:
                 continue
             if task := self.start_family(machine, sweep):
                 return task

@@ -146,6 +146,8 @@ class Scheduler:
         self.audits.remove_work(work)  # Any other plan comes too late.
         self.queue.set_plan(work, batch_size, shot_seconds, reuse_key)
         work.timeline = timeline
+        if work.former_family and work.former_family.works:  # It would share no timeline otherwise.
+            self.queue.move_work(work, work.former_family)
         if work.restriction:
             work.restriction.decoder_version = decoder_version
         if work.traits.plan_key:
@@ -428,7 +430,7 @@ class Scheduler:
         for lease in machine.list_leases():
             lease.has_failed |= work in lease.works
         if not work.machines:
-            self.queue.isolate_work(work)
+            self.queue.move_work(work)
 
     def _handle_failure(
         self, machine: Machine, work: Work, failure: MemberFailed, now: float
@@ -463,11 +465,16 @@ class Scheduler:
                 if machine is own_machine or (is_last and machine.load and self._machines.idle):
                     machine.forget_programs(work)
         self._leases.release_work(lease)
+        work = lease.works[0]
+        family = work.former_family or work.family
         self._isolate_orphans(lease)
+        if not work.batch_size and work.family is not family:
+            work.former_family = family
 
     def _release_stalled_programs(self, machine: Machine, now: float) -> None:
         """If all leases of `machine` have stalled, let others run the works that it only holds."""
         if all(has_stalled(lease, now) for lease in machine.list_leases()):
+            machine.is_hung = True
             for work in list(machine.held):
                 machine.forget_programs(work)
 
@@ -475,4 +482,4 @@ class Scheduler:
         """A work that the machines of its family cannot run must be offered to the others."""
         for work in lease.works:
             if not work.has_ended and not work.machines:
-                self.queue.isolate_work(work)
+                self.queue.move_work(work)

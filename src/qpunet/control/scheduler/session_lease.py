@@ -116,6 +116,7 @@ class _Member:
     shot_count: int = 0
     link_ns: int = 0
     other_ns: int = 0
+    is_shared: bool | None = None
     has_plugin: bool = field(init=False)
 
     def __post_init__(self) -> None:
@@ -413,7 +414,7 @@ class SessionLease:
             entry = CommitEstimateRun(key, format_runs_key(key, plan), report.index, report.result)
             self._run_count += 1
         else:
-            entry = self._build_batch_entry(plan, report)
+            entry = self._build_batch_entry(member, plan, report)
             self._measure_batch(member, entry)
         entry = replace(entry, discard_count=member.discard_count)
         if not (self.session.is_worker or self.assignment.is_audit):
@@ -434,7 +435,9 @@ class SessionLease:
             lease_id, count = self.assignment.lease_id, member.discard_count
             self.session.queue_event(AuditFinished(lease_id, key, count, member.fingerprints))
 
-    def _build_batch_entry(self, plan: Plan, report: reports.BatchPacked) -> CommitBatches:
+    def _build_batch_entry(
+        self, member: _Member, plan: Plan, report: reports.BatchPacked
+    ) -> CommitBatches:
         """An audit's batch is only compared, so it needs no check."""
         gateway, key = self._gateway, report.key
         entry = CommitBatches(
@@ -444,8 +447,10 @@ class SessionLease:
             return entry
         check_batch(plan, report.result, gateway.get_list_lengths(key))
         require_valid_batches(gateway.host.state, entry)
-        size = estimate_result_bytes(entry)
-        return replace(entry, is_shared=gateway.committer.take_shared_bytes(size))
+        if member.is_shared is None:  # A shared batch between two others would split their sums.
+            size = estimate_result_bytes(entry) * len(self.assignment.indices)
+            member.is_shared = gateway.committer.take_shared_bytes(size)
+        return replace(entry, is_shared=member.is_shared)
 
     def _hold_results(self) -> None:
         """All members go at once, so that their windows are equal and can share an audit."""

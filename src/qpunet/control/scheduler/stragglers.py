@@ -5,6 +5,9 @@ from qpunet.control.scheduler.machines import ActiveLease, MachineTable
 _STALL_TIMEOUT_S = 30.0
 """A lease that uses no CPU time for this long is repeated, even if no machine is idle."""
 
+_HUNG_STALL_TIMEOUT_S = 3.0
+"""The same on a hung machine. It still gets leases, since only they can show its recovery."""
+
 _OVERRUN_FACTOR, _MIN_OVERRUN_SECONDS = 4, 30.0
 """A lease has overrun after this multiple of its expected CPU time, plus these seconds."""
 
@@ -21,8 +24,9 @@ def get_first_index(lease: ActiveLease) -> int:
 
 
 def has_stalled(lease: ActiveLease, now: float) -> bool:
-    """Return whether `lease` has used no CPU time for `_STALL_TIMEOUT_S`."""
-    return now > lease.progressed_at + _STALL_TIMEOUT_S
+    """Return whether `lease` has used no CPU time for too long."""
+    timeout_s = _HUNG_STALL_TIMEOUT_S if lease.executor.machine.is_hung else _STALL_TIMEOUT_S
+    return now > lease.progressed_at + timeout_s
 
 
 def _has_overrun(lease: ActiveLease) -> bool:

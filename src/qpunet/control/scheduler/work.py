@@ -108,6 +108,7 @@ class Work:
         discard_count: that of its status, which identifies its plan.
         timeline: equal for works whose batches can run together.
         machines: those that hold or compile its programs, with the number of reasons.
+        former_family: the one that it has left for a repetition of its slow compilation.
         restriction: the machines that cannot run it, or None if all can.
         audit_restriction: the same for its audits.
         windows: those of its held results.
@@ -132,6 +133,7 @@ class Work:
     is_measured: bool = False
     timeline: str | None = None
     machines: dict[Machine, int] = field(default_factory=dict)
+    former_family: Family | None = None
     restriction: Restriction | None = None
     audit_restriction: Restriction | None = None
     windows: dict[Window, None] = field(default_factory=dict)

@@ -91,12 +91,18 @@ class WorkQueue:
             del self.users[user.name]
             self._shares.remove_member(user)
 
-    def isolate_work(self, work: Work) -> None:
-        """Move `work`, which has no machine, to a family of its own."""
-        previous, work.family = work.family, Family(work.sweep, [work])
+    def move_work(self, work: Work, family: Family | None = None) -> None:
+        """Move `work` to `family`, or to one of its own."""
+        machines, previous = dict(work.machines), work.family
+        for machine, count in machines.items():
+            machine.attach_work(work, -count)
         previous.works.remove(work)
+        work.family, work.former_family = family or Family(work.sweep), None
+        work.family.works.append(work)
         work.sweep.update_family(previous)
         work.sweep.update_family(work.family)
+        for machine, count in machines.items():
+            machine.attach_work(work, count)
 
     def set_plan(
         self, work: Work, batch_size: int, shot_seconds: float, reuse_key: str | None
