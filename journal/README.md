@@ -86,6 +86,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Preemption for first results](preemption.md)
 - [Audits before the commit](final-results-audits.md). **Partly superseded** by [audit-cost.md](audit-cost.md).
 - [The cost of audits](audit-cost.md)
+- [One sweep on many workers](one-sweep-on-many-workers.md)
 - [Repeating an excluded worker's results](audit-repetition.md)
 - [The commit pause after a host fails](worker-failover.md)
 - [Running identical work once](reuse.md)
@@ -149,7 +150,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [The main job at 524daa7 and d4f90d5](main-job.md)
 - [Checking the main job's rates](rate-check.md)
 - [Forty users on one machine](load.md)
-- [Scaling to 128 hosts](scaling.md)
+- [Scaling to 128 hosts](scaling.md). **Partly superseded**: workers replaced the relays, see [leases-at-scale.md](leases-at-scale.md).
 - [The unreleased speed work](unreleased-speed-work.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.md)
 - [Decoder measurements](decoder-measurements.md)

@@ -427,7 +427,7 @@ def test_a_worker_that_has_no_successor_serves_a_user_without_programs():
     for worker in workers[1:]:
         simulation.disconnect(worker)
     jobs = simulation.submit("bob", 2, 4, batch_seconds=1, compile_seconds=1)
-    simulation.run(90)
+    simulation.run(30)
     assert all(job.finished_at for job in jobs)
 
 

@@ -47,7 +47,7 @@ _REVIEW_INTERVAL_S = 0.5
 _ADOPTION_TIMEOUT_S = 0.3
 """How long a new leader waits for the other hosts' leases before it grants any."""
 
-_MIN_DEFERRING_SESSION_COUNT, _LEADER_SESSION_RATIO = 50, 0.35
+_MIN_DEFERRING_SESSION_COUNT, _LEADER_SESSION_RATIO = 50, 0.15
 """Scheduling takes the rest of the time that a follower has for workers."""
 
 _SILENT_HOST_TIMEOUT_S = 1.5

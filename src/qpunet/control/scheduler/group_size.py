@@ -6,6 +6,7 @@ from qpunet.control.scheduler.machines import Machine
 from qpunet.control.scheduler.work import Family
 
 _DEPARTURE_WEIGHT = 1 / 8
+_MAX_ARRIVAL_INTERVAL_S = 30.0
 
 
 class LifetimeEstimate:
@@ -13,13 +14,21 @@ class LifetimeEstimate:
 
     def __init__(self) -> None:
         self._connected_seconds = self._departure_count = self._updated_at = 0.0
-        self.last_arrival_time = -math.inf
+        self._arrived_at = self._arrival_interval_s = 0.0
         self._arrival_times: dict[Machine, float] = {}
 
     def record_arrival(self, machine: Machine, now: float) -> None:
         if machine.is_worker:
             self._advance_time(now)
-            self._arrival_times[machine] = self.last_arrival_time = now
+            interval_s = min(now - self._arrived_at, _MAX_ARRIVAL_INTERVAL_S)
+            if self._departure_count:
+                decayed_s = self._arrival_interval_s * (1 - _DEPARTURE_WEIGHT)
+                self._arrival_interval_s = max(interval_s, decayed_s)
+            self._arrival_times[machine] = self._arrived_at = now
+
+    def expects_arrival(self, now: float) -> bool:
+        """Return whether departed workers are being replaced, judging by the recent intervals."""
+        return now < self._arrived_at + 2 * self._arrival_interval_s
 
     def record_departure(self, machine: Machine) -> None:
         if self._arrival_times.pop(machine, None) is not None:

@@ -55,7 +55,7 @@ _SEARCH_PERIOD_S = 15.0
 _FILLING_LOAD = 0.4
 """About the load of batches at which every core has work, without any to spare."""
 
-_SHORT_LIFETIME_S, _MAX_ARRIVAL_INTERVAL_S = 300.0, 60.0
+_SHORT_LIFETIME_S = 300.0
 """A worker with a shorter lifetime keeps its programs, while new ones serve the users who lag."""
 
 _MIN_RESUME_RATIO = 10
@@ -329,8 +329,7 @@ class Placement:
 
     def _is_short_lived(self, machine: Machine) -> bool:
         lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
-        has_successors = self.now < self.lifetime.last_arrival_time + _MAX_ARRIVAL_INTERVAL_S
-        return has_successors and lifetime_s < _SHORT_LIFETIME_S
+        return lifetime_s < _SHORT_LIFETIME_S and self.lifetime.expects_arrival(self.now)
 
     def _list_starters(self) -> list[UserQueue]:
         """Return the users who may have work for a further machine, the most due last."""

@@ -1,0 +1,49 @@
+# One sweep on many workers
+
+## The problem
+
+On 125 real workers the reference sweep [took 111 s](where-the-time-goes.md) against a limit of 54, while the leader idled. So the policy lost the time: 25 s
+at the start, and 25 s in a tail. `python -m benchmarks.cluster.virtual_sweep` imitates that run on a virtual clock, with the real scheduler. Its costs
+come from the run's traces. It gave 123 s where the real cluster took 111, with the same phases and the same overloaded last auditor.
+
+Its own limit is about 86 s: 72 s for the shots, one compilation on each machine and one audited batch for each worker, 10 s of idle cores during
+the searches and plans, and 4 s for the last audit.
+
+## Changes
+
+Each row adds to the previous ones. The times are means of 4 to 8 seeds, whose range is about 3 s to each side. None was measured on real machines.
+
+| Change | Seconds | Compilations, CPU s | Audits, CPU s |
+|---|--:|--:|--:|
+| Before | 122.9 | 10,500 | 10,300 |
+| Batches go to the least busy auditor that has the programs, or to an idle one. Plans go to a worker of the same family. A family's windows close together. Workers are verified early. | 107.8 | 10,700 | 10,900 |
+| Idle machines join a family before its first plan. A family's remaining work counts each timeline once. | 101.2 | 8,300 | 10,300 |
+| The searching machine leaves plans to the machines that are about to join | 99.8 | 6,200 | 10,100 |
+| Members that are behind catch up first, so that all have the same last batch | 100.0 | 6,200 | 9,500 |
+| An unverified worker's first plan goes to its successor in the ring | 98.8 | 7,000 | 9,200 |
+| A machine first runs the timeline that has the fewest machines | 98.2 | 7,700 | 9,200 |
+| The random batch shares a round with the latest one again (99.3 before, on 8 seeds) | 97.5 | 7,700 | 9,800 |
+
+## What we found
+
+- **The tail was one auditor.** Candidates were the first four holders of the programs, in a fixed order, and a worker took up to 8 audits.
+- **74 machines idled because a shot's cost was unknown.** Before the first plan a family had no estimated work, so nobody joined it. Only machines
+  without any other work now assume a pessimistic cost.
+- **Trust was on the critical path twice.** Audits within a family leave 30 separate groups of workers that agree. The hosts verified 9 of them, and the others needed
+  a second audit with a cold compilation, so plans that ended at 13 s were committed at 19 to 27 s. One ring audit for each worker connects the groups.
+  The same second audit of batches fell into the tail, so it now comes at the start.
+- **A repeated compilation cost its member the shared timeline for good.** A compilation that waits for a cache's lock looks like a straggler, and its repetition
+  moved it to a family of its own. The real run had 7 such members, whose batches cost twice as much. A first model in which the waiting used no CPU time
+  had 100 of them, and 82,000 CPU seconds of sampling instead of 60,000. They now return with their plan.
+
+## What failed
+
+- A round of its own for the random batch, so that the whole family shares the latest one. It saves 550 CPU seconds, but rounds run in sequence, and the tail grew by 1.8 s.
+- Letting an idle machine join only if each core has 2.5 compilations' worth of work left, instead of 1. It saves 1,500 CPU seconds and takes 2.1 s longer.
+
+## Open
+
+- **Committed shots still come late**: 10% after 70 s and 85 to 95% after 90 s. A worker runs only 15 batches of each member, and every window repeats its latest one.
+  A second window in the middle would cost 6.5% of the cluster, so progress shows in `held_shots` instead.
+- Families end between 61 and 92 s, because each gets whole machines. Late joiners cost 70 CPU seconds each before their first batch counts.
+- Sampling a plan before its commit was not built. With the ring audit, most plans are committed within a second of their end.
