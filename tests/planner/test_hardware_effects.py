@@ -23,8 +23,9 @@ UNSHARED_GATES = {"plan": {"remote_gate": "gate", "packing": "none"}}
         {"qpu": {"attempt_dephasing": 1e-4}},
         {"qpu": {"override": [{"qpus": [1], "attempt_dephasing": 3e-4}]}},
         {"link": {"erasure_probability": 0.3}},
+        {"link": {"deadline": "25 ms"}},
     ],
-    ids=["dephasing", "dephasing on one QPU", "erasure"],
+    ids=["dephasing", "dephasing on one QPU", "erasure", "deadline"],
 )
 def test_estimate_rises_with_an_effect_as_the_trial_does(sections):
     (trials, estimates), (new_trials, new_estimates) = (
@@ -63,7 +64,7 @@ def test_objective_with_failures_agrees_with_sampling(partition, qpu_count):
     assert sampled / 2.5 < predicted < sampled * 2.5, (sampled, predicted)
 
 
-@pytest.mark.parametrize("values", [{"erasure_probability": 0.5}])
+@pytest.mark.parametrize("values", [{"erasure_probability": 0.5}, {"deadline": "10 ms"}])
 def test_plan_avoids_a_link_that_erases_pairs(values):
     sections = {"network": {"qpu_count": 3}, "link": {"override": [{"qpus": [0, 1], **values}]}}
     links = compile_text(MEMORY, NETWORK, sections, {"plan": {"effort": 0.1}}).summary["links"]
