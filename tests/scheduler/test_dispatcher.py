@@ -197,4 +197,4 @@ async def test_a_leader_leaves_most_workers_of_a_large_cluster_to_its_followers(
         infos = (ExecutorInfo(f"{x}:1", f"{x}:1", 1, 1, 1) for x in range(400))
         events = [(index, SessionOpened(info, is_worker=True)) for index, info in enumerate(infos)]
         await host.call_leader(UPDATE, HostUpdate("other", 0, 0, events))
-        assert [dispatcher.has_share_of_workers(x) for x in (100, 200)] == [False, True]
+        assert [dispatcher.has_share_of_workers(x) for x in (55, 100)] == [False, True]
