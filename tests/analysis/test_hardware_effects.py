@@ -100,3 +100,12 @@ def test_note_says_where_auto_chose_another_decoder(decoder):
     results.configurations[1]["decoder"] = decoder
     expected = "chose matching for #0; matching-correlated for #1"
     assert (expected in str(results)) == (decoder != "matching")
+
+
+def test_note_names_only_the_decoder_that_ignores_heralds():
+    axes = {"decoder": ["matching", "auto", "none"], "link.erasure_probability": [0, 0.01]}
+    options = {"network": {"qpu_count": 2}, "plan": {"partition": "contiguous"}}
+    notes = Sweep(circuit=SURFACE_CODE, sweep=axes, **options).plan().compare()["notes"]
+    assert [note for note in notes if "ignores" in note] == [
+        'The decoder matching ignores the heralds of #1. decoder = "auto" uses them.'
+    ]

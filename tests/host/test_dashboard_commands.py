@@ -221,3 +221,20 @@ def test_sweeps_page_shows_erased_pairs_switches_and_rates_per_second(page, owne
     for title, key in columns.items():
         text = page.locator(f'[id="row 1"] td[abbr="{title}"]').text_content()
         assert 0 < float(text) == pytest.approx(result[key], rel=0.01)
+
+
+def test_worker_file_that_expires_within_a_week_is_marked(shared_cluster, page, tmp_path):
+    client = shared_cluster.client
+    file_ids = {
+        days: client.create_worker_file(tmp_path / f"{days}.toml", expires=f"{days}d")["id"]
+        for days in (2, 30)
+    }
+    try:
+        open_dashboard(page, client)
+        for days, file_id in file_ids.items():
+            row = page.locator("#worker-files tr", has_text=file_id)
+            expect(row).to_contain_text(f"in {days} days")
+            assert row.locator(".alert").count() == (days < 7)
+    finally:
+        for file_id in file_ids.values():
+            client.revoke_worker_file(file_id)

@@ -34,6 +34,7 @@ from qpunet.analysis.rows import (
 from qpunet.analysis.saturation import get_displayed_points
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import MAX_QPU_SIZE
+from qpunet.spec.decoder_options import DECODERS_WITHOUT_HERALDS
 from qpunet.spec.estimates import CONFLICT
 
 _ALTERNATION_KEY = "circuit.alternate_rounds"
@@ -291,8 +292,18 @@ def _describe_decoder_choices(rows: Sequence[Row]) -> Iterator[str]:
         )
 
 
+def _describe_ignored_heralds(rows: Sequence[Row]) -> Iterator[str]:
+    with_heralds = [row for row in rows if (row.results[0]["plan"] or {}).get("herald_count")]
+    for group in group_by(with_heralds, lambda row: row.results[0]["decoder"]):
+        if (decoder := group[0].results[0]["decoder"]) in {*DECODERS_WITHOUT_HERALDS} - {"none"}:
+            yield (
+                f"The decoder {decoder} ignores the heralds of {format_indices(group)}. "
+                'decoder = "auto" uses them.'
+            )
+
+
 def _list_notes(rows: Sequence[Row], combination: Combination) -> list[str]:
-    notes = [*_describe_decoder_choices(rows)]
+    notes = [*_describe_decoder_choices(rows), *_describe_ignored_heralds(rows)]
     if len(versions := {row.settings[ENGINE_KEY] for row in rows}) > 1:
         notes.append(
             f"Engine versions {' and '.join(map(str, sorted(versions)))} simulate different "

@@ -39,8 +39,7 @@ function createWorkerFileCard(files) {
     ["Workers", (file) => formatNumber(file.worker_count)],
     ["Expiry", describeExpiry, "text"],
   ];
-  const sorted = files.toSorted((a, b) => a.expires_at - b.expires_at);
-  return files.length > 0 && createCard("worker-files", "Worker files", createTable(columns, sorted));
+  return files.length > 0 && createCard("worker-files", "Worker files", createTable(columns, files));
 }
 
 function createHostTable({ hosts, processes }) {
@@ -96,7 +95,7 @@ function createClusterView({ cluster, queue, history }) {
       createCard("hosts", "Node health", createHostTable(cluster)),
       createCard("storage", "Storage by user", createStorageTable(cluster.users)),
       createWorkerCard(cluster.worker_groups),
-      createWorkerFileCard(cluster.worker_files ?? []),
+      createWorkerFileCard(cluster.worker_files),
     ),
     createSweepList("history", history),
     createCard("events", "Deaths and restarts", createEventTable(cluster.events)),
