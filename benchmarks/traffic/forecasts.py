@@ -104,6 +104,7 @@ def main() -> None:
     parser.add_argument("--sweeps", type=int, default=16)
     parser.add_argument("--scale", type=float, default=1.0, help="a factor on the shots")
     parser.add_argument("--interval", type=float, default=0.0, help="seconds between submissions")
+    parser.add_argument("--timeout", type=float, default=math.inf, help="omits unfinished sweeps")
     parser.add_argument("--plain", action="store_true", help="no priorities or dry runs")
     parser.add_argument("--output", type=Path, help="a JSON file for all forecasts")
     options = parser.parse_args()
@@ -117,7 +118,7 @@ def main() -> None:
             settings = dataclasses.replace(cluster.client.settings, token=account.json()["token"])
             clients.append(qpunet.Client(settings))
         started_at = next_submission_at = time.monotonic()
-        while len(ended_ids) < options.sweeps:
+        while len(ended_ids) < options.sweeps and time.monotonic() < started_at + options.timeout:
             while sweeps and time.monotonic() >= next_submission_at:
                 [client] = generator.choices(clients, [1 / (i + 1) for i in range(len(clients))])
                 sweep, priority = sweeps.pop(), generator.choice([0, 0, 0, 1, -1])
@@ -135,7 +136,11 @@ def main() -> None:
                 if summary["state"] not in ("queued", "running"):
                     ended_ids.add(summary["sweep_id"])
             time.sleep(1)
-    print(f"seed {options.seed}: {time.monotonic() - started_at:.0f} s")
+    print(
+        f"seed {options.seed}: {time.monotonic() - started_at:.0f} s, {len(ended_ids)} sweeps ended"
+    )
+    rows = [row for row in rows if row["sweep_id"] in ended_ids]
+    dry_runs = {sweep_id: dry_runs[sweep_id] for sweep_id in ended_ids & dry_runs.keys()}
     periods = np.diff(usage[::20], axis=0)
     print("cores in use, by period:", *(f"{cpu_s / wall_s:.1f}" for wall_s, cpu_s in periods))
     print_report(rows, dry_runs)

@@ -46,7 +46,7 @@ _DUTY_CYCLE = 0.02
 
 _UPDATE_INTERVAL_S = 0.5
 _MAX_REQUEST_S = 0.05
-"""After this long, a request assumes its user's mean cost for a sweep that has none yet."""
+"""After this long, a request assumes the mean cost for a sweep that has none yet."""
 
 _NEW_SWEEP_DUTY_CYCLE = 0.1
 _UPDATE_COUNT = 200
@@ -269,14 +269,19 @@ class Forecaster:
         self._costs.pop(sweep, None)
         self._costs[sweep] = _SweepCost(sum_costs(parts, len(parts)), used_seconds)
 
-    def _read_backlog(self, user: UserQueue) -> tuple[list[SweepQueue], list[Cost]]:
-        """A sweep that has no cost yet gets the mean of the others."""
-        sweeps, costs = user.list_first(user.sweep_count), list[Cost | None]()
-        for sweep in sweeps:
-            known = self._costs.get(sweep)
-            costs.append(known and known.deduct_usage(sweep.cpu_seconds))
-        mean_cost = sum_costs(list(filter(None, costs)), 1)
-        return sweeps, [cost or mean_cost for cost in costs]
+    def _get_cost(self, sweep: SweepQueue, mean_cost: Cost) -> Cost:
+        known = self._costs.get(sweep)
+        return (
+            known.deduct_usage(sweep.cpu_seconds)
+            if known
+            else sum_costs([mean_cost], sweep.work_count)
+        )
+
+    def _compute_mean_cost(self) -> Cost:
+        """Return that of a configuration, for the sweeps that have no cost yet."""
+        latest = itertools.islice(reversed(self._costs.items()), _UPDATE_COUNT)
+        costs = [Cost(x.cost.cpu_seconds / max(sweep.work_count, 1)) for sweep, x in latest]
+        return sum_costs(costs, 1)
 
     async def _predict_queue(
         self, scheduler: Scheduler, dry_run: DryRun | None = None
@@ -287,9 +292,11 @@ class Forecaster:
         if dry_run and dry_run.owner not in users:
             first_time = min((virtual_time for _, virtual_time in users.values()), default=0.0)
             users[dry_run.owner] = UserQueue(dry_run.owner), first_time
+        mean_cost = self._compute_mean_cost()
         ids, preceding_counts, backlogs = [], list[int](), []
         for user, virtual_time in users.values():
-            sweeps, costs = self._read_backlog(user)
+            sweeps = user.list_first(user.sweep_count)
+            costs = [self._get_cost(sweep, mean_cost) for sweep in sweeps]
             new_sweeps = set(user.priority_sweeps)
             if dry_run and dry_run.owner == user.name:
                 sweep = SweepQueue("", user, sys.maxsize, dry_run.priority)
