@@ -2,8 +2,9 @@
 
 A few users submit most of the sweeps, which `--seed` draws: codes, sizes, decoders, circuit files,
 `max_errors`, estimates and priorities. Every sweep's forecast is read once a second. A forecast's
-error is the ratio of the predicted and the actual time left, or its inverse. It uses only the
-public client, so with `--plain` the file also runs with an earlier release.
+error is the ratio of the predicted and the actual time left, or its inverse. A dry run cannot know
+the submissions that follow it. Only the public client is used, so with `--plain` the file also runs
+with an earlier release.
 """
 
 import argparse

@@ -13,7 +13,7 @@ from qpunet.control.ledger.model import ConfigurationSpec
 from qpunet.control.ledger.state import LedgerState
 from qpunet.control.scheduler.reuse_keys import compute_input_digest
 from qpunet.spec.configuration import count_generated_rounds
-from qpunet.spec.estimates import needs_estimate, predict_run_count
+from qpunet.spec.estimates import RATE_FLOOR, needs_estimate, predict_run_count
 from qpunet.spec.plans import ConfigurationKey
 
 _Item = TypeVar("_Item")
@@ -142,7 +142,8 @@ class CostInputs(msgspec.Struct, frozen=True, dict=True):
 
     @property
     def prior_run_seconds(self) -> float:
-        return 0.3 + 5e-4 * self.size
+        decades = -math.log10(min(max(self.prior_rate, RATE_FLOOR), 0.01))
+        return 0.015 * math.sqrt(self.size) * decades
 
 
 def read_cost_inputs(

@@ -25,7 +25,7 @@ from qpunet.control.forecasts.costs import (
     sum_costs,
 )
 from qpunet.control.forecasts.queue_model import COMMIT_LATENCY_S, UserBacklog, predict_times
-from qpunet.control.ledger.model import ConfigurationKey
+from qpunet.control.ledger.model import ConfigurationKey, EstimateStatus
 from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.scheduler import Scheduler
@@ -36,6 +36,7 @@ from qpunet.control.scheduler.user_queue import (
     get_order_key,
 )
 from qpunet.control.scheduler.work import UNMEASURED_SHOT_SECONDS, Work
+from qpunet.spec.estimates import MAX_RUN_COUNT, MIN_RUN_COUNT
 from qpunet.support.errors import QpunetError, UnavailableError
 from qpunet.support.network.methods import Method
 
@@ -106,6 +107,14 @@ class _SweepCost(NamedTuple):
             return self.cost
         seconds = min(used_seconds - self.used_seconds, _MAX_USED_FRACTION * self.cost.cpu_seconds)
         return Cost(self.cost.cpu_seconds - seconds, self.cost.latency_seconds)
+
+
+def _predict_final_run_count(estimate: EstimateStatus) -> float:
+    """A target grows by the ratio of the intervals' widths, but the need by its square."""
+    run_count, target_count = max(estimate.run_count, MIN_RUN_COUNT), estimate.target_run_count
+    if not estimate.is_active or target_count <= run_count:
+        return run_count
+    return min(target_count**2 / run_count, MAX_RUN_COUNT)
 
 
 class Forecaster:
@@ -216,7 +225,7 @@ class Forecaster:
         if work.phase == "estimate" and work.is_measured:
             estimate = self._host.state.get_estimate(work.key)
             if estimate and estimate.state in ("queued", "running", "completed"):
-                seconds = work.batch_seconds * max(estimate.target_run_count, estimate.run_count)
+                seconds = work.batch_seconds * _predict_final_run_count(estimate)
                 self._model.record_estimate(work.key, inputs, estimate.precision, seconds)
 
     def _predict_cost(self, work: Work, inputs: CostInputs, search_fraction: float) -> Cost:
@@ -236,13 +245,15 @@ class Forecaster:
             seconds, latency_s = seconds - used_s, latency_s - used_s
         if estimate and work.phase == "estimate" and work.is_measured:
             self._learn_estimate(work, inputs)
-            run_count = estimate.target_run_count - work.group.committed_count
+            run_count = _predict_final_run_count(estimate) - work.group.committed_count
             return Cost(max(run_count, 1) * work.batch_seconds, work.batch_seconds)
         if estimate and (
             not estimate.is_conditional
             or model.is_estimate_needed(inputs, estimate.precision, errors, shots)
         ):
             seconds += model.predict_estimate_seconds(inputs, estimate.precision)
+        if work.phase == "estimate":  # The scheduler notices first runs that take long.
+            seconds = max(seconds, MIN_RUN_COUNT * work.batch_seconds)
         return Cost(seconds, latency_s)
 
     async def _update_cost(
