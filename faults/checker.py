@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
+from faults.change_checker import CONFLICT, GONE, check_changes, find_earliest_deletions
 from faults.estimate_checker import check_estimate
 from faults.expected_results import ExpectedResults, SearchLimitError, get_variant
 from faults.history import Call, Event, Note, describe_call
@@ -38,6 +39,8 @@ def _check_protocol(calls: Sequence[Call]) -> Iterator[Violation]:
     for call in calls:
         if call.operation == "authenticate" and call.status == 401:
             continue
+        if call.status == GONE or (call.operation, call.status) == ("delete", CONFLICT):
+            continue  # `check_changes` decides.
         if call.status == 404:
             yield _report("lost_acknowledgement", call, f"404: {call.reply}")
         elif not call.is_successful and not call.is_retryable:
@@ -46,8 +49,10 @@ def _check_protocol(calls: Sequence[Call]) -> Iterator[Violation]:
             yield _report("stale_read", call, f"position {call.position} < {call.sent_position}")
 
 
-def _check_sweeps(calls: Sequence[Call]) -> Iterator[Violation]:
-    """A key has one sweep, which every list has once any client has learned of it."""
+def _check_sweeps(
+    calls: Sequence[Call], deletion_times_s: Mapping[str, float]
+) -> Iterator[Violation]:
+    """A key has one sweep, which lists have from when a client learns of it until its deletion."""
     sweep_ids: dict[str, str] = {}
     known_keys: set[str] = set()
     shown = [[(c.key, c.reply)] if c.operation == "submit" else c.reply for c in calls]
@@ -57,7 +62,8 @@ def _check_sweeps(calls: Sequence[Call]) -> Iterator[Violation]:
         for key, sweep_id in shown[index]:
             if sweep_ids.setdefault(key, sweep_id) != sweep_id:
                 yield _report("duplicate_sweep", call, f"{key} is {sweep_ids[key]} and {sweep_id}")
-        if call.operation == "list" and (missing := known_keys - {key for key, _ in call.reply}):
+        absent = known_keys - {key for key, _ in call.reply} if call.operation == "list" else ()
+        if missing := [key for key in absent if deletion_times_s.get(key, math.inf) > call.end_s]:
             yield _report("lost_acknowledgement", call, f"the list lacks {sorted(missing)}")
 
 
@@ -270,7 +276,9 @@ def check_history(
     violations += _check_protocol(calls)
     violations += (_report("stale_read", *found) for found in check_summary_order(calls))
     successes = [call for call in calls if call.is_successful]
-    violations += _check_sweeps([c for c in successes if c.operation in ("submit", "list")])
+    listings = [call for call in successes if call.operation in ("submit", "list")]
+    violations += _check_sweeps(listings, find_earliest_deletions(calls))
+    violations += (_report(*finding) for finding in check_changes(calls))
     submissions: dict[str, list[Call]] = defaultdict(list)
     for key, key_calls in calls_by_key.items():
         if key_calls[0].operation == "submit":

@@ -7,7 +7,7 @@ from faults.history import Call
 from faults.order_checker import FINAL_STATES
 from faults.scenario_steps import Run
 from faults.session import Session, open_http_client
-from faults.workload import ACCOUNT_STEPS, LIVENESS_TIMEOUT_S, wait_until
+from faults.workload import ACCOUNT_STEPS, LIVENESS_TIMEOUT_S, PRIORITY_STEPS, wait_until
 
 _NAME = "forced"
 _SWEEP_KEY = f"{_NAME}:{_NAME}"
@@ -15,7 +15,7 @@ _SWEEP_KEY = f"{_NAME}:{_NAME}"
 
 
 def send_forced_requests(run: Run) -> None:
-    """Read a sweep of 12 batches before and after it runs, and repeat an old revocation.
+    """Read a sweep of 12 batches before and after it runs, delete it, and repeat old changes.
 
     The cluster has one host. No other client reads this sweep or submits as the administrator.
     """
@@ -39,9 +39,15 @@ def send_forced_requests(run: Run) -> None:
         host.machine.run_command("drain")
         sweep_id = send_request("submit", _SWEEP_KEY, argument=["gate"]).reply
         send_request("results", _SWEEP_KEY, sweep_id)
+        for priority in PRIORITY_STEPS:
+            send_request("prioritize", _SWEEP_KEY, sweep_id, priority)
+        send_request("delete", _SWEEP_KEY, sweep_id, 0)
         host.machine.run_command("drain", "--undo")
         wait_until(has_sweep_ended, f"{_SWEEP_KEY} does not end")
         send_request("results", _SWEEP_KEY, sweep_id)
+        for deletion_index in range(2):  # The first one repeats a refused request.
+            send_request("delete", _SWEEP_KEY, sweep_id, deletion_index)
+        send_request("submit", _SWEEP_KEY, argument=["gate"])
 
         latest_index = 0
         for operation, token_index in ACCOUNT_STEPS:

@@ -13,13 +13,14 @@ BACKUP_CLIENT = "backup"
 
 
 class SweepSummary(msgspec.Struct, frozen=True, array_like=True):
-    """The fields of a sweep's summary that must never go backward."""
+    """The fields of a sweep's summary that must never go backward, and its priority."""
 
     state: str
     committed_shots: int
     reused_shots: int
     disputed_count: int
     successor_ids: tuple[str, ...]
+    priority: int = 0
 
 
 class Call(msgspec.Struct, tag=True, omit_defaults=True):
@@ -29,8 +30,8 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
         operation: a key of `ROUTES` in session.py.
         key: the idempotency key, and the name, of the sweep that the request is about. For an
             account, the user's name.
-        argument: the configuration names of a submission, a configuration's index, or the
-            number of tokens that an account has had before.
+        argument: the configuration names of a submission, a configuration's index, a priority,
+            or the number of an account's earlier tokens or of a sweep's earlier deletions.
         status: the HTTP status, or `NO_REPLY`.
         reply: the fields of the body that the checker reads, or the text of an error.
         summaries: by key, each sweep whose summary the reply has.

@@ -38,6 +38,8 @@ class Report(msgspec.Struct):
     partial_result_count: int
     reused_result_count: int
     estimate_count: int
+    deletion_count: int
+    priority_change_count: int
     durations_s: dict[str, list[float]]
     violations: list[Violation]
 
@@ -62,6 +64,10 @@ def build_report(
         sweep_count=len({call.key for call in replies if call.operation == "submit"}),
         reused_result_count=sum(bool(row["reused_shots"]) for row in results),
         estimate_count=sum(bool(r["estimate"] and r["estimate"]["run_count"]) for r in results),
+        deletion_count=len({call.key for call in replies if call.operation == "delete"}),
+        priority_change_count=len(
+            {(call.key, call.argument) for call in replies if call.operation == "prioritize"}
+        ),
         partial_result_count=sum(r["state"] == "running" and bool(r["counts"]) for r in results),
         durations_s=durations_s,
         violations=check_history(events, expected_results_by_name),

@@ -27,6 +27,8 @@ ROUTES = {
     "submit": ("POST", "/v1/sweeps"),
     "list": ("GET", "/v1/sweeps?limit=1000000"),
     "cancel": ("POST", "/v1/sweeps/{sweep_id}/cancel"),
+    "prioritize": ("POST", "/v1/sweeps/{sweep_id}/prioritize"),
+    "delete": ("DELETE", "/v1/sweeps/{sweep_id}"),
     "estimate": ("POST", "/v1/sweeps/{sweep_id}/estimate"),
     "results": ("GET", "/v1/sweeps/{sweep_id}?detail=false"),
     "progress": ("GET", "/v1/sweeps/{sweep_id}/progress"),
@@ -73,7 +75,9 @@ def extract_summaries(body: Mapping[str, Any]) -> dict[str, SweepSummary]:
     """Return the `summaries` of the `Call` whose reply is `body`."""
     names = ("state", "committed_shots", "reused_shots", "disputed_count")
     return {
-        _get_key(sweep): _intern_summary(*(sweep[x] for x in names), tuple(sweep["successor_ids"]))
+        _get_key(sweep): _intern_summary(
+            *(sweep[x] for x in names), tuple(sweep["successor_ids"]), sweep.get("priority", 0)
+        )
         for sweep in body.get("sweeps", [body])
         if "state_counts" in sweep
     }
@@ -129,10 +133,12 @@ class Session:
         body = build_submission(key, argument) if operation == "submit" else None
         headers = {POSITION_HEADER: "{}.{}".format(*self._position)} if self._position else {}
         token_name = f"{key}{argument or ''}"
-        if operation in ("add_user", "revoke_user"):
+        if operation in ("add_user", "revoke_user", "prioritize", "delete"):
             headers[IDEMPOTENCY_HEADER] = token_name
         if operation == "add_user":
             body = {"name": key, "token": self._derive_token(token_name)}
+        elif operation == "prioritize":
+            body = {"priority": argument}
         elif operation == "estimate":
             body = {"precision": ESTIMATE_PRECISION}
         if user_name := token_name if operation == "authenticate" else self.user_name:

@@ -8,6 +8,7 @@ import traceback
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
+from faults.change_checker import CONFLICT, GONE
 from faults.expected_results import CONFIGURATION_NAMES, SHARING_NAMES, TOP_UP_NAMES
 from faults.history import Call, History
 from faults.order_checker import ACTIVE_STATES, FINAL_STATES
@@ -26,6 +27,9 @@ _REQUEST_TIMEOUT_S = 2.0
 _REQUEST_INTERVAL_S = 0.15
 _CANCEL_PROBABILITY = 0.15
 _ESTIMATE_PROBABILITY = 0.3
+_PRIORITY_PROBABILITY = 0.3
+_DELETION_PROBABILITY = 0.3
+PRIORITY_STEPS = (5, -2, 5)  # The last one is a delayed duplicate.
 ACCOUNT_STEPS = (
     ("add_user", 0),
     ("revoke_user", 0),
@@ -166,7 +170,10 @@ class Workload:
     def _follow_sweep(
         self, session: Session, generator: random.Random, key: str, names: list[str]
     ) -> None:
-        """Submit a sweep, perhaps estimate or cancel it, follow it to its end, and resubmit it."""
+        """Submit a sweep, perhaps change it, follow it to its end, perhaps delete it, and resubmit.
+
+        The first attempt at a deletion comes early. Its duplicate follows the end of the sweep.
+        """
         if session.user_name is None:
             name = f"{session.name}-{self.seed}"
             if not self._write_account(session, "add_user", name, random.Random(name)):
@@ -175,9 +182,16 @@ class Workload:
         is_cancelled = generator.random() < _CANCEL_PROBABILITY
         router = random.Random(key)
 
-        def send_request(operation: str, sweep_id: str = "") -> Call:
+        def send_request(operation: str, sweep_id: str = "", argument: object = names) -> Call:
             endpoint = router.choice(session.select_responsive(self.settings.endpoints))
-            return session.call(endpoint, operation, key, sweep_id, names)
+            return session.call(endpoint, operation, key, sweep_id, argument)
+
+        def send_change(operation: str, argument: int) -> Call:
+            while (
+                change := send_request(operation, call.reply, argument)
+            ).is_retryable and self._wait_for_next_request():
+                pass
+            return change
 
         while not (call := send_request("submit")).is_successful:
             if not self._wait_for_next_request():
@@ -189,11 +203,20 @@ class Workload:
             ):
                 pass
         self._sweeps.append(sweep := _Sweep(key, names, call.reply, call.start_s))
+        changes = random.Random(f"{key} changes")
+        for priority in PRIORITY_STEPS if changes.random() < _PRIORITY_PROBABILITY else ():
+            if not send_change("prioritize", priority).is_successful:
+                break
+        if is_deleted := changes.random() < _DELETION_PROBABILITY:
+            send_change("delete", 0)
         while not sweep.is_finished and self._wait_for_next_request():
             endpoint = router.choice(session.select_responsive(self.settings.endpoints))
             self._read_sweep(session, endpoint, "results", sweep)
             if is_cancelled and sweep.shot_count:
                 send_request("cancel", sweep.sweep_id)
+        if is_deleted and send_change("delete", 0).status == CONFLICT:
+            self._read_sweep(session, router.choice(self.settings.endpoints), "results", sweep)
+            send_change("delete", 1)
         send_request("submit")
 
     def _write_account(
@@ -256,5 +279,6 @@ class Workload:
             for index, row in enumerate(call.reply):
                 if row["state"] == "completed":
                     sweep.completed_index = index
-        sweep.is_finished |= call.status == 404  # A violation, after which the writer continues.
-        return call.is_successful or call.status == 404
+        if is_absent := call.status in (404, GONE):  # After a violation too, the writer continues.
+            sweep.is_finished, sweep.completed_index = True, None
+        return call.is_successful or is_absent

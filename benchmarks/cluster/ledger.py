@@ -1,4 +1,4 @@
-"""Measures the ledger alone, on real hosts: costs, latency, failover, leader CPU and restart.
+"""Measures the ledger alone, on real hosts: costs, latency, failover, leader CPU and history.
 
 Run it from the repository's root: `python -m benchmarks.cluster.ledger latency`. Plans and batches
 have the size of the reference configuration's, which is compiled once.
@@ -9,12 +9,10 @@ import asyncio
 import functools
 import random
 import signal
-import sqlite3
 import statistics
 import tempfile
 import time
 from collections.abc import Awaitable
-from contextlib import closing
 from pathlib import Path
 
 import numpy as np
@@ -24,23 +22,16 @@ from numpy.typing import NDArray
 
 from benchmarks.cluster import simulated_host
 from benchmarks.cluster.ledger_costs import measure_costs
+from benchmarks.cluster.ledger_history import measure_history
 from benchmarks.cluster.ledger_workload import SWEEP_SIZE, Workload, build_workload
 from benchmarks.cluster.simulated_executor import Costs, Simulation
 from qpunet.control.ledger.entries import (
-    CancelSweep,
     CommitBatches,
     CommitPlan,
     CommitResults,
-    Entry,
 )
 from qpunet.control.ledger.model import ConfigurationKey
-from qpunet.control.ledger.plan_details import extract_details
-from qpunet.control.ledger.records import Record
-from qpunet.control.ledger.replica import DATABASE_NAME, Replica
-from qpunet.control.ledger.state import format_row_key
-from qpunet.operations.hosts import create_local_hosts
 from qpunet.spec.batch_sums import BatchSums
-from qpunet.support.durable_files import copy_directory_durably
 from tests.support.ledger_cluster import LedgerCluster
 
 
@@ -191,64 +182,13 @@ async def measure_leader(directory: Path, workload: Workload, options: argparse.
         print(f"commit after losing the leader and 10% of the hosts: {seconds:.1f} s")
 
 
-async def fill_replica(replica: Replica, workload: Workload, finished_count: int) -> None:
-    """Add 12,000 queued configurations, and `finished_count` copies of one that really ran."""
-
-    async def commit(entries: list[Entry]) -> None:
-        await replica.store_records([Record.create(replica.head, replica.term, "", entries)], 0)
-        replica.apply_through(replica.head.position.index)
-
-    sweep = workload.create_sweep("template", shots=62 * workload.plan.batch_size)
-    template = ConfigurationKey(sweep.sweep_id, 0)
-    batches = [workload.create_batch(template, index) for index in range(62)]
-    await commit([sweep, CommitPlan(template, workload.plan), *batches])
-    await commit([workload.create_sweep(f"queued {i}", SWEEP_SIZE) for i in range(40)])
-    state = replica.state
-    for number in range(-(-finished_count // SWEEP_SIZE)):
-        sweep = workload.create_sweep(f"finished {number}", SWEEP_SIZE)
-        await commit([sweep, CancelSweep(sweep.sweep_id)])
-        plans = [workload.create_family_plan() for _ in range(SWEEP_SIZE // 10)]
-        for key in (ConfigurationKey(sweep.sweep_id, index) for index in range(SWEEP_SIZE)):
-            plan, details = extract_details(plans[key.configuration_index // 10])
-            state.plans[format_row_key(key)] = plan
-            for digest, text in details.items():
-                state.plan_details[f"{key.sweep_id}/{digest}"] = text
-            state.totals[format_row_key(key)] = state.get_totals(template)
-            state.digest_pages[format_row_key(key, 0)] = state.get_batch_digests(template)
-        await replica.write_checkpoint(replica.head.position.index)
-
-
-async def measure_restart(directory: Path, workload: Workload, options: argparse.Namespace) -> None:
-    """Measure the space for each finished configuration, a cold start, and refilling a disk."""
-    first, *others = create_local_hosts(directory, options.hosts)
-    replica = Replica(first.ledger_directory)
-    await replica.open()
-    await fill_replica(replica, workload, options.finished)
-    await replica.close()
-    path = first.ledger_directory / DATABASE_NAME
-    with closing(sqlite3.connect(path)) as connection:
-        statement = "SELECT table_name, max(length(value)) FROM rows GROUP BY table_name"
-        print("largest rows in bytes:", dict(connection.execute(statement)))
-    print(f"{path.stat().st_size / options.finished / 1000:.1f} KB for each finished configuration")
-    for host in others:
-        copy_directory_durably(first.ledger_directory, host.ledger_directory)
-    start_s = time.perf_counter()
-    async with LedgerCluster(directory, options.hosts) as cluster:
-        print(f"cold start: {time.perf_counter() - start_s:.1f} s")
-        print(f"memory: {psutil.Process(cluster.processes[0].pid).memory_info().rss >> 20} MiB")
-        cluster.kill(1)
-        cluster.wipe(1)
-        cluster.start(1)
-        print(f"refilling an empty disk: {await measure_seconds(cluster.wait_until_ready()):.1f} s")
-
-
 MEASUREMENTS = {
     "costs": measure_costs,
     "latency": measure_latency,
     "throughput": measure_throughput,
     "failover": measure_failover,
     "leader": measure_leader,
-    "restart": measure_restart,
+    "history": measure_history,
 }
 
 
@@ -261,7 +201,8 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=1.9, help="batches a second on each host")
     parser.add_argument("--users", type=int, default=1, help="each with a sweep")
     parser.add_argument("--seconds", type=float, default=15, help="of warm-up, and of measurement")
-    parser.add_argument("--finished", type=int, default=100_000, help="configurations")
+    parser.add_argument("--finished", type=int, default=500_000, help="configurations")
+    parser.add_argument("--missed", type=int, default=48_000, help="by a host that was away")
     parser.add_argument("--partition", default="graph")
     parser.add_argument("--remote-gate", default="gate")
     options = parser.parse_args()

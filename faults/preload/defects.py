@@ -52,6 +52,20 @@ def _plant_repeated_change() -> None:
     _wrap_function(transitions, "_apply_once", lambda _, *args: transitions._apply_entry(*args))
 
 
+def _plant_forgotten_deletion() -> None:
+    """The ledger keeps no record of a deleted sweep, so a retry of its submission recreates it."""
+    from qpunet.control.ledger import deletion
+
+    def delete_sweep(original: Any, state: Any, entry: Any) -> Any:
+        outcome = original(state, entry)
+        while state.purges.rows:
+            deletion.purge_sweeps(state)
+        del state.deleted_sweeps[entry.sweep_id]
+        return outcome
+
+    _wrap_function(deletion, "delete_sweep", delete_sweep)
+
+
 def _plant_stale_read() -> None:
     """A host answers every request for a sweep's results with its previous reply."""
     from qpunet.host.server.views import SweepViews
@@ -199,6 +213,7 @@ _DEFECTS = {
     "double-count": (_AGENT_MODULE, _plant_double_count),
     "lost-acknowledgement": (_AGENT_MODULE, _plant_lost_acknowledgement),
     "repeated-change": (_AGENT_MODULE, _plant_repeated_change),
+    "forgotten-deletion": (_AGENT_MODULE, _plant_forgotten_deletion),
     "stale-read": (_AGENT_MODULE, _plant_stale_read),
     "missing-read-barrier": (_AGENT_MODULE, _plant_missing_read_barrier),
     "partial-commit": (_AGENT_MODULE, _plant_partial_commit),

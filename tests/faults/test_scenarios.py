@@ -49,22 +49,23 @@ def test_promises_hold_on_a_network(tmp_path, expected_results_by_name, name, ex
 
 
 @pytest.mark.parametrize(
-    ("defect", "rule"),
+    ("defect", "rules"),
     [
-        ("double-count", "wrong_count"),
-        ("lost-acknowledgement", "lost_acknowledgement"),
-        ("repeated-change", "lost_acknowledgement"),
-        ("stale-read", "stale_read"),
-        ("partial-commit", "wrong_digest"),
-        ("clock-seeded-link", "wrong_digest"),
+        ("double-count", {"wrong_count"}),
+        ("lost-acknowledgement", {"lost_acknowledgement"}),
+        ("repeated-change", {"lost_acknowledgement", "wrong_deletion", "wrong_priority"}),
+        ("forgotten-deletion", {"wrong_deletion"}),
+        ("stale-read", {"stale_read"}),
+        ("partial-commit", {"wrong_digest"}),
+        ("clock-seeded-link", {"wrong_digest"}),
     ],
 )
-def test_checker_finds_planted_defect(tmp_path, expected_results_by_name, defect, rule):
+def test_checker_finds_planted_defect(tmp_path, expected_results_by_name, defect, rules):
     events = run_scenario(SCENARIOS["healthy"], SEED, 2, tmp_path, defect)
     forced_calls = [e for e in events if isinstance(e, Call) and e.client == "forced"]
     for history in (events, forced_calls):
         violations = build_report(history, expected_results_by_name).violations
-        assert rule in {violation.rule for violation in violations}
+        assert rules <= {violation.rule for violation in violations}
 
 
 @pytest.mark.parametrize(
@@ -102,4 +103,4 @@ def test_the_same_run_without_a_defect_has_no_violation(tmp_path, expected_resul
         run_scenario(SCENARIOS["healthy"], SEED, 2, tmp_path), expected_results_by_name
     )
     assert not report.violations
-    assert report.sweep_count
+    assert report.sweep_count and report.deletion_count and report.priority_change_count

@@ -120,7 +120,8 @@ class Committer:
             last.callbacks.append(handle_commit)
             return
         result = self._last_results[entry.key] = _Result(entry, [handle_commit])
-        self._results.setdefault(state.sweeps[entry.key.sweep_id].owner, deque()).append(result)
+        sweep = state.get_sweep(entry.key.sweep_id)  # The ledger rejects a deleted sweep's result.
+        self._results.setdefault(sweep.owner if sweep else "", deque()).append(result)
         self._queued_bytes += estimate_result_bytes(entry)
         if self._is_entry_due():
             self._changed.notify()
