@@ -136,7 +136,7 @@ class SimulatedReplica(Replica):
         await sleep(half_duration_s)
         return result
 
-    def _load(self) -> Any:
+    def _load(self, checksums: object) -> Any:
         disk, state = self._disk, self._disk.checkpoint
         return disk, state, [r for i, r in disk.records.items() if i >= state.position.index]
 

@@ -4,19 +4,29 @@ import os
 import sqlite3
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
-from itertools import chain, pairwise
+from functools import reduce
+from itertools import pairwise
+from operator import xor
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
+from qpunet.control.ledger import deltas
 from qpunet.control.ledger.errors import CorruptReplicaError
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.records import FORMAT_VERSION, Record
-from qpunet.control.ledger.row_checksums import RowChecksums, compute_checksum
+from qpunet.control.ledger.row_checksums import (
+    ROWID,
+    RowChecksums,
+    RowItems,
+    combine_checksums,
+    compute_checksum,
+)
+from qpunet.control.ledger.row_scan import SWEEP_ID_LENGTH, connect_database, verify_rows
 from qpunet.control.ledger.tables import RowGroup
 from qpunet.support.durable_files import replace_durably, sync_path
 from qpunet.support.errors import QpunetError, StorageFullError, UnavailableError
@@ -59,7 +69,13 @@ _SELECT_ROW = "SELECT checksum, value FROM rows WHERE table_name = ? AND key = ?
 _SELECT_RECORD = "SELECT record_index, data FROM log WHERE record_index = ?"
 _SELECT_RECORDS = "SELECT record_index, data FROM log WHERE record_index >= ? ORDER BY record_index"
 _METADATA_TABLE = "metadata"
-_READ_AHEAD_BYTES = 4 << 20
+_COLUMNS = "rowid, table_name, key, checksum, value"
+_SELECT_SIZES = (
+    f"SELECT table_name, CASE WHEN substr(key, {SWEEP_ID_LENGTH + 1}, 1) = '/' "
+    f"THEN substr(key, 1, {SWEEP_ID_LENGTH}) END, count(*), sum(length(value) + 2 * length(key)) "
+    "FROM rows WHERE {} GROUP BY 1, 2"
+)
+_BULK_CACHE_KIB = 128 << 10
 
 
 class Metadata(msgspec.Struct, frozen=True):
@@ -84,7 +100,15 @@ class _RowChange(NamedTuple):
     table_name: str
     key: str
     old_checksum: int | None
-    new_checksum: int | None
+    new_checksum: int | None = None
+    rowid: int = 0
+
+
+class _Sizes(NamedTuple):
+    """Changes of the attributes of `RowChecksums` with these names."""
+
+    row_counts: Counter[str]
+    sweep_bytes: Counter[str]
 
 
 def list_database_files(path: Path) -> list[Path]:
@@ -97,22 +121,6 @@ def replace_database(source: Path, target: Path) -> None:
     for path in list_database_files(target)[1:]:
         path.unlink(missing_ok=True)
     replace_durably(source, target)
-
-
-def _connect_database(path: Path) -> sqlite3.Connection:
-    """Open an existing file. SQLite would create a missing one, and delete its write-ahead log."""
-    return sqlite3.connect(f"{path.absolute().as_uri()}?mode=rw", uri=True, check_same_thread=False)
-
-
-def _read_ahead(path: Path) -> None:
-    """Load `path` into the page cache in order, since SQLite would read scattered 4 KiB pages.
-
-    Call it before connecting: closing the file releases this process's POSIX locks on it.
-    """
-    buffer = bytearray(_READ_AHEAD_BYTES)
-    with suppress(OSError), path.open("rb", buffering=0) as file:
-        while file.readinto(buffer):
-            pass
 
 
 def _get_inodes(path: Path) -> list[int | None]:
@@ -137,38 +145,17 @@ def _read_metadata(connection: sqlite3.Connection) -> Metadata:
     return msgspec.json.decode(stored, type=Metadata)
 
 
-def _sum_sweep_bytes(
-    connection: sqlite3.Connection, condition: str, parameters: Sequence[object] = ()
-) -> Counter[str]:
-    """Return, by sweep ID, the size of the rows that satisfy `condition`."""
-    statement = (
-        "SELECT substr(key, 1, 16), sum(length(value) + 2 * length(key)) FROM rows "
-        f"WHERE {condition} AND substr(key, 17, 1) = '/' GROUP BY 1"
-    )
-    return Counter(dict(connection.execute(statement, parameters)))
+def _encode_row(table_name: str, key: str, value: bytes) -> tuple[str, str, int, bytes]:
+    return table_name, key, compute_checksum(table_name, key, value), value
 
 
-def _check_integrity(connection: sqlite3.Connection) -> None:
-    (verdict,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
-    if verdict != "ok":
-        raise CorruptReplicaError(verdict)
-
-
-def _verify_contents(
-    connection: sqlite3.Connection, second_connection: sqlite3.Connection
-) -> RowChecksums:
-    """Check every page, row and record, because SQLite has no checksums of its own."""
-    # The order makes the scan use the index, some of whose faults the integrity check misses.
-    statement = "SELECT table_name, key, checksum, value FROM rows ORDER BY table_name, key"
-    with ThreadPoolExecutor(1) as executor:
-        integrity_check = executor.submit(_check_integrity, second_connection)
-        try:
-            checksums = RowChecksums(connection.execute(statement))
-        finally:
-            integrity_check.result()
+def _verify_contents(path: Path, connection: sqlite3.Connection) -> RowChecksums:
+    """Check every page, row and record."""
+    checksums = verify_rows(path, connection)
     metadata = _read_metadata(connection)
     metadata_checksum = checksums.get_checksum(_METADATA_TABLE, "")
-    if checksums.initial_checksum ^ (metadata_checksum or 0) != metadata.row_checksum:
+    row_checksum = reduce(xor, map(combine_checksums, checksums.iterate_items()))
+    if row_checksum ^ (metadata_checksum or 0) != metadata.row_checksum:
         raise CorruptReplicaError("the rows do not match the checkpoint's checksum")
     records = (_decode_record(*row) for row in connection.execute(_SELECT_RECORDS, (0,)))
     for previous, record in pairwise(records):
@@ -187,20 +174,24 @@ class Database:
 
     Args:
         report_corruption: called, in any thread, before a `CorruptReplicaError` is raised.
+        checksums: from a `Database` that has just closed this file. They replace its verification.
     """
 
-    def __init__(self, path: Path, report_corruption: Callable[[], object] = lambda: None) -> None:
+    def __init__(
+        self,
+        path: Path,
+        report_corruption: Callable[[], object] = lambda: None,
+        checksums: RowChecksums | None = None,
+    ) -> None:
         self.path = path
         self._report_corruption = report_corruption
         path.touch(mode=0o600)
-        _read_ahead(path)
         with ExitStack() as cleanup, self._translate_errors():
-            self._writer = cleanup.enter_context(closing(_connect_database(path)))
-            self._reader = cleanup.enter_context(closing(_connect_database(path)))
+            self._writer = cleanup.enter_context(closing(connect_database(path)))
+            self._reader = cleanup.enter_context(closing(connect_database(path)))
             self._prepare_schema()
             self._inodes = _get_inodes(path)
-            self._checksums = _verify_contents(self._reader, self._writer)
-            self._sweep_bytes = _sum_sweep_bytes(self._reader, "1")
+            self.checksums = checksums or _verify_contents(path, self._reader)
             self.metadata = _read_metadata(self._reader)
             cleanup.pop_all()
 
@@ -258,13 +249,13 @@ class Database:
             raise CorruptReplicaError(f"{self.path} is corrupt: {error}") from error
 
     def _verify_current_row(self, table_name: str, key: str, checksum: int, value: Any) -> bytes:
-        if checksum != self._checksums.get_checksum(table_name, key):
+        if checksum != self.checksums.get_checksum(table_name, key):
             raise CorruptReplicaError(f"row {key!r} of {table_name} is not the last one written")
         return _verify_row(table_name, key, checksum, value)
 
     def read_row(self, table_name: str, key: str) -> bytes | None:
         """Return one row of the checkpoint. No thread may be writing that row."""
-        if (checksum := self._checksums.get_checksum(table_name, key)) is None:
+        if (checksum := self.checksums.get_checksum(table_name, key)) is None:
             return None
         with self._translate_errors():
             row = self._reader.execute(_SELECT_ROW, (table_name, key)).fetchone()
@@ -278,13 +269,13 @@ class Database:
         with self._translate_errors():
             rows = self._reader.execute(statement, (table_name,))
             values = {row[0]: self._verify_current_row(table_name, *row) for row in rows}
-            if len(values) != self._checksums.row_counts[table_name]:
+            if len(values) != self.checksums.row_counts[table_name]:
                 raise CorruptReplicaError(f"rows of {table_name} are missing")
             return list(values.items())
 
     def has_row(self, table_name: str, key: str) -> bool:
         """Return whether the checkpoint has a row. No thread may be writing that row."""
-        return self._checksums.get_checksum(table_name, key) is not None
+        return self.checksums.get_checksum(table_name, key) is not None
 
     def list_keys(self, table_name: str, prefix: str) -> list[str]:
         """Return the keys of a table of the checkpoint that start with `prefix`."""
@@ -295,7 +286,7 @@ class Database:
 
     def sum_sweep_bytes(self, sweep_ids: Iterable[str]) -> int:
         """Return the size of the checkpoint's rows whose keys start with one of `sweep_ids`."""
-        return sum(map(self._sweep_bytes.__getitem__, sweep_ids))
+        return sum(map(self.checksums.sweep_bytes.__getitem__, sweep_ids))
 
     def read_record(self, index: int) -> Record | None:
         """Return the record at `index`, or None if the log does not hold it."""
@@ -327,32 +318,46 @@ class Database:
             rows = [(record.position.index, record.encode()) for record in records]
             self._writer.executemany("INSERT INTO log VALUES (?, ?)", rows)
 
+    def _delete_rows(self, condition: str, parameters: Sequence[object], sizes: _Sizes) -> int:
+        """Delete the rows that satisfy `condition`, subtract them from `sizes` and count them."""
+        statement = _SELECT_SIZES.format(condition)
+        for table_name, sweep_id, row_count, byte_count in self._writer.execute(
+            statement, parameters
+        ):
+            sizes.row_counts[table_name] -= row_count
+            if sweep_id:
+                sizes.sweep_bytes[sweep_id] -= byte_count
+        return self._writer.execute(f"DELETE FROM rows WHERE {condition}", parameters).rowcount
+
+    def _read_last_rowid(self) -> int:
+        return int(
+            self._writer.execute("SELECT coalesce(max(rowid), 0) FROM main.rows").fetchone()[0]
+        )
+
     def _write_rows(
-        self, table_name: str, rows: Mapping[str, bytes | None], byte_changes: Counter[str]
+        self, table_name: str, rows: Mapping[str, bytes | None], sizes: _Sizes
     ) -> list[_RowChange]:
-        """Replace or delete `rows`, and add the changes of sweeps' sizes to `byte_changes`.
+        """Replace or delete `rows`, and add the changes of sweeps' sizes to `sizes`.
 
         Each statement covers all rows, because a thread competes for the GIL after each step.
         """
-        old_checksums = {key: self._checksums.get_checksum(table_name, key) for key in rows}
-        key_list = ",".join("?" * len(rows))
-        condition, parameters = f"table_name = ? AND key IN ({key_list})", (table_name, *rows)
-        byte_changes.subtract(_sum_sweep_bytes(self._writer, condition, parameters))
-        statement = f"DELETE FROM rows WHERE {condition}"
-        deleted_count = self._writer.execute(statement, parameters).rowcount
+        old_checksums = {key: self.checksums.get_checksum(table_name, key) for key in rows}
+        condition = f"table_name = ? AND key IN ({','.join('?' * len(rows))})"
+        deleted_count = self._delete_rows(condition, (table_name, *rows), sizes)
         if deleted_count != sum(checksum is not None for checksum in old_checksums.values()):
             raise CorruptReplicaError(f"the index of {table_name} does not match its rows")
-        new_rows = [
-            (table_name, key, compute_checksum(table_name, key, value), value)
-            for key, value in rows.items()
-            if value is not None
-        ]
-        if new_rows:
-            placeholders = ",".join(["(?, ?, ?, ?)"] * len(new_rows))
-            self._writer.execute(f"INSERT INTO rows VALUES {placeholders}", [*chain(*new_rows)])
-            byte_changes.update(_sum_sweep_bytes(self._writer, condition, parameters))
-        new_checksums = {row[1]: row[2] for row in new_rows}
-        return [_RowChange(table_name, k, old_checksums[k], new_checksums.get(k)) for k in rows]
+        changes = {key: _RowChange(table_name, key, old_checksums[key]) for key in rows}
+        values, rowid = list[object](), self._read_last_rowid()
+        for key, value in rows.items():
+            if value is not None:
+                values += (rowid := rowid + 1), *(row := _encode_row(table_name, key, value))
+                changes[key] = _RowChange(table_name, key, old_checksums[key], row[2], rowid)
+                if key[SWEEP_ID_LENGTH : SWEEP_ID_LENGTH + 1] == "/":
+                    sizes.sweep_bytes[key[:SWEEP_ID_LENGTH]] += len(value) + 2 * len(key)
+        if values:
+            placeholders = ",".join(["(?, ?, ?, ?, ?)"] * (len(values) // 5))
+            self._writer.execute(f"INSERT INTO rows ({_COLUMNS}) VALUES {placeholders}", values)
+        return list(changes.values())
 
     def update_metadata(self, **values: object) -> None:
         """Change fields of `metadata` durably."""
@@ -368,25 +373,21 @@ class Database:
     def _commit_checkpoint(
         self, groups: Iterable[RowGroup], metadata: Metadata, trim_index: int
     ) -> None:
-        row_checksum, byte_changes = metadata.row_checksum, Counter[str]()
+        row_checksum, sizes = metadata.row_checksum, _Sizes(Counter(), Counter())
         with self._run_transaction():
-            changes = [
-                change for group in groups for change in self._write_rows(*group, byte_changes)
-            ]
+            changes = [change for group in groups for change in self._write_rows(*group, sizes)]
             for change in changes:
                 row_checksum ^= (change.old_checksum or 0) ^ (change.new_checksum or 0)
             metadata = replace(metadata, row_checksum=row_checksum, format_version=FORMAT_VERSION)
-            metadata_row = {"": msgspec.json.encode(metadata)}
-            changes += self._write_rows(_METADATA_TABLE, metadata_row, byte_changes)
+            changes += self._write_rows(_METADATA_TABLE, {"": msgspec.json.encode(metadata)}, sizes)
             self._writer.execute("DELETE FROM log WHERE record_index < ?", (trim_index,))
-        for change in changes:
-            self._checksums.set_checksum(change.table_name, change.key, change.new_checksum)
-        for sweep_id, byte_count in byte_changes.items():
-            self._sweep_bytes[sweep_id] += byte_count
-            if not self._sweep_bytes[sweep_id]:
-                del self._sweep_bytes[sweep_id]
+        for table_name, key, _, checksum, rowid in changes:
+            self.checksums.set_checksum(table_name, key, checksum, rowid)
+        self.checksums.add_sweep_bytes(sizes.sweep_bytes)
         self.metadata = metadata
-        if byte_changes.total() < 0:  # The file shrinks only when the write-ahead log is copied.
+        if (
+            sizes.sweep_bytes.total() < 0
+        ):  # The file shrinks only when the write-ahead log is copied.
             with suppress(StorageFullError), self._translate_errors():
                 self._writer.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
 
@@ -402,10 +403,138 @@ class Database:
         target.touch(mode=0o600)
         with self._translate_errors():
             self._require_linked()  # A new connection would not see the open write-ahead log.
-            with closing(_connect_database(self.path)) as connection:
+            with closing(connect_database(self.path)) as connection:
                 connection.execute("VACUUM INTO ?", (str(target),))
-            with (
-                closing(_connect_database(target)) as connection,
-                closing(_connect_database(target)) as second_connection,
-            ):
-                _verify_contents(connection, second_connection)
+            _verify_copy(target)
+
+    def encode_manifest(self) -> bytes:
+        """Return the checksums of the state's rows. No thread may write meanwhile."""
+        checksums = deltas.list_checksums(self.checksums)
+        metadata_checksum = np.uint64(self.checksums.get_checksum(_METADATA_TABLE, "") or 0)
+        return deltas.encode_checksums(checksums[checksums != metadata_checksum])
+
+    def begin_delta(self, target: Path) -> Callable[[bytes], None]:
+        """Fix the contents of a snapshot at `target`. No thread may write during this call.
+
+        Returns a function that writes them for the receiver of a manifest, while writes continue.
+        If that receiver lacks most rows, it writes a whole, later snapshot.
+        """
+        target.touch(mode=0o600)
+        rows, metadata = self.checksums.copy_items(), self.metadata
+        with self._translate_errors(), ExitStack() as cleanup:
+            self._require_linked()
+            with closing(connect_database(target)) as connection:
+                connection.executescript(f"PRAGMA synchronous = OFF; {_SCHEMA}")
+            connection = cleanup.enter_context(closing(connect_database(self.path)))
+            connection.execute("ATTACH ? AS copy", (str(target),))
+            connection.executescript("PRAGMA copy.synchronous = OFF; BEGIN")
+            statement = "SELECT checksum FROM main.rows WHERE table_name = 'epoch_ends'"
+            epoch_checksums = [checksum for (checksum,) in connection.execute(statement)]
+            cleanup.pop_all()
+
+        def write_delta(manifest: bytes) -> None:
+            with self._translate_errors(), closing(connection):
+                is_written = _write_delta(connection, rows, metadata, manifest, epoch_checksums)
+                if is_written:
+                    connection.commit()
+                    _verify_copy(target)
+                    return
+            target.unlink()
+            self.write_snapshot(target)
+
+        return write_delta
+
+    def find_replaced_items(self, snapshot: "Database") -> RowItems | None:
+        """Return the rows that the delta `snapshot` removes, or None if it is a whole snapshot."""
+        if (data := snapshot.read_row(deltas.DELTA_TABLE, "")) is None:
+            return None
+        delta = msgspec.msgpack.decode(data, type=deltas.Delta)
+        items = deltas.select_items(
+            self.checksums, deltas.decode_checksums(delta.removed_checksums)
+        )
+        added_checksum = snapshot.metadata.row_checksum ^ compute_checksum(
+            deltas.DELTA_TABLE, "", data
+        )
+        if (
+            self.metadata.row_checksum ^ combine_checksums(items) ^ added_checksum
+            != delta.row_checksum
+        ):
+            raise UnavailableError(f"{self.path} has changed since the request for {snapshot.path}")
+        return items
+
+    def apply_delta(self, snapshot: "Database", replaced_items: RowItems) -> None:
+        """Take the log, the metadata and the rows of the closed `snapshot`, in one transaction."""
+        added, sizes, writer = snapshot.checksums, _Sizes(Counter(), Counter()), self._writer
+        row_checksum = self.metadata.row_checksum ^ combine_checksums(replaced_items)
+        for table_name in (_METADATA_TABLE, deltas.DELTA_TABLE):
+            added.set_checksum(table_name, "", None, 0)
+        items = np.concatenate(list(added.iterate_items()))
+        metadata = replace(snapshot.metadata, row_checksum=row_checksum ^ combine_checksums(items))
+        with self._translate_errors():
+            writer.execute("ATTACH ? AS delta", (str(snapshot.path),))
+            writer.execute(f"PRAGMA main.cache_size = -{_BULK_CACHE_KIB}")
+        with self._run_transaction():
+            for rowid_range in deltas.list_rowid_ranges(replaced_items):
+                self._delete_rows("rowid BETWEEN ? AND ?", rowid_range, sizes)
+            items[:, ROWID] += np.uint64(offset := self._read_last_rowid())
+            writer.execute(
+                f"INSERT INTO main.rows ({_COLUMNS}) SELECT rowid + ?, * FROM delta.rows "
+                "WHERE table_name NOT IN (?, ?)",
+                (offset, _METADATA_TABLE, deltas.DELTA_TABLE),
+            )
+            writer.execute("DELETE FROM main.log")
+            writer.execute("INSERT INTO main.log SELECT * FROM delta.log")
+            row = {"": msgspec.json.encode(metadata)}
+            [change] = self._write_rows(_METADATA_TABLE, row, _Sizes(Counter(), Counter()))
+        self.checksums.remove_items(replaced_items)
+        self.checksums.add_items(items)
+        self.checksums.set_checksum(_METADATA_TABLE, "", change.new_checksum, change.rowid)
+        for counts in (sizes, added):
+            self.checksums.row_counts.update(counts.row_counts)
+            self.checksums.add_sweep_bytes(counts.sweep_bytes)
+        self.metadata = metadata
+
+
+def _verify_copy(path: Path) -> None:
+    with closing(connect_database(path)) as connection:
+        _verify_contents(path, connection)
+
+
+def _write_delta(
+    connection: sqlite3.Connection,
+    rows: RowChecksums,
+    metadata: Metadata,
+    manifest: bytes,
+    required_checksums: list[int],
+) -> bool:
+    """Fill the attached database `copy`, unless `manifest` lacks most of `rows`.
+
+    Args:
+        required_checksums: of rows that the receiver gets in any case.
+    """
+    rows.set_checksum(_METADATA_TABLE, "", None, 0)
+    own, theirs = deltas.list_checksums(rows), deltas.decode_checksums(manifest)
+    required = np.array(sorted(required_checksums), np.uint64)
+    items = deltas.select_items(rows, np.union1d(deltas.subtract_checksums(own, theirs), required))
+    if 2 * len(items) > len(own):
+        return False
+    removed = deltas.subtract_checksums(theirs, deltas.subtract_checksums(own, required))
+    delta = deltas.Delta(deltas.encode_checksums(removed), metadata.row_checksum)
+    delta_row = _encode_row(deltas.DELTA_TABLE, "", msgspec.msgpack.encode(delta))
+    metadata = replace(metadata, row_checksum=combine_checksums(items) ^ delta_row[2])
+    metadata_row = _encode_row(_METADATA_TABLE, "", msgspec.json.encode(metadata))
+    statement = "INSERT INTO copy.rows SELECT * FROM main.rows WHERE rowid BETWEEN ? AND ?"
+    connection.executemany(statement, deltas.list_rowid_ranges(items))
+    connection.executemany("INSERT INTO copy.rows VALUES (?, ?, ?, ?)", [delta_row, metadata_row])
+    connection.execute("INSERT INTO copy.log SELECT * FROM main.log")
+    return True
+
+
+def read_unapplied_records(path: Path) -> list[Record]:
+    """Return the records after the checkpoint of a snapshot, without verifying its rows."""
+    try:
+        with closing(connect_database(path)) as connection:
+            first_index = _read_metadata(connection).position.index + 1
+            return [_decode_record(*x) for x in connection.execute(_SELECT_RECORDS, (first_index,))]
+    except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+        raise CorruptReplicaError(f"{path} is corrupt: {error}") from error

@@ -31,8 +31,9 @@ from qpunet.control.ledger.errors import CorruptReplicaError
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.quarantine import Quarantine
 from qpunet.control.ledger.records import Record, RecordId
-from qpunet.control.ledger.state import LedgerState
-from qpunet.control.ledger.tables import Checkpoint
+from qpunet.control.ledger.row_checksums import RowChecksums, RowItems
+from qpunet.control.ledger.state import LedgerState, includes_position
+from qpunet.control.ledger.tables import Checkpoint, ResidentTable
 from qpunet.control.ledger.transitions import apply_record
 from qpunet.support.durable_files import create_private_directory
 from qpunet.support.errors import UnavailableError
@@ -73,7 +74,8 @@ def _has_request(record: Record) -> bool:
 def _is_in_history(database: Database, record: Record) -> bool:
     if stored := database.read_record(record.position.index):
         return stored.digest == record.digest
-    return LedgerState(database, database.metadata.position).includes(record.position)
+    epoch_ends = ResidentTable("epoch_ends", int, database).rows
+    return includes_position(database.metadata.position, epoch_ends, record.position)
 
 
 async def _save_nothing() -> None:
@@ -139,18 +141,18 @@ class Replica:
     def _mark_damaged(self) -> None:
         self.is_damaged = True
 
-    def _open_database(self) -> Database:
+    def _open_database(self, checksums: RowChecksums | None = None) -> Database:
         self._quarantine.finish_renames()
         try:
-            return Database(self._path, self._mark_damaged)
+            return Database(self._path, self._mark_damaged, checksums)
         except CorruptReplicaError as error:
             _logger.error("starting with an empty replica: %s", error)
             self._quarantine.add_replica()
             return Database(self._path, self._mark_damaged)
 
-    def _load(self) -> tuple[Database, LedgerState, list[Record]]:
+    def _load(self, checksums: RowChecksums | None) -> tuple[Database, LedgerState, list[Record]]:
         create_private_directory(self.directory)
-        database = self._open_database()
+        database = self._open_database(checksums)
         if database.metadata.position.index or database.read_record(1):
             self._quarantine.forget_candidate()
         elif candidate := self._quarantine.verify_candidate():
@@ -161,10 +163,10 @@ class Replica:
         state = LedgerState(database, position)
         return database, state, list(database.iterate_records(position.index))
 
-    async def _reload(self) -> None:
+    async def _reload(self, checksums: RowChecksums | None = None) -> None:
         self.is_damaged = True
         self._close_database()
-        self._database, self.state, records = await self._run_in_thread(self._load)
+        self._database, self.state, records = await self._run_in_thread(self._load, checksums)
         self._applied = deque(records[:1], maxlen=_CACHED_RECORD_COUNT)
         self.pending = records[1:]
         self._is_open, self.is_damaged = True, False
@@ -360,36 +362,58 @@ class Replica:
                 await asyncio.sleep(0)
             await self._write(write)
 
-    async def write_snapshot(self, target: Path) -> None:
-        """Copy the current state and the log to the new file `target`."""
+    async def encode_manifest(self) -> bytes:
+        """Return what another host needs to omit this replica's rows from a snapshot."""
         await self.write_checkpoint()
-        await self.copy_database(target)
+        return await self._run_exclusively(
+            lambda: self._run_in_thread(self._database.encode_manifest)
+        )
+
+    async def write_snapshot(self, target: Path, manifest: bytes = b"") -> None:
+        """Copy the current state and the log to the new file `target`, for a `manifest`'s host."""
+        await self.write_checkpoint()
+        if not manifest:
+            await self.copy_database(target)
+            return
+        write_delta = await self._run_exclusively(
+            lambda: self._run_in_thread(self._database.begin_delta, target)
+        )
+        await self._run_in_thread(write_delta, manifest)
 
     async def copy_database(self, target: Path) -> None:
         """Copy the last checkpoint and the log to the new file `target`."""
         await self._run_in_thread(self._database.write_snapshot, target)
 
     async def install_snapshot(self, snapshot: Path, epoch: int) -> None:
-        """Replace the state and the log with another replica's `snapshot`, which is consumed."""
+        """Replace the state and the log with another replica's `snapshot`, which it may move."""
 
-        def prepare(records: list[Record]) -> bool:
-            """Return whether the snapshot's history includes the ascending `records`."""
+        def prepare(records: list[Record]) -> tuple[Database, RowItems | None, bool]:
+            """The last value is whether the snapshot's history has the ascending `records`."""
             with closing(Database(snapshot)) as database:
                 if database.metadata.position < self.state.position:
                     raise UnavailableError(f"the snapshot is older than {self.state.position}")
                 is_intact = self.metadata.is_intact
                 database.update_metadata(promised_epoch=self.promised_epoch, is_intact=is_intact)
                 database.empty_write_ahead_log()
-                return not records or _is_in_history(database, records[-1])
+                is_continued = not records or _is_in_history(database, records[-1])
+                return database, self._database.find_replaced_items(database), is_continued
+
+        def replace_contents(source: Database, replaced_items: RowItems | None) -> RowChecksums:
+            if replaced_items is None:
+                replace_database(snapshot, self._path)
+                return source.checksums
+            with closing(Database(self._path, checksums=self._database.checksums)) as database:
+                database.apply_delta(source, replaced_items)
+                return database.checksums
 
         async def write() -> None:
             self._require_epoch(epoch)
             records = [*self._applied, *filter(_has_request, self.pending)]
-            if not await self._run_in_thread(prepare, records):
+            source, replaced_items, is_continued = await self._run_in_thread(prepare, records)
+            if not is_continued:
                 await self.save_fork()
             self._mark_damaged()
             self._close_database()
-            await self._run_in_thread(replace_database, snapshot, self._path)
-            await self._reload()
+            await self._reload(await self._run_in_thread(replace_contents, source, replaced_items))
 
         await self._write(write)

@@ -44,6 +44,16 @@ def format_row_key(key: ConfigurationKey, index: int | None = None) -> str:
     return prefix if index is None else f"{prefix}/{index}"
 
 
+def includes_position(last: Position, epoch_ends: dict[str, int], position: Position) -> bool:
+    """Return whether the history that has `epoch_ends` and ends at `last` includes `position`."""
+    if position.epoch >= last.epoch:
+        return position <= last
+    if (last_index := epoch_ends.get(str(position.epoch))) is not None:
+        return position.index <= last_index
+    # A ledger from before `epoch_ends` existed lacks the ends of its first epochs.
+    return all(position.epoch < int(epoch) for epoch in epoch_ends)
+
+
 class LedgerState:
     """The result of applying every record up to `position`.
 
@@ -162,12 +172,7 @@ class LedgerState:
     def includes(self, position: Position) -> bool:
         """Return whether `position` is in this state's history, as opposed to later or a
         rolled-back host's."""
-        if position.epoch >= self.position.epoch:
-            return position <= self.position
-        if (last_index := self.epoch_ends.get(str(position.epoch))) is not None:
-            return position.index <= last_index
-        # A ledger from before `epoch_ends` existed lacks the ends of its first epochs.
-        return all(position.epoch < int(epoch) for epoch in self.epoch_ends.rows)
+        return includes_position(self.position, self.epoch_ends.rows, position)
 
     @property
     def client_position(self) -> Position:

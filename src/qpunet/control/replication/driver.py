@@ -252,9 +252,9 @@ class Driver:
             case instructions.MarkIntact():
                 await self.replica.mark_intact()
             case instructions.DownloadSnapshot(source, name):
-                return await self.transfer.fetch_snapshot(source, name)
+                return await self.transfer.fetch_snapshot(source, name, self._identity.member)
             case instructions.InstallSnapshot(name, epoch):
-                await self.replica.install_snapshot(self.transfer.get_snapshot_path(name), epoch)
+                await self.transfer.install_snapshot(name, epoch)
                 self.blobs.forget_deleted_files()
             case instructions.ProbeDisk():
                 probe = self.tasks.start_once("probe disk", self.disk.probe)

@@ -3,26 +3,27 @@
 import asyncio
 import io
 import logging
+import math
 import random
 import secrets
 import shutil
 import time
 from collections import deque
-from collections.abc import AsyncGenerator, Collection, Mapping
-from contextlib import aclosing, closing, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Collection, Mapping
+from contextlib import aclosing, asynccontextmanager, suppress
 from functools import cache, partial
 from pathlib import Path
 from types import MappingProxyType
 from typing import BinaryIO, Literal
 
 from qpunet.control.ledger.blobs import BlobStore
-from qpunet.control.ledger.database import Database, list_database_files
+from qpunet.control.ledger.database import list_database_files, read_unapplied_records
 from qpunet.control.ledger.errors import CorruptReplicaError
 from qpunet.control.ledger.records import Record
 from qpunet.control.ledger.replica import Replica
 from qpunet.control.replication.protocol import messages
 from qpunet.control.replication.protocol.errors import BlobLostError
-from qpunet.control.replication.protocol.messages import ChunkRequest, FetchRequest
+from qpunet.control.replication.protocol.messages import ChunkRequest, FetchRequest, SnapshotRequest
 from qpunet.support.durable_files import create_private_directory
 from qpunet.support.errors import StorageFullError, UnavailableError
 from qpunet.support.network.concurrency import TaskSet
@@ -71,9 +72,12 @@ async def download_blob(
     return is_found and await blobs.put_compressed(digest, buffer.getvalue(), checksum)
 
 
-async def download_snapshot(rpc: RpcEndpoint, source: Member, target: Path) -> None:
+async def download_snapshot(
+    rpc: RpcEndpoint, source: Member, target: Path, request: SnapshotRequest | None = None
+) -> None:
     """Write a snapshot of the replica of `source` to `target`."""
-    snapshot_id = await rpc.call(source, messages.CREATE_SNAPSHOT, None, SNAPSHOT_TIMEOUT_S)
+    request = request or SnapshotRequest()
+    snapshot_id = await rpc.call(source, messages.CREATE_SNAPSHOT, request, SNAPSHOT_TIMEOUT_S)
     try:
         target.touch(mode=0o600)
         with target.open("wb") as file:
@@ -83,9 +87,14 @@ async def download_snapshot(rpc: RpcEndpoint, source: Member, target: Path) -> N
         raise StorageFullError(f"cannot write {target}: {error}") from error
 
 
-def _read_unapplied_records(snapshot: Path) -> list[Record]:
-    with closing(Database(snapshot)) as database:
-        return list(database.iterate_records(database.metadata.position.index + 1))
+@asynccontextmanager
+async def _delay_after_corruption() -> AsyncIterator[None]:
+    try:
+        yield
+    except CorruptReplicaError as error:
+        _logger.error("a snapshot is unusable: %s", error)
+        await asyncio.sleep(_CORRUPT_SNAPSHOT_DELAY_S)  # The next download follows at once.
+        raise
 
 
 class FileTransfer:
@@ -102,6 +111,8 @@ class FileTransfer:
         self._get_distribution_semaphore = cache(asyncio.Semaphore)
         self._snapshot_directory = replica.directory / "snapshots"
         self._snapshot_read_times: dict[str, float] = {}
+        self._log_retentions: dict[str, tuple[int, float]] = {}
+        """By snapshot, a record index, and until when the log is kept from there on."""
         self._avoidance_deadlines: dict[str, float] = {}
         """Until when each host that has failed to answer is the last source of blobs."""
         shutil.rmtree(self._snapshot_directory, ignore_errors=True)
@@ -114,14 +125,32 @@ class FileTransfer:
         """Return the file of the snapshot `name`."""
         return self._snapshot_directory / name
 
-    async def _serve_create_snapshot(self, _: None) -> str:
+    def limit_trim_index(self, trim_index: int) -> int:
+        """Keep the records that follow a recent snapshot, or its receiver would need another."""
+        now = time.monotonic()
+        self._log_retentions = {n: x for n, x in self._log_retentions.items() if x[1] > now}
+        return min([trim_index, *(index for index, _ in self._log_retentions.values())])
+
+    def _extend_retention(self, name: str) -> None:
+        if retention := self._log_retentions.get(name):
+            self._log_retentions[name] = retention[0], time.monotonic() + _SNAPSHOT_RETENTION_S
+
+    async def _serve_create_snapshot(self, request: SnapshotRequest) -> str:
         create_private_directory(self._snapshot_directory)
-        path = self.get_snapshot_path(secrets.token_hex(8))
+        path, manifest = self.get_snapshot_path(secrets.token_hex(8)), io.BytesIO()
+        if request.receiver and request.manifest_name:
+            await _download(
+                self._rpc, request.receiver, "snapshot", request.manifest_name, manifest
+            )
+        if request.receiver:
+            self._log_retentions[path.name] = self._replica.state.position.index, math.inf
         try:
-            await self._replica.write_snapshot(path)
+            await self._replica.write_snapshot(path, manifest.getvalue())
         except BaseException:
             path.unlink(missing_ok=True)
             raise
+        finally:
+            self._extend_retention(path.name)
         self._snapshot_read_times[path.name] = time.monotonic()
         return path.name
 
@@ -134,6 +163,7 @@ class FileTransfer:
         if name not in self._snapshot_read_times:
             return Chunk(None, is_last=True)
         self._snapshot_read_times[name] = time.monotonic()
+        self._extend_retention(name)
         chunk = await asyncio.to_thread(read_chunk, self.get_snapshot_path(name), request.offset)
         if chunk.is_last:
             self.delete_snapshot(name)
@@ -160,16 +190,34 @@ class FileTransfer:
             if time.monotonic() - read_time > _SNAPSHOT_RETENTION_S:
                 self.delete_snapshot(snapshot_id)
 
-    async def fetch_snapshot(self, source: Member, name: str) -> list[Record]:
+    async def _store_manifest(self) -> str:
+        """Return the name under which other hosts can read the manifest, or "" if it is empty."""
+        if not (manifest := await self._replica.encode_manifest()):
+            return ""
+        path = self.get_snapshot_path(secrets.token_hex(8))
+        try:
+            await asyncio.to_thread(path.write_bytes, manifest)
+        except OSError as error:
+            raise StorageFullError(f"cannot write {path}: {error}") from error
+        finally:
+            self._snapshot_read_times[path.name] = time.monotonic()
+        return path.name
+
+    async def fetch_snapshot(self, source: Member, name: str, own_member: Member) -> list[Record]:
         """Download a snapshot of `source` as `name`, and return the records after its state."""
         create_private_directory(self._snapshot_directory)
-        await download_snapshot(self._rpc, source, self.get_snapshot_path(name))
-        try:
-            return await asyncio.to_thread(_read_unapplied_records, self.get_snapshot_path(name))
-        except CorruptReplicaError as error:
-            _logger.error("the snapshot of host %s is unusable: %s", source.name, error)
-            await asyncio.sleep(_CORRUPT_SNAPSHOT_DELAY_S)  # The next download follows at once.
-            raise
+        path, request = (
+            self.get_snapshot_path(name),
+            SnapshotRequest(own_member, await self._store_manifest()),
+        )
+        await download_snapshot(self._rpc, source, path, request)
+        async with _delay_after_corruption():
+            return await asyncio.to_thread(read_unapplied_records, path)
+
+    async def install_snapshot(self, name: str, epoch: int) -> None:
+        """Verify the downloaded snapshot `name`, and make it the replica's contents."""
+        async with _delay_after_corruption():
+            await self._replica.install_snapshot(self.get_snapshot_path(name), epoch)
 
     def _avoid_source(self, source: Member) -> None:
         self._avoidance_deadlines[source.name] = time.monotonic() + _AVOIDANCE_PERIOD_S

@@ -38,12 +38,12 @@ class StorageSettings:
             reserve lets the accepted ones continue.
         blob_retention_s: how long an unreferenced blob stays, for a pending entry or a slow host.
         log_retention_s: how long the log is kept for a host that makes no progress. After that the
-            host needs a snapshot.
+            host copies the rows that it lacks, which is faster than applying many records.
     """
 
     min_free_bytes: int = 256 << 20
     blob_retention_s: float = 30.0
-    log_retention_s: float = 900.0
+    log_retention_s: float = 30.0
 
 
 class DiskMonitor:

@@ -58,7 +58,7 @@ class StorageMaintenance:
         driver.transfer.delete_abandoned_snapshots()
         await driver.etcd.stop(below_epoch=host.term.epoch)
         if self._is_checkpoint_due():
-            await replica.write_checkpoint(host.trim_index)
+            await replica.write_checkpoint(driver.transfer.limit_trim_index(host.trim_index))
             self._checkpoint_time = time.monotonic()
         if replica.is_intact:  # Otherwise the blobs may be all that remains of a corrupt ledger.
             driver.blobs.collect_garbage(replica.referenced_blobs, self._settings.blob_retention_s)

@@ -187,6 +187,13 @@ class FetchRequest(msgspec.Struct, frozen=True):
     checksums: dict[str, int | None]
 
 
+class SnapshotRequest(msgspec.Struct, frozen=True):
+    """With a `receiver`, the snapshot may omit the rows in that host's file `manifest_name`."""
+
+    receiver: Member | None = None
+    manifest_name: str = ""
+
+
 class AppendRequest(msgspec.Struct, frozen=True, array_like=True):
     """An entry as JSON, from a host that holds the entry's blobs."""
 
@@ -236,7 +243,7 @@ SYNC = Method("ledger.sync", SyncRequest, ReplicaReport)
 PROMISE = Method("ledger.promise", PromiseRequest, PromiseResponse)
 START_ETCD = Method("ledger.start_etcd", StartEtcdRequest, NoneType)
 READ_LOG = Method("ledger.read_log", RecordId, LogPage)
-CREATE_SNAPSHOT = Method("ledger.create_snapshot", NoneType, str)
+CREATE_SNAPSHOT = Method("ledger.create_snapshot", SnapshotRequest, str)
 READ_CHUNK = Method("ledger.read_chunk", ChunkRequest, Chunk)
 FETCH_BLOBS = Method("ledger.fetch_blobs", FetchRequest, NoneType)
 
