@@ -23,9 +23,10 @@ from qpunet.control.ledger.replica import DATABASE_NAME, Replica
 from qpunet.control.ledger.state import LedgerState, format_row_key
 from qpunet.operations.hosts import create_local_hosts
 from qpunet.support.durable_files import copy_directory_durably, copy_file_durably
-from tests.support.ledger_cluster import LedgerCluster
+from tests.support.ledger_cluster import LedgerCluster, wait_until
 
 _BATCH_COUNT, _FAMILY_SIZE = 62, 10
+_TIMEOUT_S = 600
 
 
 def add_reuse_rows(state: LedgerState, key: ConfigurationKey) -> None:
@@ -76,9 +77,13 @@ async def add_finished_sweeps(directory: Path, workload: Workload, count: int) -
 
 async def measure_return(cluster: LedgerCluster, index: int, label: str) -> None:
     """Print the time from the start of a host's process until it votes."""
+
+    async def is_ready() -> bool:
+        return bool((await cluster.get_status(index)).is_ready)
+
     started_at = time.perf_counter()
     cluster.start(index)
-    await cluster.wait_until_ready(index)
+    await wait_until(is_ready, _TIMEOUT_S)
     seconds, process = (
         time.perf_counter() - started_at,
         psutil.Process(cluster.processes[index].pid),

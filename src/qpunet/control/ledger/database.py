@@ -75,7 +75,8 @@ _SELECT_SIZES = (
     f"THEN substr(key, 1, {SWEEP_ID_LENGTH}) END, count(*), sum(length(value) + 2 * length(key)) "
     "FROM rows WHERE {} GROUP BY 1, 2"
 )
-_BULK_CACHE_KIB = 128 << 10
+_DELTA_PAGE_BYTES = 32 << 10
+_BULK_CACHE_KIB = 64 << 10
 
 
 class Metadata(msgspec.Struct, frozen=True):
@@ -405,7 +406,8 @@ class Database:
             self._require_linked()  # A new connection would not see the open write-ahead log.
             with closing(connect_database(self.path)) as connection:
                 connection.execute("VACUUM INTO ?", (str(target),))
-            _verify_copy(target)
+            with closing(connect_database(target)) as connection:
+                _verify_contents(target, connection)
 
     def encode_manifest(self) -> bytes:
         """Return the checksums of the state's rows. No thread may write meanwhile."""
@@ -417,27 +419,29 @@ class Database:
         """Fix the contents of a snapshot at `target`. No thread may write during this call.
 
         Returns a function that writes them for the receiver of a manifest, while writes continue.
-        If that receiver lacks most rows, it writes a whole, later snapshot.
+        If that receiver lacks most rows, it writes a whole, later snapshot. Only that is verified.
         """
         target.touch(mode=0o600)
         rows, metadata = self.checksums.copy_items(), self.metadata
         with self._translate_errors(), ExitStack() as cleanup:
             self._require_linked()
             with closing(connect_database(target)) as connection:
-                connection.executescript(f"PRAGMA synchronous = OFF; {_SCHEMA}")
+                connection.executescript(
+                    f"PRAGMA synchronous = OFF; PRAGMA page_size = {_DELTA_PAGE_BYTES}; {_SCHEMA}"
+                )
             connection = cleanup.enter_context(closing(connect_database(self.path)))
             connection.execute("ATTACH ? AS copy", (str(target),))
-            connection.executescript("PRAGMA copy.synchronous = OFF; BEGIN")
+            connection.executescript(
+                f"PRAGMA copy.synchronous = OFF; PRAGMA copy.cache_size = -{_BULK_CACHE_KIB}; BEGIN"
+            )
             statement = "SELECT checksum FROM main.rows WHERE table_name = 'epoch_ends'"
             epoch_checksums = [checksum for (checksum,) in connection.execute(statement)]
             cleanup.pop_all()
 
         def write_delta(manifest: bytes) -> None:
             with self._translate_errors(), closing(connection):
-                is_written = _write_delta(connection, rows, metadata, manifest, epoch_checksums)
-                if is_written:
+                if _write_delta(connection, rows, metadata, manifest, epoch_checksums):
                     connection.commit()
-                    _verify_copy(target)
                     return
             target.unlink()
             self.write_snapshot(target)
@@ -493,11 +497,6 @@ class Database:
             self.checksums.row_counts.update(counts.row_counts)
             self.checksums.add_sweep_bytes(counts.sweep_bytes)
         self.metadata = metadata
-
-
-def _verify_copy(path: Path) -> None:
-    with closing(connect_database(path)) as connection:
-        _verify_contents(path, connection)
 
 
 def _write_delta(

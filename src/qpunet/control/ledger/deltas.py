@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from qpunet.control.ledger.row_checksums import CHECKSUM, ROWID, RowChecksums, RowItems
 
 DELTA_TABLE = "delta"
+_FILTER_SIZE = 1 << 22
 _STORED_TYPE = np.dtype("<u8")
 
 Checksums = NDArray[np.uint64]
@@ -59,7 +60,12 @@ def subtract_checksums(checksums: Checksums, others: Checksums) -> Checksums:
 
 def select_items(rows: RowChecksums, checksums: Checksums) -> RowItems:
     """Return the items of those `rows` that have one of `checksums`."""
-    return np.concatenate([x[_contains(checksums, x[:, CHECKSUM])] for x in rows.iterate_items()])
+    is_candidate = np.zeros(_FILTER_SIZE, bool)  # It spares most of the binary searches.
+    is_candidate[checksums % _FILTER_SIZE] = True
+    parts = (x[is_candidate[x[:, CHECKSUM] % _FILTER_SIZE]] for x in rows.iterate_items())
+    items = np.concatenate(list(parts))
+    items = items[np.argsort(items[:, CHECKSUM])]
+    return items[_contains(checksums, items[:, CHECKSUM])]
 
 
 def list_rowid_ranges(items: RowItems) -> list[list[int]]:

@@ -4,6 +4,7 @@ A start waits for this, so the parts of a large file run in parallel, each as th
 """
 
 import operator
+import os
 import sqlite3
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -25,6 +27,7 @@ from qpunet.control.ledger.row_checksums import (
     RowItems,
     decode_items,
 )
+from qpunet.support.processes.linux import SINGLE_THREAD_ENVIRONMENT
 from qpunet.support.processes.resources import count_cores
 
 SWEEP_ID_LENGTH = 16
@@ -38,12 +41,13 @@ _RANGES_PER_PART = 64
 
 _READ_AHEAD_BYTES = 4 << 20
 _FETCH_COUNT = 4096
-_READ_AHEAD, _PAGES, _INDEX = -3, -2, -1
+_SAMPLE_COUNT = 900
+_READ_AHEAD, _PAGES = -2, -1
 """The numbers of the parts that do not scan rows."""
 
 
 class _Scan(msgspec.Struct):
-    """`key_digest` is a sum over keys and rowids, which the index and the rows must agree on."""
+    """`key_digest` is the `_sum_keys` of its rows minus that of its range of the index."""
 
     key_digest: int = 0
     items: bytes = b""
@@ -60,11 +64,22 @@ def _sum_keys(key_hashes: RowItems, rowids: RowItems) -> int:
     return int((key_hashes * (rowids * np.uint64(2) + np.uint64(1))).sum())
 
 
-def _scan_index(connection: sqlite3.Connection) -> _Scan:
-    """A lookup finds each row if the index has them all, in order."""
+def _split_index(connection: sqlite3.Connection, stop: int, part_count: int) -> list[Any]:
+    """Return the bounds of about equal parts, from a sample of the rowids below `stop`."""
+    rowids = range(0, stop, -(-stop // _SAMPLE_COUNT)) if part_count > 1 else range(0)
+    statement = f"SELECT table_name, key FROM rows WHERE rowid IN ({','.join(map(str, rowids))})"
+    keys = sorted(connection.execute(statement), key=lambda row: list(map(str, row))) or [("", "")]
+    bounds = [keys[part * len(keys) // part_count] for part in range(1, part_count)]
+    return [("", ""), *bounds, (b"", b"")]  # SQLite sorts blobs after text.
+
+
+def _scan_index(connection: sqlite3.Connection, start: Any, stop: Any) -> int:
+    """Return `_sum_keys` of a range. A lookup finds each row if the index has all, in order."""
     cursor = connection.execute(
         "SELECT CAST(table_name || '/' || key AS BLOB), rowid FROM rows "
-        "WHERE typeof(table_name) = 'text' AND typeof(key) = 'text' ORDER BY table_name, key"
+        "WHERE (table_name, key) >= (?, ?) AND (table_name, key) < (?, ?) "
+        "AND typeof(table_name) = 'text' AND typeof(key) = 'text' ORDER BY table_name, key",
+        (*start, *stop),
     )
     digest, previous = 0, b""
     while rows := cursor.fetchmany(_FETCH_COUNT):
@@ -73,13 +88,13 @@ def _scan_index(connection: sqlite3.Connection) -> _Scan:
             raise CorruptReplicaError("the index is out of order")
         hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, names), np.uint64)
         digest, previous = digest + _sum_keys(hashes, np.array(rowids).astype(np.uint64)), names[-1]
-    return _Scan(-digest % 2**64)
+    return digest
 
 
 def _scan_rows(connection: sqlite3.Connection, part: int, part_count: int) -> _Scan:
     """This loops over millions of rows, so it calls no Python function."""
     (stop,) = connection.execute("SELECT coalesce(max(rowid), 0) + 1 FROM rows").fetchone()
-    length = -(-max(stop, 1) // (part_count * _RANGES_PER_PART))
+    length = -(-(stop := max(stop, 1)) // (part_count * _RANGES_PER_PART))
     statement = "SELECT rowid, * FROM rows WHERE rowid BETWEEN ? AND ?"
     items, hash_bytes = array("Q"), xxhash.xxh3_64_intdigest
     row_counts, sweep_bytes = defaultdict[str, int](int), defaultdict[str, int](int)
@@ -96,14 +111,14 @@ def _scan_rows(connection: sqlite3.Connection, part: int, part_count: int) -> _S
             if key[SWEEP_ID_LENGTH : SWEEP_ID_LENGTH + 1] == "/":
                 sweep_bytes[key[:SWEEP_ID_LENGTH]] += len(value) + 2 * len(key)
     columns = decode_items(data := items.tobytes()).T
-    return _Scan(_sum_keys(columns[KEY_HASH], columns[ROWID]), data, row_counts, sweep_bytes)
+    digest = _sum_keys(columns[KEY_HASH], columns[ROWID])
+    digest -= _scan_index(connection, *_split_index(connection, stop, part_count)[part : part + 2])
+    return _Scan(digest % 2**64, data, row_counts, sweep_bytes)
 
 
 def _scan_part(connection: sqlite3.Connection, part: int, part_count: int) -> _Scan:
     if part >= 0:
         return _scan_rows(connection, part, part_count)
-    if part == _INDEX:
-        return _scan_index(connection)
     if part == _PAGES and (row := connection.execute("PRAGMA quick_check(1)").fetchone()) != (
         "ok",
     ):
@@ -114,7 +129,9 @@ def _scan_part(connection: sqlite3.Connection, part: int, part_count: int) -> _S
 def _run_subprocess(path: Path, part: int, part_count: int) -> _Scan | None:
     command = [sys.executable, "-P", "-m", __name__, str(path), str(part), str(part_count)]
     with suppress(OSError, subprocess.CalledProcessError, msgspec.DecodeError):
-        process = subprocess.run(command, capture_output=True, check=True)
+        process = subprocess.run(
+            command, capture_output=True, check=True, env=os.environ | SINGLE_THREAD_ENVIRONMENT
+        )
         return msgspec.msgpack.decode(process.stdout, type=_Scan)
     return None
 

@@ -87,14 +87,11 @@ async def download_snapshot(
         raise StorageFullError(f"cannot write {target}: {error}") from error
 
 
-@asynccontextmanager
-async def _delay_after_corruption() -> AsyncIterator[None]:
-    try:
-        yield
-    except CorruptReplicaError as error:
-        _logger.error("a snapshot is unusable: %s", error)
-        await asyncio.sleep(_CORRUPT_SNAPSHOT_DELAY_S)  # The next download follows at once.
-        raise
+def _delete_files(snapshot: Path) -> None:
+    """This takes seconds for a large file."""
+    for path in list_database_files(snapshot):
+        with suppress(OSError):
+            path.unlink()
 
 
 class FileTransfer:
@@ -111,6 +108,7 @@ class FileTransfer:
         self._get_distribution_semaphore = cache(asyncio.Semaphore)
         self._snapshot_directory = replica.directory / "snapshots"
         self._snapshot_read_times: dict[str, float] = {}
+        self._accepts_delta = True
         self._log_retentions: dict[str, tuple[int, float]] = {}
         """By snapshot, a record index, and until when the log is kept from there on."""
         self._avoidance_deadlines: dict[str, float] = {}
@@ -180,9 +178,7 @@ class FileTransfer:
     def delete_snapshot(self, name: str) -> None:
         """Delete the files of the snapshot `name`. The next start deletes any that remain."""
         self._snapshot_read_times.pop(name, None)
-        for path in list_database_files(self.get_snapshot_path(name)):
-            with suppress(OSError):
-                path.unlink()
+        self._tasks.start(asyncio.to_thread(_delete_files, self.get_snapshot_path(name)))
 
     def delete_abandoned_snapshots(self) -> None:
         """Delete the snapshots whose reader has stopped."""
@@ -191,8 +187,8 @@ class FileTransfer:
                 self.delete_snapshot(snapshot_id)
 
     async def _store_manifest(self) -> str:
-        """Return the name under which other hosts can read the manifest, or "" if it is empty."""
-        if not (manifest := await self._replica.encode_manifest()):
+        """Return the name under which other hosts can read the manifest, or "" if there is none."""
+        if not (manifest := self._accepts_delta and await self._replica.encode_manifest()):
             return ""
         path = self.get_snapshot_path(secrets.token_hex(8))
         try:
@@ -211,13 +207,25 @@ class FileTransfer:
             SnapshotRequest(own_member, await self._store_manifest()),
         )
         await download_snapshot(self._rpc, source, path, request)
-        async with _delay_after_corruption():
+        async with self._handle_corruption():
             return await asyncio.to_thread(read_unapplied_records, path)
 
     async def install_snapshot(self, name: str, epoch: int) -> None:
         """Verify the downloaded snapshot `name`, and make it the replica's contents."""
-        async with _delay_after_corruption():
+        async with self._handle_corruption():
             await self._replica.install_snapshot(self.get_snapshot_path(name), epoch)
+        self._accepts_delta = True
+
+    @asynccontextmanager
+    async def _handle_corruption(self) -> AsyncIterator[None]:
+        """Ask for a whole snapshot next, since only that makes its source verify its own rows."""
+        try:
+            yield
+        except CorruptReplicaError as error:
+            _logger.error("a snapshot is unusable: %s", error)
+            self._accepts_delta = False
+            await asyncio.sleep(_CORRUPT_SNAPSHOT_DELAY_S)  # The next download follows at once.
+            raise
 
     def _avoid_source(self, source: Member) -> None:
         self._avoidance_deadlines[source.name] = time.monotonic() + _AVOIDANCE_PERIOD_S
