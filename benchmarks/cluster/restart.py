@@ -9,15 +9,16 @@ the stopped ledger gets copies of its rows. Each restart follows a SIGKILL of al
 
 import argparse
 import asyncio
-import os
 import shutil
 import tempfile
 import time
 from pathlib import Path
+from timeit import timeit
 
 import psutil
 from msgspec.structs import replace
 
+from benchmarks.cluster.ledger_history import add_reuse_rows, evict_file
 from benchmarks.support.cluster_runs import add_user
 from benchmarks.traffic.load_sweeps import create_reference_sweep, create_sweep
 from qpunet import Client, Sweep
@@ -71,6 +72,7 @@ def copy_configuration(state: LedgerState, template: ConfigurationKey, sweep_id:
     for key in (ConfigurationKey(sweep_id, index) for index in range(SWEEP_SIZE)):
         state.statuses[format_row_key(key)] = replace(state.get_status(template), key=key)
         state.digest_pages[format_row_key(key, 0)] = state.get_batch_digests(template)
+        add_reuse_rows(state, key)
         for table in (state.specs, state.plans, state.totals):
             table[format_row_key(key)] = table[format_row_key(template)]
 
@@ -99,9 +101,7 @@ def crash_cluster(directory: Path) -> None:
     watchdog.kill()
     psutil.wait_procs(processes, timeout=10)
     for path in directory.glob(f"host-*/ledger/{DATABASE_NAME}"):
-        with path.open("rb") as file:
-            os.fsync(file.fileno())
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        evict_file(path)
 
 
 def measure_read(client: Client, sweep_id: str, expected: dict) -> float:
@@ -119,6 +119,14 @@ def measure_restart(directory: Path, sweep_ids: list[str], expected: dict) -> No
     with Client(launcher.start_local_cluster(directory)) as client:
         ready_s = time.monotonic() - started_at
         cold_s, warm_s = (measure_read(client, sweep_ids[-1], expected) for _ in range(2))
+        reads = {
+            "progress": lambda: client.get_progress(sweep_ids[0]),
+            "results without details": lambda: client.get_results(sweep_ids[1], is_detailed=False),
+            "a list": lambda: client.list_sweeps(limit=100),
+            "a search": lambda: client.list_sweeps(name="absent"),
+            "the status": client.get_cluster_status,
+        }
+        print(", ".join(f"{name} {timeit(read, number=1):.3f} s" for name, read in reads.items()))
         client.run(create_sweep(5, 10_000))
         job_s = time.monotonic() - started_at
         sweeps = client.list_sweeps(limit=10**9)

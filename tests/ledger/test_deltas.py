@@ -68,7 +68,9 @@ async def test_a_delta_has_only_the_missed_rows_and_gives_an_equal_replica(copie
         replica.save_fork = lambda: pytest.fail("the histories are equal")
         await replica.promise_epoch(7)
         await source.write_snapshot(snapshot, await replica.encode_manifest())
-        assert snapshot.stat().st_size < (copies[1] / DATABASE_NAME).stat().st_size / 8
+        with closing(sqlite3.connect(snapshot)) as connection:
+            statement = "SELECT count(*) FROM rows WHERE table_name = 'specs'"
+            assert connection.execute(statement).fetchone() == (1,)
         await replica.install_snapshot(snapshot, 7)
         assert (replica.head, replica.promised_epoch) == (source.head, 7)
         assert list_sweep_names(replica) == list_sweep_names(source)
