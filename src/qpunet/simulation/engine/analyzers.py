@@ -7,29 +7,32 @@ The rules are in "Switches" of docs/physical-model.md. An analyzer is four regis
 - the largest time minus that of its recall, so that 0 is no recall;
 - the latest consumption of its requests, at which a recall ends.
 
+A pool has the first register of all of its analyzers, then the second, and so on.
 Lanes take different analyzers. A request therefore works on a copy, which is followed by one more
 register with the analyzer's offset in its pool, and writes it back when it frees the analyzer.
 """
 
-import numpy as np
-
 from qpunet.simulation.engine.pools import get_max_time
-from qpunet.simulation.engine.timeline_format import ANALYZER_COPY_SIZE, ANALYZER_SIZE, LANE_COUNT
+from qpunet.simulation.engine.timeline_format import ANALYZER_COPY_SIZE, LANE_COUNT
 from qpunet.simulation.kernels.hints import keep_code_compact
 from qpunet.simulation.kernels.intrinsics import Pointer, get_pointers
 from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel
 from qpunet.simulation.kernels.simd import (
-    SHORT_LANES,
+    HALF_LANES,
+    LINE_LANES,
     Vector,
     get_rows,
     load,
-    load_short,
+    load_half,
+    load_like,
     select,
     store,
 )
 from qpunet.support.arrays import Array, Row
 
 _FREE, _LINK, _RECALL, _CONSUMED, _OFFSET = range(0, ANALYZER_COPY_SIZE, LANE_COUNT)
+_MAX_SCANNED_COUNT = 8
+"""Up to this many analyzers, vectors over all of them are faster than an access for each lane."""
 
 
 @inline_int64_kernel
@@ -38,68 +41,104 @@ def _get_copy(registers: Array, hop: Row, index: int) -> Pointer:
 
 
 @inline_int64_kernel
-def _choose_analyzers(pool: Array, hop: Row, share: int) -> Vector:
-    """Return the offset of the analyzer that `SHORT_LANES` lanes take.
+def _get_column(registers: Array, hop: Row, field: int) -> Pointer:
+    """Return the registers that hold `field` of each analyzer of the hop's pool."""
+    return get_pointers(get_rows(registers, hop.analyzer_address + field * hop.analyzer_count, 0))
 
-    It is the first to become free: among those of the hop's link if they are at least `share`.
+
+@int64_kernel
+def _choose_analyzer(registers: Array, hop: Row, index: int) -> None:
+    """Fill `_FREE`, `_LINK` and `_OFFSET` of the hop's copy `index`.
+
+    The analyzer is the first to become free: among those of the hop's link, if it has its share.
     """
-    first_time = get_max_time(pool, load_short(pool, _FREE))
-    offsets = missing_counts = first_time * 0
-    stop = hop.analyzer_count * ANALYZER_SIZE
-    if share:
-        missing_counts += share
-        for offset in range(0, stop, ANALYZER_SIZE):
-            missing_counts += select(load_short(pool, offset + _LINK) == hop.link + 1, -1, offsets)
-    for offset in range(0, stop, ANALYZER_SIZE):
-        time = load_short(pool, offset + _FREE)
-        if share:
-            is_candidate = (load_short(pool, offset + _LINK) == hop.link + 1) | (missing_counts > 0)
-            time = select(is_candidate, time, first_time)
-        offsets, first_time = select(time < first_time, offset, offsets), min(time, first_time)
-    return offsets
-
-
-@int64_kernel
-def take_analyzer(registers: Array, hop: Row, index: int) -> None:
-    """Copy the hop's analyzer `index`, which is 0 or 1, and hide it from other hops."""
-    copy, pool = _get_copy(registers, hop, index), get_rows(registers, hop.analyzer_address, 0)
-    if hop.analyzer_count == 1:
-        for field in range(0, ANALYZER_SIZE, LANE_COUNT):
-            store(copy, field, load(pool, field))
-        return
+    keep_code_compact()
+    times, links = _get_column(registers, hop, _FREE), _get_column(registers, hop, _LINK)
+    copy, link, stop = (
+        _get_copy(registers, hop, index),
+        hop.link + 1,
+        hop.analyzer_count * LANE_COUNT,
+    )
     share = max(hop.analyzer_share - index, min(hop.analyzer_share, 1))
-    for lane in range(0, LANE_COUNT, SHORT_LANES):
-        store(copy, _OFFSET + lane, _choose_analyzers(get_rows(pool, lane, 0), hop, share))
-    keep_code_compact()
-    for lane in range(LANE_COUNT):
-        source = get_pointers(get_rows(pool, copy[_OFFSET + lane] + lane, 0))
-        copy[_FREE + lane], copy[_LINK + lane] = source[_FREE], source[_LINK]
-        source[_FREE], source[_LINK] = np.iinfo(registers.dtype).max, 0
-        if hop.can_recall:
-            copy[_RECALL + lane], copy[_CONSUMED + lane] = source[_RECALL], source[_CONSUMED]
+    for lane in range(0, LANE_COUNT, HALF_LANES):
+        first_time = get_max_time(registers, load_half(times, lane))
+        offsets = first_links = counts = first_time * 0
+        if hop.reconfiguration_time == 0:  # Links do not matter, which halves the work.
+            for offset in range(lane, stop, LANE_COUNT):
+                time = load_half(times, offset)
+                offsets = select(time < first_time, offset - lane, offsets)
+                first_time = min(time, first_time)
+        else:
+            for offset in range(lane, stop * (share > 0), LANE_COUNT):
+                counts = select(load_half(links, offset) == link, counts + 1, counts)
+            is_open = counts < max(share, 1)
+            for offset in range(lane, stop, LANE_COUNT):
+                time, other_links = load_half(times, offset), load_half(links, offset)
+                time = select(is_open | (other_links == link), time, first_time)
+                offsets = select(time < first_time, offset - lane, offsets)
+                first_links = select(time < first_time, other_links, first_links)
+                first_time = min(time, first_time)
+        store(copy, _FREE + lane, first_time)
+        store(copy, _LINK + lane, first_links)
+        store(copy, _OFFSET + lane, offsets)
 
 
 @int64_kernel
-def _write_back(registers: Array, hop: Row, index: int) -> None:
+def _read_field(registers: Array, hop: Row, index: int, field: int) -> None:
     keep_code_compact()
-    copy, pool = _get_copy(registers, hop, index), get_rows(registers, hop.analyzer_address, 0)
-    link = 0 if hop.shared_hop else hop.link + 1
-    if hop.analyzer_count == 1:
-        store(copy, _LINK, link)
-        for field in range(0, ANALYZER_SIZE, LANE_COUNT):
-            store(pool, field, load(copy, field))
-        return
-    for lane in range(LANE_COUNT):
-        target = get_pointers(get_rows(pool, copy[_OFFSET + lane] + lane, 0))
-        target[_FREE], target[_LINK] = copy[_FREE + lane], link
-        if hop.can_recall:
-            target[_RECALL], target[_CONSUMED] = copy[_RECALL + lane], copy[_CONSUMED + lane]
+    copy, column = _get_copy(registers, hop, index), _get_column(registers, hop, field)
+    if hop.analyzer_count <= _MAX_SCANNED_COUNT:
+        offsets, values = load(copy, _OFFSET), load(column, 0)
+        for offset in range(LANE_COUNT, hop.analyzer_count * LANE_COUNT, LANE_COUNT):
+            values = select(offsets == offset, load(column, offset), values)
+        store(copy, field, values)
+    else:
+        for lane in range(LANE_COUNT):
+            copy[field + lane] = column[copy[_OFFSET + lane] + lane]
 
 
-@inline_kernel
-def _wait_for_configuration(copy: Pointer, hop: Row, start: Vector) -> Vector:
-    time = max(start, load(copy, _FREE))
-    return select(load(copy, _LINK) == hop.link + 1, time, time + hop.reconfiguration_time)
+@int64_kernel
+def _write_field(registers: Array, hop: Row, index: int, field: int) -> None:
+    keep_code_compact()
+    copy, column = _get_copy(registers, hop, index), _get_column(registers, hop, field)
+    if hop.analyzer_count <= _MAX_SCANNED_COUNT:
+        offsets, values = load(copy, _OFFSET), load(copy, field)
+        for offset in range(0, hop.analyzer_count * LANE_COUNT, LANE_COUNT):
+            store(column, offset, select(offsets == offset, values, load(column, offset)))
+    else:
+        for first_lane in range(0, LANE_COUNT, LINE_LANES):
+            for lane in range(first_lane, first_lane + LINE_LANES):
+                column[copy[_OFFSET + lane] + lane] = copy[field + lane]
+
+
+@inline_int64_kernel
+def take_analyzer(registers: Array, hop: Row, index: int) -> None:
+    """Make the hop's copy `index`, which is 0 or 1."""
+    _choose_analyzer(registers, hop, index)
+    if hop.can_recall:
+        _read_field(registers, hop, index, _RECALL)
+        _read_field(registers, hop, index, _CONSUMED)
+
+
+@int64_kernel
+def _write_back(registers: Array, hop: Row, index: int, link: int) -> None:
+    """Return the hop's copy `index` to its pool, with `link` as its `_LINK`."""
+    keep_code_compact()
+    _write_field(registers, hop, index, _FREE)
+    if hop.reconfiguration_time:
+        store(_get_copy(registers, hop, index), _LINK, link)
+        _write_field(registers, hop, index, _LINK)
+    if hop.can_recall:
+        _write_field(registers, hop, index, _RECALL)
+        _write_field(registers, hop, index, _CONSUMED)
+
+
+@inline_int64_kernel
+def wait_for_configuration(registers: Array, hop: Row, index: int, start: Vector) -> Vector:
+    """Return when the hop's analyzer `index` is configured. It works on lanes as `pools` does."""
+    copy = _get_copy(registers, hop, index)
+    time, links = max(start, load_like(start, copy, _FREE)), load_like(start, copy, _LINK)
+    return select(links == hop.link + 1, time, time + hop.reconfiguration_time)
 
 
 @inline_kernel
@@ -114,7 +153,7 @@ def find_attempt_windows(
 ) -> tuple[Vector, Vector, Vector]:
     """Return when a direct request can attempt, when a recall stops it, and when it can go on."""
     copy = _get_copy(registers, hop, 0)
-    time, recall = _wait_for_configuration(copy, hop, start), get_max_time(registers, start)
+    time, recall = wait_for_configuration(registers, hop, 0, start), get_max_time(registers, start)
     if not hop.can_recall:
         return time, recall, time
     # An attempt may end at the recall, but not start at it.
@@ -123,17 +162,21 @@ def find_attempt_windows(
 
 
 @inline_kernel
-def free_direct_analyzer(
+def update_recall(
     registers: Array, hop: Row, herald: Vector, is_expired: Vector, consumption: Vector
 ) -> None:
-    """Free a direct request's analyzer at its first `herald`, and recall it where that expires."""
+    """End a recall that precedes a direct request's first `herald`, and add that of its expiry."""
     copy, max_time = _get_copy(registers, hop, 0), get_max_time(registers, herald)
-    store(copy, _FREE, herald)
-    if hop.can_recall:
-        recall = select(herald > max_time - load(copy, _RECALL), 0, load(copy, _RECALL))
-        store(copy, _RECALL, max(recall, select(is_expired, max_time - herald - hop.cutoff, 0)))
-        store(copy, _CONSUMED, max(load(copy, _CONSUMED), consumption))
-    _write_back(registers, hop, 0)
+    recall = select(herald > max_time - load(copy, _RECALL), 0, load(copy, _RECALL))
+    store(copy, _RECALL, max(recall, select(is_expired, max_time - herald - hop.cutoff, 0)))
+    store(copy, _CONSUMED, max(load(copy, _CONSUMED), consumption))
+
+
+@inline_kernel
+def free_analyzer(registers: Array, hop: Row, herald: Vector) -> None:
+    """Free a direct request's analyzer at its first `herald`."""
+    store(_get_copy(registers, hop, 0), _FREE, herald)
+    _write_back(registers, hop, 0, hop.link + 1)
 
 
 @inline_kernel
@@ -155,7 +198,10 @@ def take_route_analyzers(registers: Array, hops: Array, start: Vector) -> Vector
                 time = max(
                     time, own_start + select(load(copy, _RECALL) > 0, hop.recall_time, start * 0)
                 )
-            time = max(time, _wait_for_configuration(copy, hop, own_start))
+            time = max(time, wait_for_configuration(registers, hop, index, own_start))
+            # The request's other hops cannot take it.
+            store(copy, _FREE, get_max_time(registers, start))
+            _write_back(registers, hop, index, 0)
     return time
 
 
@@ -168,4 +214,4 @@ def free_route_analyzers(registers: Array, hops: Array, herald: Vector, ready: V
             copy = _get_copy(registers, hop, index)
             store(copy, _FREE, max(herald, ready) if hop.can_recall else herald)
             store(copy, _RECALL, 0)
-            _write_back(registers, hop, index)
+            _write_back(registers, hop, index, 0 if hop.shared_hop else hop.link + 1)

@@ -8,10 +8,12 @@ from qpunet.simulation.engine import stored_pairs
 from qpunet.simulation.engine import timeline_format as columns
 from qpunet.simulation.engine.analyzers import (
     find_attempt_windows,
-    free_direct_analyzer,
+    free_analyzer,
     free_route_analyzers,
     take_analyzer,
     take_route_analyzers,
+    update_recall,
+    wait_for_configuration,
 )
 from qpunet.simulation.engine.attempt_log import record_attempts
 from qpunet.simulation.engine.heralding import (
@@ -183,6 +185,7 @@ def _herald_plain_pair(
     is_early, is_logged = request.trigger_address != READY, workspace.pairs.log[0].capacity > 0
     draws = get_rows(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
     store(draws, 0, _draw_attempts(workspace, hop, index))
+    is_switched = hop.analyzer_count > 0
     for lane in range(0, LANE_COUNT, SHORT_LANES):
         lanes = get_rows(registers, lane, 0)
         attempts, ready = load_short(draws, lane), load_short(lanes, READY)
@@ -192,7 +195,10 @@ def _herald_plain_pair(
                 load_short(lanes, request.trigger_address) + request.trigger_offset, ready
             )
         start, stop, own_time = reserve_slots(lanes, claims, trigger, ready, notice)
-        duration = to_ticks(hop, attempts, lanes.dtype)
+        duration, claim_start = to_ticks(hop, attempts, lanes.dtype), start
+        if is_switched:
+            start = wait_for_configuration(lanes, hop, 0, start)
+            own_time = max(own_time, start)
         remainder = to_ticks(hop, subtract_attempts(hop, attempts, stop - start), lanes.dtype)
         herald = select(start + duration > stop, own_time + remainder, start + duration)
         store(times, START + lane, herald - duration)
@@ -201,9 +207,9 @@ def _herald_plain_pair(
             store(times, BORROW_START + lane, start)
             store(times, BORROW_STOP + lane, select(start + duration > stop, stop, start))
         if is_early:
-            store(lanes, HERALD, start)
+            store(lanes, HERALD, claim_start)
         else:
-            record_claims(lanes, claims, start, herald)
+            record_claims(lanes, claims, claim_start, herald)
     if is_logged:
         _log_plain_attempts(workspace.pairs.log[0], hop, times, draws)
 
@@ -212,16 +218,20 @@ def _herald_plain_pair(
 def serve_plain_request(
     timeline: Timeline, workspace: Workspace, claims: Array, stream: tuple[Any, int]
 ) -> None:
-    """Like `serve_request`, for a direct request that claims only communication qubits."""
+    """Like `serve_request`, for a direct request without attempt slots, permits or recalls."""
     registers, request = workspace.registers, timeline.requests[np.uint64(stream[1])]
+    hop, times = timeline.hops[np.uint64(request.hop_start)], workspace.pairs.times
+    if hop.analyzer_count:
+        take_analyzer(registers, hop, 0)
     if len(claims) == 2 and _is_usual(claims[0]) and _is_usual(claims[1]):
         unrolled = (_unroll_claim(claims[0]), _unroll_claim(claims[1]))
         _herald_plain_pair(timeline, workspace, unrolled, stream[1])
     else:
         _herald_plain_pair(timeline, workspace, claims, stream[1])
+    if hop.analyzer_count:
+        free_analyzer(registers, hop, load(times, HERALD))
     if request.trigger_address != READY:
         start, ready = load(registers, HERALD), load(registers, READY)
-        hop, times = timeline.hops[np.uint64(request.hop_start)], workspace.pairs.times
         times_now = (ready, load(times, HERALD))
         herald = _store_direct_pair(workspace, get_rows(claims, 0, 0), hop, stream, times_now)
         store(registers, request.herald_address, herald)
@@ -269,8 +279,10 @@ def _herald_direct_pair(
     if pack_mask(is_expired):
         expiry, end = select(is_expired, first_herald + hop.cutoff, 0), max(herald, ready)
         record_claims(registers, claims, expiry, select(is_expired, end, 0))
+    if hop.can_recall:
+        update_recall(registers, hop, first_herald, is_expired, max(herald, ready))
     if hop.analyzer_count:
-        free_direct_analyzer(registers, hop, first_herald, is_expired, max(herald, ready))
+        free_analyzer(registers, hop, first_herald)
     return start, first_herald - to_ticks(hop, attempts, registers.dtype), herald
 
 

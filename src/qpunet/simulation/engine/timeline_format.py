@@ -34,7 +34,7 @@ BINARY_JOIN, JOIN, RELEASE, PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = ra
 """Kinds of steps. A binary join has two inputs, and measures both. A repeated request swaps
 or purifies. A release's first input is the start of a cat copy's or temporarily moved qubit's stay,
 and it takes the next `CLAIM` row as its pool. A plain request is a direct one that claims
-only communication qubits."""
+only communication qubits, and whose analyzer, if any, cannot be recalled."""
 USUAL_SIZE, USUAL_DEPTH = 4, 2
 """The default `comm_qubits` and `borrow_depth`, for which the kernel is specialized."""
 

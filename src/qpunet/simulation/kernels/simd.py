@@ -31,6 +31,7 @@ from numba.extending import (
 from qpunet.support.arrays import Array
 
 VECTOR_LANES = 64
+HALF_LANES = VECTOR_LANES // 2
 SHORT_LANES = 16
 LINE_LANES = 8
 """The 64-bit lanes in a cache line."""
@@ -401,7 +402,7 @@ def _define_count_trailing_zeros(_context: Any, word: Any) -> Any:
 load, broadcast, get_lane_indices = create_constructors(VECTOR_LANES)
 load_short, broadcast_short, get_short_lane_indices = create_constructors(SHORT_LANES)
 load_line, broadcast_line, get_line_lane_indices = create_constructors(LINE_LANES)
-_, _, get_half_lane_indices = create_constructors(VECTOR_LANES // 2)
+load_half, _, get_half_lane_indices = create_constructors(HALF_LANES)
 multiply_add = intrinsic(_define_multiply_add)
 store = intrinsic(_define_store)
 load_like = intrinsic(_define_load_like)

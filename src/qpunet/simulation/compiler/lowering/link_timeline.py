@@ -32,6 +32,10 @@ from qpunet.support.errors import RefusalError
 
 _MAX_EXPONENTIAL = 23
 """No exponential sample of `engine.streams` is larger."""
+_SUM_FACTOR, _SUM_MARGIN = 14, 400
+"""A switch can put all pairs in series. Their times, retries included, exceed these multiples of
+the sum and of the largest of their means with a probability below exp(-100), by a Chernoff bound.
+A factor of 3 would do for that. An estimate multiplies draws, within twice the bound."""
 _MIN_TICKS_PER_DURATION = 500
 """Rounding to such ticks changes no duration by more than 0.1% of the shortest one."""
 _MAX_TICKS_PER_SUM_UNIT = 10**8
@@ -136,7 +140,7 @@ def choose_sum_unit(problem: TimingProblem) -> int:
     """Return the picoseconds in which statistics add up times: a shot has at most 2^30 of them.
 
     It is the problem's resolution or a higher power of ten.
-    The bound is strict without swapping and purification. With them, the pilot checks it.
+    The bound is strict without switches, swapping and purification. The pilot checks the last two.
     """
     slowest = np.full(len(problem.routes.pair_times), float(problem.policy.notice))
     np.maximum.at(slowest, problem.routes.requests, problem.hold_times.astype(float))
@@ -146,8 +150,11 @@ def choose_sum_unit(problem: TimingProblem) -> int:
     switch_times = np.append(problem.hardware.switch_table["reconfiguration_time"], 0) * PICOSECONDS
     hop_times = round_times + 2 * switch_times[problem.routes.hop_switches]
     slowest += np.bincount(problem.routes.hop_requests, hop_times, len(slowest))
-    slowest += problem.routes.pair_times * (_MAX_EXPONENTIAL * PICOSECONDS)
-    bound, unit = _bound_duration(problem, slowest), problem.resolution
+    means, unit = problem.routes.pair_times * PICOSECONDS, problem.resolution
+    bound = _bound_duration(problem, slowest + means * _MAX_EXPONENTIAL)
+    if problem.policy.analyzer_counts.any():
+        total = _SUM_FACTOR * means.sum() + _SUM_MARGIN * means.max()
+        bound = min(bound, _bound_duration(problem, slowest) + total)
     while bound > unit * MAX_INT32_TICKS:
         unit *= 10
     return unit
@@ -269,7 +276,7 @@ def _classify_steps(problem: TimingProblem, requests: Array, hops: Array) -> Arr
     kinds[clocks["released_pair"] >= 0] = formats.RELEASE
     stops = requests["claim_stops"]
     is_plain = (stops[:, formats.COMM_POOL] == stops[:, -1]) & problem.routes.is_direct
-    is_plain &= hops["analyzer_count"][requests["hop_start"]] == 0
+    is_plain &= hops["can_recall"][requests["hop_start"]] == 0
     kinds[clocks["pair"] >= 0] = np.select(
         [is_plain, problem.routes.is_direct],
         [formats.PLAIN_REQUEST, formats.DIRECT_REQUEST],
