@@ -8,6 +8,7 @@ import pytest
 import stim
 
 from qpunet.simulation.compiler import erasure_sites
+from qpunet.simulation.engine.erasures import BUCKET_COUNT
 from qpunet.simulation.engine.links import LinkMember, LinkProgram, LinkRun, can_share_timeline
 from qpunet.simulation.engine.local import run_batch, run_batch_in_ranges
 from qpunet.simulation.pipeline.compilation import compile_configuration
@@ -49,6 +50,15 @@ def test_erased_pair_is_the_heralded_twirl_of_its_gate():
     assert_same_bits(targets, sample_targets(spell_erased_gate(0.3), SHOT_COUNT))
     assert not targets[~targets[:, 0]].any()
     assert batch.statistics.erased_pair_count == targets[:, 0].sum()
+
+
+def test_erased_raw_pair_is_fully_mixed():
+    text = "RX[tag] 0\nR 1\nCX[bell_pair] 0 1\n"
+    text += "OBSERVABLE_INCLUDE(0) X0 X1\nOBSERVABLE_INCLUDE(1) Z0 Z1"
+    batch = simulate_cut(text, [0, 1], link={"erasure_probability": 0.3})
+    erased = text.replace("0 1\n", "0 1\nHERALDED_ERASE(0.3) 0\nDETECTOR rec[-1]\n")
+    for expected_text in (erased, batch.compiled.export(should_order_faults=False)):
+        assert_same_bits(get_targets(batch), sample_targets(expected_text, SHOT_COUNT))
 
 
 def test_erased_pairs_of_unfinished_lane_groups_are_not_counted():
@@ -110,6 +120,13 @@ def test_qpus_fail_independently_at_their_own_rates():
     for herald, probability in zip(heralds.T, probabilities, strict=True):
         assert_rate(herald, probability)
     assert_rate(heralds.all(axis=1), probabilities.prod())
+
+
+def test_qpus_that_share_a_bucket_fail_independently():
+    qpu = {"measurement_time": 1, "failure_rate": 0.1}
+    heralds = get_heralds(simulate_cut("M 0 1", [0, BUCKET_COUNT], 20_000, qpu=qpu))
+    assert_rate(heralds[:, 0], -math.expm1(-0.1))
+    assert_rate(heralds.all(axis=1), math.expm1(-0.1) ** 2)
 
 
 def test_failures_occur_over_each_shots_own_wait():

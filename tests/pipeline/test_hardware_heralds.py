@@ -6,10 +6,12 @@ import numpy as np
 import pytest
 
 from qpunet import Sweep
+from qpunet.simulation.decoding.bundles import load_error_model
 from qpunet.simulation.decoding.models import add_lookup_tables
 from qpunet.simulation.decoding.tally import Tallier
 from qpunet.spec.rates import compute_confidence_interval
 from qpunet.support.errors import RefusalError
+from tests.support.decoder_plugins import install_plugins
 from tests.support.decoding import count_correlated_errors, generate_memory, sample_shots
 from tests.support.distributions import append_pair_parities, assert_rate, assert_same_rates
 from tests.support.erasures import (
@@ -74,6 +76,18 @@ def test_pairs_that_are_nearly_always_late_cost_only_their_own_qubits(decoder):
     link = {"deadline": "1 ms", "success_probability": 0.001}
     batch = simulate_cut(text, [0, 0, 0, 0, 1], 5000, link=link, decoder=decoder)
     assert tally_batch(batch).errors == 0 < batch.get_samples("observables").sum()
+
+
+def test_plugin_gets_the_heralds_as_detectors(tmp_path, monkeypatch):
+    """The plug-in is PyMatching without correlations, so it gains nothing from them."""
+    install_plugins(tmp_path, monkeypatch)
+    plugin, plain = (
+        simulate_batch(compile_text(MEMORY, CUT, EFFECTS["deadline"], {"decoder": name}), 10_000)
+        for name in ("plugin:locating", "matching")
+    )
+    model = load_error_model(plugin.compiled.decoder_model)
+    assert model.num_detectors == plugin.get_samples("detectors").shape[1]
+    assert tally_batch(plugin).errors == pytest.approx(tally_batch(plain).errors, rel=0.2)
 
 
 def test_heralds_are_neither_detection_events_nor_postselected():

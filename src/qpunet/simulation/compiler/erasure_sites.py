@@ -35,6 +35,8 @@ ERASURE_SITE = np.dtype(
 wait between two times, each a clock plus ticks. `probability` is the mean over shots."""
 
 _MIN_PROBABILITY = 1e-12
+_POOLED_SHOT_COUNT = 512
+"""The weight of similar requests in a late fraction. A large circuit's pilot has only 256 shots."""
 _MIN_FAILURE_HERALD_COUNT = 1 << 16
 """Consecutive waits of a qubit share a herald if there are more waits than this and than results.
 A record for each of 650,000 waits would multiply a shot's cost: see journal/hardware-heralds.md."""
@@ -148,18 +150,19 @@ def _number_failure_heralds(qubits: Array, measurement_count: int) -> Array:
     return heralds
 
 
-def _compute_late_probabilities(problem: TimingProblem, fractions: Array) -> Array:
-    """Use the closed form, or pool the pilot's `fractions` over requests of one kind."""
+def _compute_late_probabilities(pilot: Pilot, late_counts: Array) -> Array:
+    """Use the closed form, or the pilot's fraction, shrunk towards that of similar requests."""
+    problem = pilot.problem
     routes, table = problem.routes, problem.hardware.link_table
-    ends = problem.graph.requests["qpus"][problem.request_pairs]
-    keys = np.column_stack((ends, problem.is_prefetched))
+    keys = np.column_stack((routes.pair_times, problem.is_prefetched))
     _, kinds, counts = np.unique(keys, axis=0, return_inverse=True, return_counts=True)
+    pooled = (np.bincount(kinds, late_counts) / counts / pilot.shot_count)[kinds]
     limits = np.minimum(compute_attempt_limits(table), 2.0**62).astype(np.int64)
     exact = 1 - _compute_any_probability(table["success_probability"], limits)
     probabilities = np.where(
         routes.is_direct & ~problem.is_prefetched,
         exact[routes.hop_classes[np.cumsum(routes.hop_counts) - 1]],
-        (np.bincount(kinds, fractions) / counts)[kinds],
+        (late_counts + pooled * _POOLED_SHOT_COUNT) / (pilot.shot_count + _POOLED_SHOT_COUNT),
     )
     return np.where(problem.can_be_late, probabilities.clip(_MIN_PROBABILITY), 0)
 
@@ -168,7 +171,7 @@ def _repeat_pilot(pilot: Pilot, waits: Array, rates: Array) -> tuple[float, Arra
     """Set the probabilities of `waits`, whose QPUs fail at `rates` a tick.
 
     Returns:
-        The mean number of failures within them, and each request's fraction of late pairs.
+        The mean number of failures within them, and each request's count of late pairs.
     """
     sampler = ClockSampler(pilot.timeline, pilot.faults)
     hit_counts, late_counts = np.zeros(len(waits)), np.zeros(len(pilot.timeline.requests))
@@ -177,7 +180,7 @@ def _repeat_pilot(pilot: Pilot, waits: Array, rates: Array) -> tuple[float, Arra
         _add_failure_means(waits, rates, sampler.clocks, hit_counts)
         late_counts += np.bitwise_count(sampler.late_masks[: len(late_counts)])
     waits["probability"] = (waits["probability"] / pilot.shot_count).clip(_MIN_PROBABILITY, 1)
-    return math.fsum(hit_counts) / pilot.shot_count, late_counts / pilot.shot_count
+    return math.fsum(hit_counts) / pilot.shot_count, late_counts
 
 
 def find_erasure_sites(distributed: DistributedCircuit, pilot: Pilot) -> ErasureSites:
@@ -193,9 +196,9 @@ def find_erasure_sites(distributed: DistributedCircuit, pilot: Pilot) -> Erasure
     rates = rates * pilot.tick_s * (np.bincount(qpus, minlength=len(rates)) > 0)
     event_count, late = math.fsum(rates) / pilot.tick_s * pilot.mean_duration_s, 0 * erased
     if len(waits) or problem.can_be_late.any():
-        hit_count, late_fractions = _repeat_pilot(pilot, waits, rates[qpus])
+        hit_count, late_counts = _repeat_pilot(pilot, waits, rates[qpus])
         event_count += hit_count
-        late = _compute_late_probabilities(problem, late_fractions)
+        late = _compute_late_probabilities(pilot, late_counts)
     elif not erased.any():
         return ErasureSites(waits, erased, rates)
     if not event_count <= _MAX_FAILURE_EVENT_COUNT:
