@@ -31,7 +31,8 @@ def estimate_erasures(hardware: Hardware) -> Array:
     for row in np.flatnonzero(limits < np.inf):
         count, failure = math.floor(limits[row]), Decimal(1 - table["success_probability"][row])
         intact[row] *= 1 - float(power(failure, count)) if count else 0
-    return np.asarray((1 - intact[hardware.link_classes.clip(0)]) * hardware.hop_count).clip(0, 1)
+    pair_counts = hardware.hop_count * 2.0**hardware.purification_rounds
+    return np.asarray((1 - intact[hardware.link_classes.clip(0)]) * pair_counts).clip(0, 1)
 
 
 def remove_heralds(evaluation: Evaluation) -> Circuit:

@@ -6,7 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.simulation.compiler.hardware import Hardware, create_route_search, search_routes
+from qpunet.simulation.compiler.hardware import (
+    Hardware,
+    compute_attempt_limits,
+    create_route_search,
+    search_routes,
+)
 from qpunet.simulation.planner.erasures import estimate_erasures
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
@@ -46,6 +51,13 @@ class QubitLimits(NamedTuple):
     maximum: Array
 
 
+def estimate_attempts(hardware: Hardware) -> Array:
+    """Return the matrix of the attempts for one hop. Without a link, those of a default one."""
+    table = hardware.link_table
+    counts = np.fmin(1 / table["success_probability"], compute_attempt_limits(table))
+    return np.asarray(counts[hardware.link_classes.clip(0)] * 2.0**hardware.purification_rounds)
+
+
 def estimate_reconfiguration_times(hardware: Hardware) -> Array:
     """Return the matrix of the mean seconds for which a link's request waits for its switch.
 
@@ -76,17 +88,16 @@ def _compare_links(hardware: Hardware, objective: str, qubit_count: int) -> Arra
     hop_counts = hardware.hop_count.astype(np.float64)
     if objective == "ebits" or not (hardware.link.override or len(hardware.switch_table)):
         return hop_counts
-    pair_times = np.where(hardware.hop_count > 0, hardware.pair_time, 0)
-    times = pair_times + estimate_reconfiguration_times(hardware)
+    times = np.where(hardware.hop_count > 0, hardware.pair_time, 0)
+    times += estimate_reconfiguration_times(hardware)
     times *= _estimate_slowdowns(hardware) * hop_counts
     if objective == "duration":
         return np.asarray(times + hop_counts * (hardware.qpu.two_qubit_gate_time + 1e-9))
     # The qubits of both ends dephase while the pair holds one of their communication qubits.
     dephasing_rate = qubit_count / max(hardware.comm_qubits.sum(), 1) / hardware.qpu.t2
     protocol_faults = hop_counts * (3 * hardware.qpu.protocol_error + 1e-6)
-    attempt_times = hardware.link_table["attempt_time"][hardware.link_classes.clip(0)]
-    attempt_faults = 2 * hardware.qpu.attempt_dephasing * qubit_count / hardware.qpu_count
-    attempt_faults = attempt_faults * pair_times * hop_counts / attempt_times
+    attempt_error = 2 * hardware.qpu.attempt_dephasing * qubit_count / hardware.qpu_count
+    attempt_faults = attempt_error * estimate_attempts(hardware) * hop_counts
     pair_faults = hardware.pair_infidelity + estimate_erasures(hardware) / 4
     return np.asarray(pair_faults + times * dephasing_rate + protocol_faults + attempt_faults)
 

@@ -17,6 +17,7 @@ from qpunet.simulation.planner.network import (
     PAIR_COST,
     UNREACHABLE_COST,
     PlanningNetwork,
+    estimate_attempts,
     estimate_reconfiguration_times,
 )
 from qpunet.simulation.planner.refinement.annealing import (
@@ -64,7 +65,7 @@ def tabulate_routes(hardware: Hardware, network: PlanningNetwork) -> Array:
         routes[name] += convert_erasures(erasures, routes[name])
     last_hops = routes["previous"], np.arange(len(routes))
     reconfiguration_times = estimate_reconfiguration_times(hardware)
-    routes["attempts"] = times / hardware.link_table["attempt_time"][hardware.link_classes]
+    routes["attempts"] = estimate_attempts(hardware)
     routes["switch"], routes["switch_load"] = hardware.link_switches, times + reconfiguration_times
     times = times + reconfiguration_times[last_hops] * (times > 0)
     routes["load"] = times * (1 + hardware.purification_rounds[last_hops])
