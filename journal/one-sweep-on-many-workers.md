@@ -23,6 +23,7 @@ Each row adds to the previous ones. The times are means of 4 to 8 seeds, whose r
 | An unverified worker's first plan goes to its successor in the ring | 98.8 | 7,000 | 9,200 |
 | A machine first runs the timeline that has the fewest machines | 98.2 | 7,700 | 9,200 |
 | The random batch shares a round with the latest one again (99.3 before, on 8 seeds) | 97.5 | 7,700 | 9,800 |
+| Without the rule of the fewest machines (97.7 before, after [other fixes](bugs/scheduling/long-waits-after-worker-faults.md)) | 95.9 | 6,900 | 9,700 |
 
 ## What we found
 
@@ -39,6 +40,8 @@ Each row adds to the previous ones. The times are means of 4 to 8 seeds, whose r
 ## What failed
 
 - A round of its own for the random batch, so that the whole family shares the latest one. It saves 550 CPU seconds, but rounds run in sequence, and the tail grew by 1.8 s.
+- Running first the timeline that has the fewest machines. Its gain of 0.6 s was noise. With a backlog, a family's timelines then all end late instead of in turn,
+  and the second minute committed 15% of the cores' shots instead of 31%.
 - Letting an idle machine join only if each core has 2.5 compilations' worth of work left, instead of 1. It saves 1,500 CPU seconds and takes 2.1 s longer.
 
 ## Open

@@ -230,9 +230,9 @@ class Placement:
     def choose_batches(
         self, machine: Machine, works: Iterable[Work], allows_long: bool = True
     ) -> Task | None:
-        """Return batches of one of `works`: short ones, and those with the fewest machines."""
+        """Return batches of the first of `works` that `machine` can run, short ones if possible."""
         lead = None
-        for work in sorted(works, key=lambda work: len(work.machines)):
+        for work in works:
             if machine.can_sample(work) and work.find_pending_batch() is not None:
                 if not work.is_long:
                     lead = work
