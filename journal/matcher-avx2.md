@@ -83,3 +83,29 @@ Not built, with the measurements that decided it:
 - **Symmetric rows, which need no reverse edges.** An isolated loop took 53 cycles for 23 neighbours, against 51 for the first three stages above.
 - **Lists on demand.** The auction and the trees scan an estimated 37% of the vertices, and each would then cost about 65 cycles and often a cache miss.
 - **Rows shared between rounds.** The weights of the five Z memories repeat almost exactly. In the five X memories, which cost more, a third of the edges differ from the next round's.
+
+## It was slow with AVX-512
+
+The work above ran only on processors without AVX-512. The [first run on real machines](where-the-time-goes.md), which have it, showed decoders at 125 us, where release 0.3 had 138.
+On a Xeon (Emerald Rapids) under a load of 35 to 60, versions then alternated on one core, 24 times over 256 shots. Times are relative to the state above:
+
+| Version | X, 0.95 (2,506 defects) | X, 0.97 (1,873) | Z, 0.96 (1,960) | Z, 0.99 (865) |
+|---|--:|--:|--:|--:|
+| Release 0.4 | 1.21 | 1.10 | 1.13 | 0.90 |
+| The same source, compiled for Haswell | 0.81 | 0.78 | 0.75 | 0.68 |
+| The auction alone (30d7e3e), which had its own path for AVX-512 | 0.72 | 0.65 | 0.63 | 0.51 |
+
+So the "faster" matcher had lost nearly all of its gain there. The disassembly showed why. With 512-bit registers LLVM merges the permutation of 8 lanes with the
+interleaving that follows, no longer recognizes it, and moves each lane through the stack: 60 instructions for each half row.
+
+| Change | Its own effect on the time |
+|---|---|
+| Name the instruction, `vpermd`, wherever AVX2 exists | 0.79, 0.74, 0.72, 0.64, from the ratios to 0.4 before and after |
+| With AVX-512, compress all 16 lanes at once | 0.96, 0.90, 0.92, 0.91 |
+| With AVX-512, also gather in the same loop | 0.96, 0.99, 0.97, 0.91 more |
+| Hardware gathers (rejected; measured before the first change) | 0.98 to 1.05 |
+| No prefetch of a list's second line (rejected) | 1.00 to 1.02 |
+
+Together that is about 0.73, 0.66, 0.64 and 0.53, or 1.65 to 1.75 times release 0.4. The code for AVX2 is as fast as before, and gives equal weights and predictions.
+The timeline, the frames and the readout were checked for the same kind of loss, by compiling them for both instruction sets on that Xeon, and have none.
+The lesson is to read the generated code on both kinds of processor whenever a kernel relies on LLVM's pattern matching.

@@ -105,6 +105,22 @@ def _permute_lanes(_: Any, source: Any, indices: Any) -> Any:
     return source(source, indices), emit
 
 
+@intrinsic
+def has_avx512(_: Any) -> Any:
+    """Return a constant, so that a kernel can choose between two forms with equal results."""
+    return types.boolean(), lambda context, *_: ir.IntType(1)(_has_feature(context, "avx512f"))
+
+
+@intrinsic
+def compress_lanes(_: Any, value: Any, mask: Any, padding: Any) -> Any:
+    """Move the lanes that a comparison selects to the front of `padding`. Slow without AVX-512."""
+
+    def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
+        return _call_llvm(builder, "experimental.vector.compress", values[0].type, values)
+
+    return value(value, mask, padding), emit
+
+
 def create_shuffle(list_lanes: Callable[[int], Iterable[int]]) -> Any:
     """Return `shuffle(first, second)`, which selects `list_lanes(lane_count)` of both in a row."""
 
@@ -160,6 +176,7 @@ def count_set_bits(_: Any, word: Any) -> Any:
 
 gather_line = create_gather(LINE_LANES, LINE_LANES)
 get_line_indices = create_constructors(LINE_LANES)[2]
+get_upper_lanes = create_shuffle(lambda count: range(count // 2, count))
 _get_even_lanes = create_shuffle(lambda count: range(0, count, 2))
 _get_odd_lanes = create_shuffle(lambda count: range(1, count, 2))
 _interleave_line = create_shuffle(

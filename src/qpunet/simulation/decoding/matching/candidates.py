@@ -38,9 +38,13 @@ from qpunet.simulation.kernels.hints import keep_code_compact, keep_loops_rolled
 from qpunet.simulation.kernels.intrinsics import cast_pointer, select_value
 from qpunet.simulation.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 from qpunet.simulation.kernels.lanes import (
+    compress_lanes,
     compress_words,
     count_set_bits,
     create_gather,
+    get_upper_lanes,
+    has_avx512,
+    join_words,
 )
 from qpunet.simulation.kernels.simd import (
     LINE_LANES,
@@ -50,8 +54,10 @@ from qpunet.simulation.kernels.simd import (
     broadcast_short,
     convert,
     count_trailing_zeros,
+    get_lane,
     get_short_lane_indices,
     load_line,
+    load_short,
     pack_mask,
     prefetch,
     store,
@@ -116,20 +122,28 @@ def add_edge(state: State, source: int, target: int, path: int) -> None:
     _append_candidate(state, target, path << 32 | source)
 
 
+@inline_int64_kernel
+def _scan_near_row(syndrome: Syndrome, vertex: int, vertex_base: int) -> Vector:
+    """Return the items of `syndrome.vertices` for a near row, and then add `vertex` to them."""
+    node, upcoming_node = syndrome.nodes[vertex], syndrome.nodes[vertex + LOOKAHEAD]
+    rows = syndrome.tables.near_rows
+    prefetch(rows, upcoming_node)
+    prefetch(syndrome.vertices, upcoming_node)
+    vertices = _gather_near_row(syndrome.vertices, node, cast_pointer(rows[node], np.int16), 0)
+    syndrome.vertices[node] = vertex_base + vertex
+    return vertices
+
+
 @int64_kernel
 def _gather_near_rows(
     state: State, syndrome: Syndrome, edges: NearEdges, first: int, stop: int
 ) -> None:
-    """Fill `edges.row_vertices`, and `syndrome.vertices` before any row of lower nodes reads it."""
+    """Fill `edges.row_vertices`. Only processors without AVX-512 gain from this separate loop."""
     keep_code_compact()
-    nodes, rows, vertex_base = syndrome.nodes, syndrome.tables.near_rows, state.counters.vertex_base
+    vertex_base = state.counters.vertex_base
     for vertex in range(first, stop):
-        node, upcoming_node = nodes[vertex], nodes[vertex + LOOKAHEAD]
-        prefetch(rows, upcoming_node)
-        prefetch(syndrome.vertices, upcoming_node)
-        vertices = _gather_near_row(syndrome.vertices, node, cast_pointer(rows[node], np.int16), 0)
+        vertices = _scan_near_row(syndrome, vertex, vertex_base)
         store(edges.row_vertices, (vertex - first) * SHORT_LANES, vertices)
-        syndrome.vertices[node] = vertex_base + vertex
 
 
 @inline_int64_kernel
@@ -142,6 +156,21 @@ def _append_defects(candidates: Array, stop: int, targets: Vector, row: Any, col
     return new_stop
 
 
+@inline_int64_kernel
+def _store_defects(candidates: Array, start: int, targets: Vector, row: Any) -> tuple[int, int]:
+    """Like `_append_defects` for a whole row, with AVX-512. Also return the first candidate."""
+    is_defect = targets >= 0
+    paths = convert(load_short(cast_pointer(row, np.int16), SHORT_LANES), np.int32) & 0xFFFF
+    targets = compress_lanes(targets, is_defect, broadcast_short(np.int32(0)))
+    paths = compress_lanes(paths, is_defect, broadcast_short(np.int32(INFINITE_PATH)))
+    words, count = join_words(targets, paths), count_set_bits(pack_mask(is_defect))
+    store(candidates, start, words)
+    if count > LINE_LANES:
+        upper_words = join_words(get_upper_lanes(targets, targets), get_upper_lanes(paths, paths))
+        store(candidates, start + LINE_LANES, upper_words)
+    return start + count, get_lane(words, 0)
+
+
 @int64_kernel
 def _start_lists(state: State, syndrome: Syndrome, edges: NearEdges, first: int, stop: int) -> int:
     """Start each vertex's list with the defects of its near row, and return their total."""
@@ -150,19 +179,23 @@ def _start_lists(state: State, syndrome: Syndrome, edges: NearEdges, first: int,
     edge_count, indices = 0, get_short_lane_indices(np.int16)
     for vertex in range(first, stop):
         row = syndrome.tables.near_rows[syndrome.nodes[vertex]]
-        offset = (vertex - first) * SHORT_LANES
         reach, limit, start = row.reach, row.limit, vertex * LIST_CAPACITY
         prefetch(state.candidates, start + _LIST_LOOKAHEAD * LIST_CAPACITY)
         prefetch(state.candidates, start + _LIST_LOOKAHEAD * LIST_CAPACITY + LINE_LANES)
-        low = load_line(edges.row_vertices, offset) - vertex_base
-        high = load_line(edges.row_vertices, offset + LINE_LANES) - vertex_base
-        end = _append_defects(state.candidates, start, low, row, 0)
-        end = _append_defects(state.candidates, end, high, row, LINE_LANES)
+        if has_avx512():
+            targets = _scan_near_row(syndrome, vertex, vertex_base) - vertex_base
+            end, least = _store_defects(state.candidates, start, targets, row)
+        else:
+            offset = (vertex - first) * SHORT_LANES
+            low = load_line(edges.row_vertices, offset) - vertex_base
+            high = load_line(edges.row_vertices, offset + LINE_LANES) - vertex_base
+            end = _append_defects(state.candidates, start, low, row, 0)
+            end = _append_defects(state.candidates, end, high, row, LINE_LANES)
+            least = select_value(end > start, state.candidates[start], INFINITE_PATH << 32)
         store(edges.indices, edge_count, indices)
         edge_count, indices = edge_count + end - start, indices + LIST_CAPACITY
         span = cast_pointer(state.lists[vertex], np.int64)
         span[0], span[1] = end << 32 | start, limit >> LABEL_BITS << 32 | reach
-        least = select_value(end > start, state.candidates[start], INFINITE_PATH << 32)
         nearest[vertex] = min(least, limit << 32 | vertex)
     return edge_count
 
@@ -204,7 +237,8 @@ def collect_candidates(state: State, syndrome: Syndrome, edges: NearEdges) -> No
     store(nearest, vertex_count, broadcast_short(0))
     for first in range(0, vertex_count, _BLOCK_VERTEX_COUNT):
         stop = min(first + _BLOCK_VERTEX_COUNT, vertex_count)
-        _gather_near_rows(state, syndrome, edges, first, stop)
+        if not has_avx512():
+            _gather_near_rows(state, syndrome, edges, first, stop)
         _add_reverse_edges(state, edges, first, _start_lists(state, syndrome, edges, first, stop))
 
 
