@@ -146,7 +146,7 @@ def main() -> None:
     print("cores in use, by period:", *(f"{cpu_s / wall_s:.1f}" for wall_s, cpu_s in periods))
     print_report(rows, dry_runs)
     if options.output:
-        options.output.write_text(json.dumps(rows))
+        options.output.write_text(json.dumps({"rows": rows, "usage": usage}))
 
 
 if __name__ == "__main__":

@@ -172,7 +172,7 @@ class Forecaster:
         for regression in self._model.regressions:
             regression.fit()
             await self._pause(_DUTY_CYCLE)
-        for sweep in [sweep for sweep in self._costs if not sweep.work_count]:
+        for sweep in [s for s in self._costs if queue.sweeps.get(s.sweep_id) is not s]:
             del self._costs[sweep]
         new_sweeps = (s for s in queue.sweeps.values() if s not in self._costs)
         sweeps = [
