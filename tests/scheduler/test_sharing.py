@@ -162,3 +162,13 @@ def test_a_member_whose_compilation_is_repeated_still_shares_its_timeline():
     simulation.run_until_idle(timeout=1000)
     assert all(job.finished_at for job in jobs)
     assert simulation.timeline_count < 400
+
+
+def test_a_large_machine_joins_the_families_of_small_ones_during_their_searches():
+    simulation = Simulation(machine_count=3, hosts_per_machine=1, core_count=2)
+    simulation.submit_jobs(create_reference_jobs("ada", family_count=3))
+    simulation.run(1)
+    large = simulation.add_machine(32)
+    while not any(lease.assignment.kind == "prepare" for lease in large.leases.values()):
+        assert simulation.now < 15
+        simulation.run(0.1)

@@ -460,10 +460,11 @@ class Placement:
         self, family: Family, machine: Machine, copy_ratio: float, pending_seconds: float
     ) -> bool:
         """Whether `family` has work for `machine` too. During searches it gets only its share."""
-        sweep, core_count = family.sweep, family.core_count + machine.core_count / 2
+        sweep, core_count, added_count = family.sweep, family.core_count, machine.core_count / 2
         share = len(family.works) / sweep.work_count if self._is_searching(sweep) else math.inf
-        max_count = pending_seconds / (copy_ratio * sweep.estimate_compile_seconds())
-        return family.core_count > 0 and core_count < min(share * self.core_count, max_count)
+        min_seconds = copy_ratio * sweep.estimate_compile_seconds() * (core_count + added_count)
+        is_below_share = core_count + min(added_count, core_count / 2) < share * self.core_count
+        return core_count > 0 and is_below_share and pending_seconds >= min_seconds
 
     def _copy_member(self, machine: Machine, family: Family) -> Task | None:
         timelines = {work.timeline for work in family.works if machine in work.machines} - {None}
