@@ -163,7 +163,7 @@ def test_strengths_share_a_timeline_and_a_full_log_grows(monkeypatch):
     plan, sections = WAITING_PLAN, {"link": {"purification_rounds": 2, "fidelity": 0.9}}
     layers = (TWO_QPUS, sections, {"qpu": {"attempt_dephasing": 0.01}})
     expected = simulate_batch(compile_plan_file(WAITING_TEXT, plan, *layers), 5000).digest
-    monkeypatch.setattr(AttemptLog, "SPARE_RUN_COUNT", 0)
+    monkeypatch.setattr(AttemptLog, "SPARE_COUNT", 0)
     assert simulate_batch(compile_plan_file(WAITING_TEXT, plan, *layers), 5000).digest == expected
 
 

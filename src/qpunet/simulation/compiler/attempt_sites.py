@@ -15,11 +15,12 @@ from qpunet.simulation.compiler.protocols import DistributedCircuit
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS
 from qpunet.simulation.compiler.waiting_sites import SITE, list_waits
 from qpunet.simulation.engine.fault_format import (
+    ATTEMPT_SEGMENT,
     ATTEMPT_SITE,
     STORED_PAIR,
     AttemptFaults,
 )
-from qpunet.simulation.engine.timeline_format import LANE_COUNT, Timeline
+from qpunet.simulation.engine.timeline_format import LANE_COUNT, SEGMENT_STEPS, Timeline
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
 
@@ -31,6 +32,7 @@ class AttemptSites(NamedTuple):
         sites: `SITE` rows, without groups.
         starts, stops: the `TIME` rows of each wait.
         qpus: by wait.
+        segment_rows: by wait, its `ATTEMPT_SEGMENT` row. They ascend.
         requests: by stored pair.
     """
 
@@ -38,6 +40,7 @@ class AttemptSites(NamedTuple):
     starts: Array
     stops: Array
     qpus: Array
+    segment_rows: Array
     requests: Array
 
 
@@ -63,7 +66,10 @@ def find_attempt_sites(
     sites, starts, stops = list_waits(
         distributed, problem.graph, problem.schedule, hardware, is_dephased[distributed.qubit_qpus]
     )
-    order = np.argsort(stops["clock"], kind="stable")  # So the engine reads its clocks in order.
+    segment_rows = 2 * ((stops["clock"] - 1).clip(0) // SEGMENT_STEPS) + (
+        starts["clock"] != stops["clock"]
+    )
+    order = np.lexsort((stops["clock"], segment_rows))
     has_dephased_qpu = np.bincount(routes.requests, is_dephased[routes.qpus]) > 0
     requests = np.flatnonzero((problem.is_prefetched | ~routes.is_direct) & has_dephased_qpu)
     positions = np.flatnonzero(operations["kind"] == model.PAIR)[problem.request_pairs[requests]]
@@ -71,7 +77,7 @@ def find_attempt_sites(
     pair_sites["operation"], pair_sites["qubit"] = positions + 1, operations["b"][positions]
     qpus = distributed.qubit_qpus[sites["qubit"][order]]
     sites = np.append(sites[order], pair_sites)
-    return AttemptSites(sites, starts[order], stops[order], qpus, requests)
+    return AttemptSites(sites, starts[order], stops[order], qpus, segment_rows[order], requests)
 
 
 def lower_attempt_sites(
@@ -87,7 +93,8 @@ def lower_attempt_sites(
     pairs, rows = np.zeros(len(requests), STORED_PAIR), timeline.requests[requests]
     pairs["request"], pairs["route_start"] = requests, routes.offsets[requests]
     pairs["hop_start"], pairs["hop_count"] = rows["hop_start"], routes.hop_counts[requests]
-    pairs["herald_address"] = np.where(routes.is_direct[requests], rows["herald_address"], -1)
-    pairs["stop_address"] = zero_address + problem.schedule.request_clocks[requests] * LANE_COUNT
+    pairs["is_direct"] = routes.is_direct[requests]
     rates = compute_qpu_dephasing(problem.hardware, tick / PICOSECONDS)
-    return AttemptFaults(waits, pairs, routes.qpus.astype(np.int32), rates)
+    return AttemptFaults(
+        waits, pairs, routes.qpus.astype(np.int32), rates, np.zeros(0, ATTEMPT_SEGMENT)
+    )

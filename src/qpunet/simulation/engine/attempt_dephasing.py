@@ -1,10 +1,12 @@
 """Z errors from the attempts that a qubit's QPU makes while the qubit holds a state.
 
-They are drawn after a lane group's last step, from its `attempt_log` and all of its clocks. After n
-attempts a qubit has a Z error with probability (1 - exp(-hazard * n)) / 2.
+After n attempts a qubit has a Z error with probability (1 - exp(-hazard * n)) / 2: that of an odd
+number of flips with the mean hazard * n / 2. The `attempt_log` gives n after the last step.
 
-Counting n is slow, so a wait first spends an upper bound of its error's hazard from each lane's
-exponential budget. The attempts are counted only in a lane whose budget is below that bound.
+If flips are rare, each segment draws candidates at an upper bound of their rate, as in
+`decoherence`, and only the candidates' attempts are counted. Otherwise the timeline keeps every
+clock, and the attempts of every wait are counted. Those of a stored pair always are, because the
+statistics need its fidelity.
 """
 
 from typing import Any
@@ -12,9 +14,10 @@ from typing import Any
 import numpy as np
 
 from qpunet.simulation.circuit.model import PAULI_Z
-from qpunet.simulation.engine.attempt_log import count_logged_attempts
+from qpunet.simulation.engine.attempt_log import CANDIDATE, count_logged_attempts, prefetch_block
 from qpunet.simulation.engine.error_samplers import AGEING_SUMS, MAX_INFIDELITIES
 from qpunet.simulation.engine.fault_format import (
+    ATTEMPT_SEGMENT,
     ATTEMPT_SITE,
     PAIR,
     PAIR_CLASS,
@@ -26,6 +29,7 @@ from qpunet.simulation.engine.pair_states import complete_pair
 from qpunet.simulation.engine.streams import (
     compute_decay,
     derive_key,
+    draw_bits,
     draw_words,
     to_exponential,
     to_uniform,
@@ -33,23 +37,31 @@ from qpunet.simulation.engine.streams import (
 from qpunet.simulation.engine.timeline_format import DECAY_CLASS, LANE_COUNT
 from qpunet.simulation.kernels.hints import keep_code_compact
 from qpunet.simulation.kernels.intrinsics import to_pointer
-from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, leaf_kernel
+from qpunet.simulation.kernels.jit import (
+    inline_int64_kernel,
+    inline_kernel,
+    int64_kernel,
+    leaf_kernel,
+)
 from qpunet.simulation.kernels.simd import (
+    SHORT_LANES,
     Vector,
     broadcast,
+    broadcast_short,
     convert,
     count_trailing_zeros,
+    get_lane,
     load,
     pack_mask,
+    prefetch,
     select,
     store,
     sum_lanes,
 )
 from qpunet.support.arrays import Array, Row
 
-_MAX_ERROR_HAZARD = 0.7
-"""Exceeds -log(1 - 1/2), the hazard of a fully dephased qubit's error."""
-_PAIR_STREAM, _WAIT_STREAM = -1, -2
+_PAIR_STREAM, _WAIT_STREAM, _CHOICE_STREAM = -1, -2, -3
+_SITE_BYTES = ATTEMPT_SITE.itemsize
 
 
 @inline_int64_kernel
@@ -67,22 +79,30 @@ def _add_errors(sampler: Row, site: int, lanes: Any) -> None:
         pending, sampler.event_count = pending & pending - 1, sampler.event_count + 1
 
 
+@inline_kernel
+def _load_pair_times(log: Row, registers: Array, pair: Row) -> tuple[Vector, Vector]:
+    times, address = to_pointer(log.pair_times, registers.dtype), 2 * pair.request * LANE_COUNT
+    return load(times, address), load(times, address + LANE_COUNT)
+
+
 @inline_int64_kernel
 def _sum_storage_hazards(sampler: Row, log: Row, registers: Array, pair: Row) -> Vector:
     """Return the hazard of the attempts at each QPU of a route while a half was stored there."""
-    consumption, hazard = load(registers, pair.stop_address), broadcast(np.float32(0))
+    (herald, consumption), hazard = _load_pair_times(log, registers, pair), broadcast(np.float32(0))
     arrival, arrivals = consumption, to_pointer(log.arrivals, registers.dtype)
     for hop in range(pair.hop_count + 1):
         previous, arrival = arrival, consumption
-        if hop < pair.hop_count and pair.herald_address >= 0:
-            arrival = load(registers, pair.herald_address)
+        if hop < pair.hop_count and pair.is_direct:
+            arrival = herald
         elif hop < pair.hop_count:
             arrival = load(arrivals, (pair.hop_start + hop) * LANE_COUNT)
         qpu = to_pointer(sampler.route_qpus, np.int32)[pair.route_start + hop]
         start, stop = min(previous, arrival), max(previous, arrival)
         rates = to_pointer(sampler.qpu_dephasing, QPU_DEPHASING)[qpu]
         if rates.hazard and pack_mask(start < stop):
-            count = count_logged_attempts(log, qpu, (start, stop), start < stop, registers.dtype)
+            count = count_logged_attempts(
+                log, qpu, (start, stop), (0, pack_mask(start < stop)), np.inf, registers.dtype
+            )
             hazard += select(start < stop, count, 0) * rates.hazard
     return hazard
 
@@ -90,9 +110,9 @@ def _sum_storage_hazards(sampler: Row, log: Row, registers: Array, pair: Row) ->
 @inline_kernel
 def _add_infidelity(sampler: Row, log: Row, registers: Array, pair: Row, flip: Vector) -> None:
     """Add to the statistics of `pair` a Z error with the probability `flip`."""
-    if pair.herald_address >= 0:
-        ticks = load(registers, pair.stop_address) - load(registers, pair.herald_address)
-        purified, age = (flip * 0, flip * 0, flip * 0), convert(ticks, np.float32)
+    if pair.is_direct:
+        herald, consumption = _load_pair_times(log, registers, pair)
+        purified, age = (flip * 0, flip * 0, flip * 0), convert(consumption - herald, np.float32)
     else:
         states = to_pointer(log.pair_states + 16 * pair.hop_start * LANE_COUNT, np.float32)
         purified = (load(states, 0), load(states, LANE_COUNT), load(states, 2 * LANE_COUNT))
@@ -128,26 +148,116 @@ def dephase_waiting_qubits(sampler: Row, log: Row, registers: Array) -> None:
     """Draw the error of each `ATTEMPT_SITE`, or add up its probability in `attempt_sums`."""
     keep_code_compact()
     key = derive_key(sampler.packed_key, _WAIT_STREAM)
-    # A float32 budget would round away the hazard of a short wait.
-    budget = convert(to_exponential(draw_words(key, -1)), np.float64)
     for index in range(sampler.attempt_site_count):
         site = to_pointer(sampler.attempt_sites, ATTEMPT_SITE)[index]
         start = load(registers, site.start_address) + site.start_offset
         stop = load(registers, site.stop_address) + site.stop_offset
+        lanes = (0, pack_mask(start < stop))
+        count = count_logged_attempts(log, site.qpu, (start, stop), lanes, np.inf, registers.dtype)
+        hazard = to_pointer(sampler.qpu_dephasing, QPU_DEPHASING)[site.qpu].hazard
+        flip = compute_decay(select(start < stop, count, 0) * hazard) * 0.5
+        if sampler.attempt_sums:
+            to_pointer(sampler.attempt_sums, np.float64)[index] += sum_lanes(flip)
+        else:
+            _add_errors(sampler, site.site, pack_mask(to_uniform(draw_words(key, index)) < flip))
+
+
+@inline_int64_kernel
+def _choose_site(segment: Row, key: Any, index: int) -> tuple[int, float]:
+    """Return a uniformly chosen site of `segment`, and a uniform sample."""
+    bits = np.int64(draw_bits(key, np.uint64(index)))
+    site = segment.site_start + ((bits >> 32 & 0x7FFFFFFF) * segment.site_count >> 31)
+    return site, ((bits & 0x7FFFFFFF) + 0.5) * 2.0**-31
+
+
+@inline_int64_kernel
+def _add_candidates(
+    samplers: Array, log: Row, registers: Array, segment: Row, draw: tuple[int, int, Any]
+) -> None:
+    """Take one candidate in each lane of `draw` = (sampler, draw index, bit set of lanes).
+
+    It is dropped at once if its wait is too short for the attempts that it needs.
+    """
+    sampler, first_index = samplers[draw[0]], draw[1] * LANE_COUNT
+    key, pending = derive_key(sampler.packed_key, _CHOICE_STREAM), draw[2]
+    while pending:
+        index, _ = _choose_site(segment, key, first_index + count_trailing_zeros(pending))
+        prefetch(to_pointer(sampler.attempt_sites, np.uint8), index * _SITE_BYTES)
+        pending &= pending - 1
+    pending = draw[2]
+    while pending:
+        lane, pending = count_trailing_zeros(pending), pending & pending - 1
+        index, uniform = _choose_site(segment, key, first_index + lane)
+        site = to_pointer(sampler.attempt_sites, ATTEMPT_SITE)[index]
         rates = to_pointer(sampler.qpu_dephasing, QPU_DEPHASING)[site.qpu]
-        bound = convert(max(stop - start, 0), np.float32) * rates.max_rate + rates.max_burst
-        remainder = budget - convert(min(bound * 0.5, _MAX_ERROR_HAZARD), np.float64)
-        is_exhausted = remainder < (np.inf if sampler.attempt_sums else 0.0)
-        if pack_mask(is_exhausted):
-            count = count_logged_attempts(
-                log, site.qpu, (start, stop), is_exhausted, registers.dtype
-            )
-            flip = compute_decay(select(start < stop, count, 0) * rates.hazard) * 0.5
-            if sampler.attempt_sums:
-                to_pointer(sampler.attempt_sums, np.float64)[index] += sum_lanes(flip)
-                continue
-            is_error = is_exhausted & (compute_decay(convert(budget, np.float32)) < flip)
-            _add_errors(sampler, site.site, pack_mask(is_error))
-            refill = convert(to_exponential(draw_words(key, index)), np.float64)
-            remainder = select(is_exhausted, refill, remainder)
-        budget = remainder
+        threshold = uniform * to_pointer(sampler.attempt_budgets, np.float64)[LANE_COUNT + lane]
+        row = to_pointer(log.candidates, CANDIDATE)[
+            min(log.candidate_count, log.candidate_capacity)
+        ]
+        row.start = registers[np.uint64(site.start_address + lane)] + site.start_offset
+        row.stop = registers[np.uint64(site.stop_address + lane)] + site.stop_offset
+        row.sampler, row.site, row.lane, row.qpu = draw[0], site.site, lane, site.qpu
+        row.block = to_pointer(log.cursors, np.int32)[site.qpu]
+        row.min_count = threshold / rates.hazard
+        max_hazard = (row.stop - row.start) * rates.max_rate + rates.max_burst
+        log.candidate_count += (threshold < max_hazard) & (row.start < row.stop)
+
+
+@int64_kernel
+def take_attempt_candidates(
+    samplers: Array, log: Row, registers: Array, segment_index: int, envelope: Vector
+) -> None:
+    """Log every sampler's candidates of one segment, whose `envelope` is float32 ticks.
+
+    `attempt_budgets` has each lane's expected candidates until its next one, and a scratch row with
+    the bound on one site's hazard. In float32, a budget would round away a small exposure.
+    """
+    keep_code_compact()
+    for sampler_index, sampler in enumerate(samplers):
+        if not sampler.attempt_segment_count:
+            continue
+        key = derive_key(sampler.packed_key, _WAIT_STREAM)
+        budgets = to_pointer(sampler.attempt_budgets, np.float64)
+        if segment_index == 0:
+            store(budgets, 0, convert(to_exponential(draw_words(key, -1)), np.float64))
+        for row in range(2 * segment_index, 2 * segment_index + 2):
+            segment = to_pointer(sampler.attempt_segments, ATTEMPT_SEGMENT)[row]
+            max_hazard = convert(envelope * segment.rate + segment.margin, np.float64)
+            budget, draw_index = load(budgets, 0) - max_hazard * (segment.site_count / 2), row << 32
+            store(budgets, LANE_COUNT, max_hazard)
+            while pack_mask(budget < 0):
+                draw = (sampler_index, draw_index, np.int64(pack_mask(budget < 0)))
+                _add_candidates(samplers, log, registers, segment, draw)
+                gaps = convert(to_exponential(draw_words(key, draw_index)), np.float64)
+                budget, draw_index = select(budget < 0, budget + gaps, budget), draw_index + 1
+            store(budgets, 0, budget)
+
+
+@leaf_kernel
+def accept_attempt_candidates(samplers: Array, log: Row, registers: Array) -> None:
+    """Add the flip of each logged candidate whose wait had enough attempts."""
+    keep_code_compact()
+    candidates = to_pointer(log.candidates, CANDIDATE)
+    for index in range(log.candidate_count):
+        # The search is a chain of cache misses, so later candidates load one more block each.
+        for distance in range(1, 4):
+            row = candidates[min(index + distance, log.candidate_count - 1)]
+            block = np.int64(row.block)
+            if distance == 1:
+                block = prefetch_block(log, block, row.lane, True, registers.dtype)
+            if distance < 3:
+                block = prefetch_block(log, block, row.lane, True, registers.dtype)
+            prefetch_block(log, block, row.lane, False, registers.dtype)
+        row = candidates[index]
+        start, stop = (
+            broadcast_short(registers.dtype.type(row.start)),
+            broadcast_short(registers.dtype.type(row.stop)),
+        )
+        element = row.lane & SHORT_LANES - 1
+        lanes = (row.lane - element, np.uint64(1 << element))
+        to_pointer(log.cursors, np.int32)[row.qpu] = row.block
+        counts = count_logged_attempts(
+            log, row.qpu, (start, stop), lanes, row.min_count, registers.dtype
+        )
+        if get_lane(counts, element) > row.min_count:
+            _add_errors(samplers[row.sampler], row.site, np.uint64(1) << np.uint64(row.lane))

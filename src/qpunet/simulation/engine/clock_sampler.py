@@ -40,7 +40,7 @@ class ClockSampler:
     ) -> None:
         self._timeline, self._sampler = timeline, ErrorSampler(faults)
         self._log, self.attempt_sums = (
-            AttemptLog(timeline, attempts[1] if attempts else None),
+            AttemptLog(timeline, attempts[1] if attempts else None, keeps_pairs=True),
             np.zeros(0),
         )
         if attempts:

@@ -22,6 +22,7 @@ _PREFETCH_DISTANCE = 24
 SAMPLER = np.dtype(
     [(name, "i8") for name in LinkFaults._fields + AttemptFaults._fields]
     + [(name, "i8") for name in ("attempt_site_count", "stored_pair_count", "attempt_sums")]
+    + [(name, "i8") for name in ("attempt_segment_count", "attempt_budgets")]
     + [(name, "i8") for name in ("lanes", "candidates")]
     + [(name, "i8") for name in ("events", "masks", "site_offsets", "site_events")]
     + [(name, "i8") for name in ("packed_site_count", "sparse_site_count", "event_capacity")]
@@ -79,10 +80,12 @@ class ErrorSampler:
     def add_attempt_faults(self, faults: AttemptFaults, sums: Array | None = None) -> None:
         """Also draw `faults`, or instead add their probabilities to the float64 `sums`."""
         row = self.initial_row
+        self._arrays["attempt_budgets"] = allocate_aligned(2 * LANE_COUNT, np.float64)
         self._arrays |= faults._asdict() | ({} if sums is None else {"attempt_sums": sums})
         for name, array in self._arrays.items():
             row[name] = array.ctypes.data
         row["attempt_site_count"] = len(faults.attempt_sites)
+        row["attempt_segment_count"] = len(faults.attempt_segments)
         row["stored_pair_count"] = len(faults.stored_pairs)
 
     def add_erasures(self, erasures: Erasures) -> None:

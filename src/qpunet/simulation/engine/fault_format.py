@@ -55,11 +55,16 @@ ATTEMPT_SITE = np.dtype(
 `site` is a packed site, or -1 minus a sparse one."""
 
 STORED_PAIR = np.dtype(
-    [(name, "i4") for name in ("request", "site", "herald_address", "stop_address")]
+    [(name, "i4") for name in ("request", "site", "is_direct")]
     + [(name, "i4") for name in ("hop_start", "hop_count", "route_start")]
 )
-"""A pair whose halves attempts can dephase until its consumption at `stop_address`. `site` is as in
-`ATTEMPT_SITE`. `herald_address` is -1 unless the pair is direct."""
+"""A pair whose halves attempts can dephase until its consumption. `site` is as above."""
+
+ATTEMPT_SEGMENT = np.dtype(
+    [("site_start", "i4"), ("site_count", "i4"), ("rate", "f4"), ("margin", "f4")]
+)
+"""Two rows for each segment of the timeline: its `ATTEMPT_SITE` rows of constant length, and the
+others. None has a hazard above `rate` times the segment's envelope, plus `margin`."""
 
 QPU_DEPHASING = np.dtype([(name, "f4") for name in ("hazard", "max_burst", "max_rate")])
 """-log(1 - 2 `attempt_dephasing`). The attempts that end within t ticks have a total hazard of at
@@ -69,13 +74,15 @@ most `max_burst + max_rate * t`."""
 class AttemptFaults(NamedTuple):
     """`ATTEMPT_SITE` and `STORED_PAIR` rows, int32 QPUs of all routes, and `QPU_DEPHASING` rows.
 
-    Only a program with `qpu.attempt_dephasing` has them. Its timeline reuses no register.
+    Only a program with `qpu.attempt_dephasing` has them. With `ATTEMPT_SEGMENT` rows, all waits
+    have sparse sites. Without, the timeline reuses no register.
     """
 
     attempt_sites: Array
     stored_pairs: Array
     route_qpus: Array
     qpu_dephasing: Array
+    attempt_segments: Array
 
 
 class LinkFaults(NamedTuple):

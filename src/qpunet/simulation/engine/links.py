@@ -50,6 +50,7 @@ class LinkProgram:
 
     Attributes:
         attempt_faults: None without `qpu.attempt_dephasing`.
+        attempt_candidate_count: the expected candidates of one shot in the attempt log.
         erasures: None without heralded errors of the hardware.
         packed_offsets, sparse_offsets: each QPU's range of sites.
         site_digest: equal for programs with equal `idle_sites`.
@@ -61,6 +62,7 @@ class LinkProgram:
         self.faults = LinkFaults(*(arrays[name] for name in LinkFaults._fields))
         attempt_arrays = [arrays[name] for name in AttemptFaults._fields if name in arrays]
         self.attempt_faults = AttemptFaults(*attempt_arrays) if attempt_arrays else None
+        self.attempt_candidate_count = float(arrays.get("attempt_candidate_count", 0))
         erasure_arrays = [arrays[name] for name in Erasures._fields if name in arrays]
         self.erasures = Erasures(*erasure_arrays) if erasure_arrays else None
         self.constants = Constants(*(arrays[name] for name in Constants._fields))
@@ -151,9 +153,13 @@ class LinkRun:
         self._members = sorted(members, key=lambda member: member.program.site_digest)
         self._program, self._timeline_key = members[0].program, keys.pop()
         self._time_type = get_time_type(self._program.timeline)
-        link_qpus = self._program.constants.link_qpus
-        is_logged = any(member.program.attempt_faults for member in members)
-        self._log = AttemptLog(self._program.timeline, link_qpus if is_logged else None)
+        faults = [x for member in members if (x := member.program.attempt_faults)]
+        self._log = AttemptLog(
+            self._program.timeline,
+            self._program.constants.link_qpus if faults else None,
+            any(len(tables.stored_pairs) for tables in faults),
+            sum(member.program.attempt_candidate_count for member in members),
+        )
         self._restart()
 
     @property

@@ -5,8 +5,13 @@ from typing import Any
 import numpy as np
 
 from qpunet.simulation.engine import timeline_format as columns
-from qpunet.simulation.engine.attempt_dephasing import dephase_stored_pairs, dephase_waiting_qubits
-from qpunet.simulation.engine.attempt_log import index_runs
+from qpunet.simulation.engine.attempt_dephasing import (
+    accept_attempt_candidates,
+    dephase_stored_pairs,
+    dephase_waiting_qubits,
+    take_attempt_candidates,
+)
+from qpunet.simulation.engine.attempt_log import clear_log, finish_log
 from qpunet.simulation.engine.decoherence import (
     accept_candidates,
     prefetch_sites,
@@ -32,6 +37,7 @@ from qpunet.simulation.engine.timeline_format import (
     Timeline,
     TimelineTotals,
 )
+from qpunet.simulation.kernels.intrinsics import to_pointer
 from qpunet.simulation.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.simulation.kernels.simd import (
     Vector,
@@ -115,6 +121,7 @@ def _run_steps(
     """
     registers, scalars, traced_count = workspace.registers, totals.scalars, totals.trace.shape[2]
     is_large = registers.nbytes > _CACHED_REGISTER_BYTES
+    log = workspace.pairs.log[0]
     input_index = claim_start = request_index = release_index = step_index = 0
     for segment_index in range(len(totals.envelopes)):
         envelope = broadcast(registers.dtype.type(0))
@@ -155,6 +162,10 @@ def _run_steps(
                     for column, traced in enumerate(times):
                         row = request_index * columns.TRACE_COLUMN_COUNT + column
                         store(totals.trace, row * traced_count, traced)
+                if log.keeps_pairs:
+                    pair_times = to_pointer(log.pair_times, registers.dtype)
+                    store(pair_times, 2 * request_index * LANE_COUNT, herald)
+                    store(pair_times, (2 * request_index + 1) * LANE_COUNT, time)
                 claim_start, request_index = claim_start + claim_count, request_index + 1
             elif step.kind == columns.RELEASE:
                 if timeline.claims[claim_start].size:
@@ -168,6 +179,9 @@ def _run_steps(
         if traced_count:
             totals.envelopes[segment_index] += sum_ticks(envelope, LANE_COUNT)
         sample_segment(workspace.samplers, registers, segment_index, convert(envelope, np.float32))
+        if log.capacity:
+            ticks = convert(envelope, np.float32)
+            take_attempt_candidates(workspace.samplers, log, registers, segment_index, ticks)
         for sampler in workspace.samplers:
             if sampler.erasures:
                 sample_failures(sampler, registers, segment_index + 1)
@@ -199,7 +213,7 @@ def simulate_shots(
 
     Errors go to the workspace's samplers. With `is_last`, their last tile ends with these shots.
     An abandoned request sets `ABANDONED` to its index plus 1. The results are also invalid if
-    a sampler dropped events, or the attempt log runs.
+    a sampler dropped events, or the attempt log overflowed.
     """
     timeline_key, first_shot, total_shot_count = shots
     end_shot = first_shot + total_shot_count
@@ -212,16 +226,18 @@ def simulate_shots(
                 start_erasures(sampler, workspace.registers, shot)
         shot_count = min(end_shot - shot, LANE_COUNT)
         key, log = derive_key(timeline_key, PAIR_STREAMS + shot), workspace.pairs.log[0]
-        log.run_count = 0
+        clear_log(log, workspace.registers)
         if not _run_steps(timeline, workspace, key, shot_count, totals):
             return
-        if log.run_count > log.capacity:
+        if log.run_count > log.capacity or log.candidate_count > log.candidate_capacity:
             return
         if log.capacity:
-            index_runs(log, workspace.registers)
+            finish_log(log, workspace.registers)
+            accept_attempt_candidates(workspace.samplers, log, workspace.registers)
             for sampler in workspace.samplers:
                 dephase_stored_pairs(sampler, log, workspace.registers)
-                dephase_waiting_qubits(sampler, log, workspace.registers)
+                if not sampler.attempt_segment_count:
+                    dephase_waiting_qubits(sampler, log, workspace.registers)
         _add_durations(timeline, workspace, shot_count, totals)
         flush_sums(workspace.pairs.sums, timeline.hops, shot_count, totals.scalars, totals.links)
         next_shot = shot + shot_count

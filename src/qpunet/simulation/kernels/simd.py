@@ -234,6 +234,17 @@ def _define_store(_context: Any, array: Any, offset: Any, value: Any) -> Any:
     return types.none(array, types.intp, value), emit
 
 
+def _define_store_uncached(_context: Any, array: Any, offset: Any, value: Any) -> Any:
+    """Store a vector at the start of a cache line, without bringing that line into the cache."""
+
+    def emit(context: Any, builder: Any, _signature: Any, values: Any) -> None:
+        pointer = _get_pointer(context, builder, array, values, values[2].type)
+        instruction = builder.store(values[2], pointer, align=64)
+        instruction.set_metadata("nontemporal", builder.module.add_metadata([_INDEX(1)]))
+
+    return types.none(array, types.intp, value), emit
+
+
 def _define_load_like(_context: Any, model: Any, array: Any, offset: Any) -> Any:
     """Load as many elements as the vector `model` has lanes."""
     vector = VectorType(array.dtype, model.lane_count)
@@ -405,6 +416,7 @@ load_line, broadcast_line, get_line_lane_indices = create_constructors(LINE_LANE
 load_half, _, get_half_lane_indices = create_constructors(HALF_LANES)
 multiply_add = intrinsic(_define_multiply_add)
 store = intrinsic(_define_store)
+store_uncached = intrinsic(_define_store_uncached)
 load_like = intrinsic(_define_load_like)
 prefetch = intrinsic(_define_prefetch)
 get_rows = intrinsic(_define_get_rows)

@@ -1,5 +1,7 @@
 """Lets the clocks of a link program share registers, so that they stay in the processor's cache."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from qpunet.simulation.engine.timeline_format import (
@@ -35,10 +37,10 @@ def _assign_registers(
     return registers
 
 
-def reuse_registers(timeline: Timeline, sites: Array, failure_sites: Array) -> Timeline:
+def reuse_registers(timeline: Timeline, sites: Sequence[Array], failure_sites: Array) -> Timeline:
     """Return `timeline` with each clock's register reused after the last segment that reads it.
 
-    The addresses in the `IDLE_SITE` rows `sites` are updated. They do not affect the result.
+    The addresses in each table of `sites` are updated. They do not affect the result.
     So are those of `failure_sites`. If there are any, stored pairs keep their heralds' registers.
     """
     timeline = Timeline(*(array.copy() for array in timeline))
@@ -73,7 +75,7 @@ def reuse_registers(timeline: Timeline, sites: Array, failure_sites: Array) -> T
     registers[:fixed_count] = np.arange(fixed_count)
     # A site runs from an input of a step to its clock, so both last until the segment ends.
     columns = [addresses for addresses, _ in (*writes, *reads)]
-    for table in (sites, failure_sites):
+    for table in (*sites, failure_sites):
         columns += [table["start_address"], table["stop_address"]]
     for addresses in columns:
         addresses[:] = registers[addresses // LANE_COUNT] * LANE_COUNT + addresses % LANE_COUNT

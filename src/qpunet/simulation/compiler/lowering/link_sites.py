@@ -11,6 +11,7 @@ from qpunet.simulation.compiler.lowering.link_erasures import list_failure_sites
 from qpunet.simulation.compiler.lowering.link_registers import reuse_registers
 from qpunet.simulation.compiler.pilot import Pilot
 from qpunet.simulation.engine.fault_format import (
+    ATTEMPT_SEGMENT,
     IDLE_SITE,
     PACKED_SITE,
     PAIR_CLASS,
@@ -34,6 +35,8 @@ _MIN_PACKED_CANDIDATES = 0.25
 """From this many candidates per site and shot on, a draw for each site and shot costs less."""
 _MIN_PACKED_PROBABILITY = 1 / 32
 """An attempt site with more frequent errors takes less memory as two bits a shot."""
+_MAX_ATTEMPT_CANDIDATES = 0.1
+"""From this many candidates per attempt site and shot on, counting all attempts costs less."""
 _MAX_REPEAT_COUNT = 32
 """The most rows for one site. A slower site of the segment then gets surplus candidates."""
 
@@ -119,10 +122,39 @@ def _number_sites(
     return global_sites[positions], LinkSites(operation_sites, *site_offsets)
 
 
-def _number_attempt_sites(faults: AttemptFaults, numbers: Array) -> dict[str, Array]:
-    waits, pairs = faults.attempt_sites.copy(), faults.stored_pairs.copy()
-    waits["site"], pairs["site"] = np.split(numbers, [len(waits)])
-    return faults._replace(attempt_sites=waits, stored_pairs=pairs)._asdict()
+def _build_attempt_segments(evaluation: Evaluation) -> Array:
+    """Return the `ATTEMPT_SEGMENT` rows, or none if they would draw too many candidates."""
+    pilot, sites, faults = (
+        evaluation.pilot,
+        evaluation.attempt_sites,
+        evaluation.pilot.attempt_faults,
+    )
+    if not sites or not faults:
+        return np.zeros(0, ATTEMPT_SEGMENT)
+    waits, rows, timeline = faults.attempt_sites, sites.segment_rows, pilot.timeline
+    lengths, is_variable = waits["stop_offset"] - waits["start_offset"], rows % 2 == 1
+    site_offsets = np.searchsorted(
+        sites.stops["clock"][is_variable] - 1, np.arange(len(timeline.steps) + 1)
+    )
+    lengths[is_variable] += _find_input_offsets(timeline, waits[is_variable], site_offsets)
+    rates, bounds = faults.qpu_dephasing[waits["qpu"]], np.zeros((2, 2 * len(pilot.envelopes)))
+    np.maximum.at(bounds[0], rows, rates["max_rate"].astype(float) * is_variable)
+    np.maximum.at(bounds[1], rows, rates["max_rate"] * lengths.clip(0) + rates["max_burst"])
+    segments = np.zeros(bounds.shape[1], ATTEMPT_SEGMENT)
+    segments["rate"], segments["margin"] = bounds
+    segments["site_count"] = np.bincount(rows, minlength=len(segments))
+    segments["site_start"] = np.cumsum(segments["site_count"]) - segments["site_count"]
+    counts = (pilot.envelopes.repeat(2) * bounds[0] + bounds[1]) * segments["site_count"] / 2
+    return (
+        segments
+        if _sum_exactly(counts.clip(max=len(waits))) < _MAX_ATTEMPT_CANDIDATES * len(waits)
+        else segments[:0]
+    )
+
+
+def _sum_exactly(values: Array) -> float:
+    """Integers keep the program's digest independent of the order of summation."""
+    return float(np.rint(values * 1e6).astype(np.int64).sum() / 1e6)
 
 
 def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSites]:
@@ -160,7 +192,9 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
 
     is_repeated = ~evaluation.routes.is_direct
     pair_positions = noisy.pair_positions[evaluation.request_pairs[is_repeated]]
+    attempts, attempt_segments = pilot.attempt_faults, _build_attempt_segments(evaluation)
     is_attempt_packed = pilot.attempt_means >= _MIN_PACKED_PROBABILITY
+    is_attempt_packed[: attempt_segments["site_count"].sum()] = False
     numbers, link_sites = _number_sites(
         evaluation,
         np.r_[
@@ -176,8 +210,15 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
     pairs["site_kind"][aged_requests] = np.where(has_packed_age, PACKED_SITE, SPARSE_SITE)
     sites = sites.repeat(sites["repeat_count"])
     failure_sites = list_failure_sites(evaluation, erasure_numbers)
-    if not pilot.attempt_faults:
-        timeline = reuse_registers(timeline, sites, failure_sites)
+    tables = [sites]
+    if attempts:
+        waits, stored_pairs = attempts.attempt_sites.copy(), attempts.stored_pairs.copy()
+        attempt_numbers = np.where(is_attempt_packed, attempt_numbers, -1 - attempt_numbers)
+        waits["site"], stored_pairs["site"] = np.split(attempt_numbers, [len(waits)])
+        attempts = AttemptFaults(waits, stored_pairs, *attempts[2:4], attempt_segments)
+        tables.append(waits)
+    if not attempts or len(attempt_segments):
+        timeline = reuse_registers(timeline, tables, failure_sites)
     faults = LinkFaults(segments, sites, pilot.faults.decay_classes, pairs)
 
     # Integers keep the program's digest independent of the order of summation.
@@ -188,13 +229,11 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
         / 1e9
     )
     arrays = list_timeline_arrays(timeline) | faults._asdict() | pilot.constants._asdict()
-    if pilot.attempt_faults:
-        arrays |= _number_attempt_sites(
-            pilot.attempt_faults, np.where(is_attempt_packed, attempt_numbers, -1 - attempt_numbers)
-        )
-        event_count += (
-            np.rint(pilot.attempt_means[~is_attempt_packed] * 1e9).astype(np.int64).sum() / 1e9
-        )
+    if attempts:
+        arrays |= attempts._asdict()
+        count = _sum_exactly(pilot.attempt_means[~is_attempt_packed])
+        arrays["attempt_candidate_count"] = np.array(count * any(attempt_segments.shape))
+        event_count += count
     arrays["packed_offsets"], arrays["sparse_offsets"] = link_sites[1:]
     arrays["site_digest"] = np.frombuffer(xxhash.xxh3_128_digest(sites.tobytes()), np.uint8)
     arrays["timeline_key_mask"] = np.zeros((), np.int64)
