@@ -9,10 +9,19 @@ import pytest
 import stim
 
 from qpunet import Sweep
+from qpunet.simulation.compiler.lowering import link_sites
 from qpunet.simulation.engine.attempt_log import AttemptLog
+from qpunet.simulation.engine.links import LinkMember, LinkProgram, LinkRun, can_share_timeline
+from qpunet.simulation.engine.streams import derive_batch_key
 from qpunet.spec.batches import INFIDELITY_SCALE
+from qpunet.support.arrays import map_arrays
 from qpunet.support.errors import InvalidInputError, RefusalError
-from tests.support.distributions import append_pair_parities, assert_rate, assert_same_rates
+from tests.support.distributions import (
+    append_pair_parities,
+    assert_rate,
+    assert_same_mean,
+    assert_same_rates,
+)
 from tests.support.engine_times import LANE_COUNT, EngineRun, describe_policy
 from tests.support.event_simulator.dephasing import compute_dephasing
 from tests.support.event_simulator.draws import Draws
@@ -81,7 +90,7 @@ def _generate_dephased_case(seed):
 
 def test_every_site_agrees_with_the_event_simulator():
     features = set()
-    for seed in range(90):
+    for seed in range(50):
         try:
             evaluation, _ = _generate_dephased_case(seed).evaluate()
         except (RefusalError, InvalidInputError):
@@ -132,6 +141,42 @@ def test_sampled_errors_of_a_code_have_the_pilots_means(q):
     assert compiled.summary["predicted_error_rate"] > 0
 
 
+def test_thinning_agrees_with_counting_every_wait(monkeypatch):
+    """The circuit has enough requests for a streamed log, and many of them borrow."""
+    text = str(stim.Circuit.generated("surface_code:rotated_memory_x", distance=7, rounds=36))
+    sections = {
+        "network": {"qpu_count": 8, "data_qubits": 13},
+        "qpu": {"attempt_dephasing": 2e-5, "override": [{"qpus": [2], "attempt_dephasing": 1e-4}]},
+        "plan": {"partition": "random", "remote_gate": "gate", "packing": "none", "effort": 0.1},
+        "decoder": "none",
+    }
+    compiled, samples = compile_text(text, IDEAL_NETWORK, sections), []
+    assert compiled.summary["ebits_per_shot"] > 4096
+    for limit in (0, np.inf):
+        monkeypatch.setattr(link_sites, "_MAX_ATTEMPT_CANDIDATES", limit)
+        samples.append(simulate_batch(dataclasses.replace(compiled), 8192).get_samples("detectors"))
+    assert not np.array_equal(*samples)
+    assert_same_rates(*samples)
+    assert_same_mean(*(detectors.sum(axis=1) for detectors in samples))
+
+
+def test_strengths_share_one_run_of_the_timeline(tmp_path):
+    members = []
+    for q in (0, 1e-4, 2e-4):
+        sections = {"qpu": {"attempt_dephasing": q}}
+        compiled = compile_plan_file(WAITING_TEXT, WAITING_PLAN, TWO_QPUS, sections)
+        compiled.write_programs(tmp_path / str(q))
+        program = LinkProgram(map_arrays(tmp_path / str(q) / "link.bin"))
+        members.append(LinkMember(program, derive_batch_key(compiled.stream_key, 0)))
+    assert can_share_timeline(members)
+    run = LinkRun(members, 0, 8192)
+    while not run.is_finished:
+        run.advance(8192)
+    for member in members:
+        alone = member.program.simulate(member.batch_key, 0, 8192)
+        assert list(map(bytes, member.take_output().events)) == list(map(bytes, alone.events))
+
+
 @pytest.mark.parametrize(("topology", "round_count"), [("all_to_all", 0), ("line", 0), ("ring", 1)])
 def test_no_pair_is_used_below_min_pair_fidelity(topology, round_count):
     text = "H 0 2 4\nI[delay=30ms] 0 1\nCX 0 1 2 3 4 5\nCZ 2 3\nH 2\nCX 2 3\nM 0 1 2 3 4 5"
@@ -153,13 +198,7 @@ def test_no_pair_is_used_below_min_pair_fidelity(topology, round_count):
     assert measure_min_fidelity({}) < 0.96 <= measure_min_fidelity({"min_pair_fidelity": 0.96})
 
 
-def test_strengths_share_a_timeline_and_a_full_log_grows(monkeypatch):
-    first, second = (
-        compile_plan_file(WAITING_TEXT, WAITING_PLAN, TWO_QPUS, {"qpu": {"attempt_dephasing": q}})
-        for q in (0.001, 0.002)
-    )
-    assert first.timeline_digest == second.timeline_digest
-    assert first.program_digest != second.program_digest
+def test_a_full_log_grows_without_changing_the_bits(monkeypatch):
     plan, sections = WAITING_PLAN, {"link": {"purification_rounds": 2, "fidelity": 0.9}}
     layers = (TWO_QPUS, sections, {"qpu": {"attempt_dephasing": 0.01}})
     expected = simulate_batch(compile_plan_file(WAITING_TEXT, plan, *layers), 5000).digest

@@ -32,6 +32,8 @@ from qpunet.support.errors import RefusalError
 _MIN_SHOT_COUNT, _MAX_SHOT_COUNT = 256, 4096
 _TARGET_STEP_COUNT = 1 << 19
 """A circuit with few steps runs more shots, because they cost little."""
+_TARGET_ATTEMPT_SITE_COUNT = 1 << 22
+"""Counting a wait's attempts is slow, so many waits are averaged over fewer shots, at least 64."""
 _MAX_RETRY_FACTOR = 400
 """A request that needs this many times its minimum of random draws makes no practical progress."""
 _CLOCK_HEADROOM = 8
@@ -218,7 +220,12 @@ def _average_shots(program: _Program, groups: Array) -> Pilot:
     shot_count -= shot_count % LANE_COUNT
     idle_sums, pair_sums = np.zeros((len(groups), 2)), np.zeros(sampler.pair_errors.shape[:2])
     offsets, totals = groups["offset"] / program.tick, sampler.totals
+    wait_count = int(sampler.sampler_row["attempt_site_count"])
+    group_count = max(_TARGET_ATTEMPT_SITE_COUNT // (wait_count + 1) // LANE_COUNT, 1)
     for key in range(shot_count // LANE_COUNT):
+        if key == group_count:
+            sampler.sampler_row["attempt_site_count"] = 0
+            sampler.attempt_sums[:wait_count] *= shot_count / (group_count * LANE_COUNT)
         program.run(key)
         _add_idle_probabilities(groups, offsets, faults.decay_classes, sampler.clocks, idle_sums)
         _add_lanes(sampler.pair_errors, pair_sums.reshape(-1))

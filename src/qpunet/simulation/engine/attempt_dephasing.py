@@ -137,8 +137,7 @@ def dephase_stored_pairs(sampler: Row, log: Row, registers: Array) -> None:
             continue
         _add_infidelity(sampler, log, registers, pair, flip)
         if sampler.attempt_sums:
-            sums = to_pointer(sampler.attempt_sums, np.float64)
-            sums[sampler.attempt_site_count + index] += sum_lanes(flip)
+            to_pointer(sampler.stored_pair_sums, np.float64)[index] += sum_lanes(flip)
         else:
             _add_errors(sampler, pair.site, pack_mask(to_uniform(draw_words(key, index)) < flip))
 
@@ -242,7 +241,7 @@ def accept_attempt_candidates(samplers: Array, log: Row, registers: Array) -> No
         # The search is a chain of cache misses, so later candidates load one more block each.
         for distance in range(1, 4):
             row = candidates[min(index + distance, log.candidate_count - 1)]
-            block = np.int64(row.block)
+            block = int(row.block)
             if distance == 1:
                 block = prefetch_block(log, block, row.lane, True, registers.dtype)
             if distance < 3:

@@ -22,7 +22,7 @@ _PREFETCH_DISTANCE = 24
 SAMPLER = np.dtype(
     [(name, "i8") for name in LinkFaults._fields + AttemptFaults._fields]
     + [(name, "i8") for name in ("attempt_site_count", "stored_pair_count", "attempt_sums")]
-    + [(name, "i8") for name in ("attempt_segment_count", "attempt_budgets")]
+    + [(name, "i8") for name in ("attempt_segment_count", "attempt_budgets", "stored_pair_sums")]
     + [(name, "i8") for name in ("lanes", "candidates")]
     + [(name, "i8") for name in ("events", "masks", "site_offsets", "site_events")]
     + [(name, "i8") for name in ("packed_site_count", "sparse_site_count", "event_capacity")]
@@ -81,7 +81,10 @@ class ErrorSampler:
         """Also draw `faults`, or instead add their probabilities to the float64 `sums`."""
         row = self.initial_row
         self._arrays["attempt_budgets"] = allocate_aligned(2 * LANE_COUNT, np.float64)
-        self._arrays |= faults._asdict() | ({} if sums is None else {"attempt_sums": sums})
+        self._arrays |= faults._asdict()
+        if sums is not None:
+            pair_sums = sums[len(faults.attempt_sites) :]
+            self._arrays |= {"attempt_sums": sums, "stored_pair_sums": pair_sums}
         for name, array in self._arrays.items():
             row[name] = array.ctypes.data
         row["attempt_site_count"] = len(faults.attempt_sites)
