@@ -16,6 +16,7 @@ from qpunet.simulation.engine.streams import derive_batch_key
 from qpunet.spec.batches import INFIDELITY_SCALE
 from qpunet.support.arrays import map_arrays
 from qpunet.support.errors import InvalidInputError, RefusalError
+from tests.support.cluster import create_sweep
 from tests.support.distributions import (
     append_pair_parities,
     assert_rate,
@@ -206,15 +207,12 @@ def test_a_full_log_grows_without_changing_the_bits(monkeypatch):
     assert simulate_batch(compile_plan_file(WAITING_TEXT, plan, *layers), 5000).digest == expected
 
 
-def test_instant_attempts_and_estimates_are_refused():
+def test_instant_attempts_are_refused():
     dephasing = {"qpu": {"override": [{"qpus": [1], "attempt_dephasing": 0.01}]}}
     with pytest.raises(RefusalError, match=r"link \[0, 1\] has attempt_time = 0"):
         compile_plan_file(
             WAITING_TEXT, WAITING_PLAN, TWO_QPUS, dephasing, {"link": {"attempt_time": 0}}
         )
-    circuit = {"generator": "repetition_code:memory", "distance": 3, "rounds": 3}
-    with pytest.raises(InvalidInputError, match=r"not cover qpu\.attempt_dephasing = 0\.01"):
-        Sweep({"circuit": circuit, "network": {"qpu_count": 2}, "estimate": {}} | dephasing)
 
 
 @pytest.mark.xdist_group("shared_cluster")
@@ -234,3 +232,11 @@ def test_cluster_agrees_with_the_closed_form_and_with_stim(shared_cluster):
                 SHOT_COUNT, append_observables=True
             )
             assert_same_rates(errors[:, None], flips)
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_cluster_refuses_an_estimate_with_the_reason(shared_cluster):
+    sweep = create_sweep(qpu={"attempt_dephasing": 1e-5}, shots=100, estimate={})
+    (result,) = shared_cluster.client.run(sweep).configurations
+    assert result["committed_shots"] == 100
+    assert "does not cover qpu.attempt_dephasing = 1e-05" in result["estimate"]["reason"]

@@ -464,17 +464,6 @@ class Configuration(FrozenModel):
         return self
 
     @model_validator(mode="after")
-    def _check_estimated_dephasing(self) -> Self:
-        overrides = (entry.attempt_dephasing or 0 for entry in self.qpu.override)
-        value = max([self.qpu.attempt_dephasing, *overrides])
-        if self.estimate and value:
-            raise ValueError(
-                f"an estimate does not cover qpu.attempt_dephasing = {value:g}, because its errors "
-                "depend on the attempts of all concurrent requests; remove [estimate] and sample"
-            )
-        return self
-
-    @model_validator(mode="after")
     def _check_qpu_indices(self) -> Self:
         qpu_count = self.network.qpu_count
         _check_qpu_pairs("link.override", [entry.qpus for entry in self.link.override], qpu_count)

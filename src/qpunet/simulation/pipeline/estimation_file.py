@@ -26,6 +26,12 @@ def write_estimation_file(compiled: CompiledConfiguration, directory: Path) -> N
     if not len(circuit.observables):
         raise RefusalError("the circuit has no observable, and so no logical error rate")
     _check_heralded_errors(evaluation)
+    if evaluation.attempt_sites:
+        value = evaluation.hardware.qpu_table["attempt_dephasing"].max()
+        raise RefusalError(
+            f"an estimate does not cover qpu.attempt_dephasing = {value:g}, whose errors depend on "
+            "the attempts of all concurrent requests; sample more shots instead"
+        )
     decoder_model = map_arrays(directory / "decoder.bin")
     postselected = compiled.configuration.postselected_detectors
     indices = resolve_postselection(postselected, len(compiled.circuit.detectors))
