@@ -145,7 +145,7 @@ def test_sweeps_with_their_own_sizes_are_joined_only_by_a_declaration():
     assert merge_sweeps() == [[3, 5], [7, 9]]
     assert merge_sweeps(series=["Network.QPU-count"]) == [[3, 5, 7, 9]]
     for value in ("network.qpu_count", ["decoder"], [1]):
-        with pytest.raises(InvalidInputError, match=r"series = .*expected a list of keys"):
+        with pytest.raises(InvalidInputError, match=r"series = .*expected .any. or a list of keys"):
             merge_sweeps(series=value)
 
 

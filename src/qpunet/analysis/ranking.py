@@ -6,7 +6,14 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from qpunet.analysis.estimate_advice import can_estimates_separate
 from qpunet.analysis.naming import format_indices
-from qpunet.analysis.rows import COST_METRICS, Point, Row, are_distinguishable, has_erasures
+from qpunet.analysis.rows import (
+    COST_METRICS,
+    ERASED_METRIC,
+    Point,
+    Row,
+    are_distinguishable,
+    has_erasures,
+)
 from qpunet.analysis.saturation import get_displayed_points, is_saturated
 from qpunet.spec.aliases import Document
 from qpunet.spec.states import ACTIVE_STATES
@@ -170,7 +177,8 @@ def rank_group(
     if len(identical) > 1:
         sentences.append(f"{format_indices(identical)} have the same plan.")
     sentences += _describe_lowered_distances(cuts)
-    metrics = dict.fromkeys(m for row in cuts for m in row.points if m not in COST_METRICS)
+    other_metrics = (*COST_METRICS, ERASED_METRIC)
+    metrics = dict.fromkeys(m for row in cuts for m in row.points if m not in other_metrics)
     fronts = {
         metric: _find_pareto_fronts(() if measured and metric == "predicted" else cuts, metric)
         for metric in metrics

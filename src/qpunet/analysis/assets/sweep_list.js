@@ -76,16 +76,17 @@ function createSweepFilters(suggestions) {
 function createSweepList(list, content) {
   if (!content) return createCard(list, LIST_TITLES[list], createBlock("muted", "Not loaded yet."));
   const { summaries, hasPendingRows } = content;
-  const createBar = (summary) =>
-    createElement("progress", { value: 1 - summary.remaining_shots / summary.requested_shots, ariaLabel: "Progress" });
+  const describeProgress = (summary) => [
+    summary.remaining_shots > 0 && createElement("progress", { value: 1 - summary.remaining_shots / summary.requested_shots, ariaLabel: "Progress" }),
+    summary.shots_per_second > 0 && createBlock("muted", `${formatShotRate(summary)} a second`),
+  ];
   const columns = [
     ["Sweep", (summary) => [createSweepLink(summary.sweep_id, summary.name), createBlock("muted", summary.sweep_id), createTagLinks(summary)], "text"],
     ["User", (summary) => summary.user, "name"],
     ["Submitted", (summary) => formatDate(summary.submitted_at), "name"],
     ["Priority", (summary) => isActive(summary) && summary.priority],
     ["Configurations", (summary) => Object.entries(summary.state_counts).map(([state, n]) => `${n} ${state}`).join(", "), "name"],
-    ["Committed shots", (summary) => [formatShots(summary), isActive(summary) && summary.remaining_shots > 0 && createBlock("", createBar(summary))], "name"],
-    ["Shots/s", formatShotRate],
+    ["Committed shots", (summary) => [formatShots(summary), isActive(summary) && createBlock("", describeProgress(summary))], "name"],
     ["Expected start", formatExpectedStart, "name"],
     ["Expected finish", formatExpectedFinish, "name"],
     ["", (summary) => mayChange(summary) && createChangeButtons(summary, `${list}-${summary.sweep_id}`), "buttons"],
