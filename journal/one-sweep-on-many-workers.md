@@ -42,6 +42,8 @@ Each row adds to the previous ones. The times are means of 4 to 8 seeds, whose r
 - A round of its own for the random batch, so that the whole family shares the latest one. It saves 550 CPU seconds, but rounds run in sequence, and the tail grew by 1.8 s.
 - Running first the timeline that has the fewest machines. Its gain of 0.6 s was noise. With a backlog, a family's timelines then all end late instead of in turn,
   and the second minute committed 15% of the cores' shots instead of 31%.
+- Leaving a family's last batches to its least busy machines: 95.7 s against 95.9.
+- Taking the random batch from a family's cheapest member. It gains 1.4 s on all seeds, but would never sample the members with the most decoding.
 - Letting an idle machine join only if each core has 2.5 compilations' worth of work left, instead of 1. It saves 1,500 CPU seconds and takes 2.1 s longer.
 
 ## Open
