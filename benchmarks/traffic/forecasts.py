@@ -88,7 +88,8 @@ def print_report(rows: list[dict[str, Any]], dry_runs: dict[str, tuple[float, fl
     for row in rows:
         if (actual := ends[row["sweep_id"]] - row["time"]) > 0:
             phase = "over 10 s left" if actual > 10 else "the last 10 s"
-            for label in ("", f", {phase}", f", {row['name']}"):
+            age = "after" if row["time"] > rows[0]["time"] + 60 else "in"
+            for label in ("", f", {phase}", f", {age} minute 1", f", {row['name']}"):
                 groups[f"finish{label}"].append((row["remaining_seconds"], actual))
         if start_seconds := row.get("seconds_until_start"):
             groups["start"].append((start_seconds, starts[row["sweep_id"]] + 0.5 - row["time"]))

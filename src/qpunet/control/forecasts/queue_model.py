@@ -14,6 +14,8 @@ COMMIT_LATENCY_S = 0.3
 
 _Array = NDArray[np.float64]
 _LOG_SIZE_RANGE = 200.0
+_BATCH_SECONDS = 0.3
+"""A new sweep with less work after its compilation ends with its first result."""
 
 
 class UserBacklog(NamedTuple):
@@ -80,7 +82,8 @@ def predict_times(backlogs: Sequence[UserBacklog], core_count: float) -> tuple[_
             np.interp(backlog.virtual_time + x, virtual_times, wall_times) for x in service
         )
         parallel_seconds = np.maximum(backlog.cpu_seconds - backlog.latency_seconds, 0)
-        is_urgent = backlog.is_new & (parallel_seconds < PRIORITY_SECONDS)
+        is_one_batch = parallel_seconds < _BATCH_SECONDS
+        is_urgent = backlog.is_new & (is_one_batch | (backlog.cpu_seconds < PRIORITY_SECONDS))
         starts[is_urgent | (service[0] < 1e-6)] = finishes[is_urgent] = 0
         min_durations = backlog.latency_seconds + parallel_seconds / core_count
         times.append((starts, np.maximum(finishes, starts + min_durations) + COMMIT_LATENCY_S))
