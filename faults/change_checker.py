@@ -31,9 +31,9 @@ def _find_first_end(calls: Sequence[Call]) -> float:
 
 
 def _check_deletion(
-    key: str, calls: Sequence[Call], lists: Sequence[Call], earliest_s: float
+    key: str, calls: Sequence[Call], lists: Sequence[tuple[Call, set[str]]], earliest_s: float
 ) -> Iterator[Finding]:
-    """Check the `calls` about the sweep `key`, and the successful `lists`."""
+    """Check the `calls` about the sweep `key`, and the successful `lists`, each with its keys."""
     successes = [call for call in calls if call.is_successful]
     known_s = _find_first_end(successes)
     absent = [call for call in calls if call.status == GONE]
@@ -43,8 +43,8 @@ def _check_deletion(
             yield "wrong_deletion", call, f"{key} is gone, but no accepted request has deleted it"
     if earliest_s < math.inf:
         present = [call for call in successes if call.operation != "delete"]
-        present += [call for call in lists if key in dict(call.reply)]
-        absent += [x for x in lists if x.start_s > known_s and key not in dict(x.reply)]
+        present += [call for call, keys in lists if key in keys]
+        absent += [call for call, keys in lists if call.start_s > known_s and key not in keys]
         deleted_s = _find_first_end(absent)
         for call in present:
             if call.start_s > deleted_s:
@@ -81,7 +81,7 @@ def check_changes(calls: Sequence[Call]) -> Iterator[Finding]:
         calls_by_key[call.key].append(call)
         for key in call.summaries:
             reads_by_key[key].append(call)
-    lists = [call for call in calls if call.operation == "list" and call.is_successful]
+    lists = [(x, set(dict(x.reply))) for x in calls if x.operation == "list" and x.is_successful]
     earliest_times_s = find_earliest_deletions(calls)
     for key, key_calls in calls_by_key.items():
         yield from _check_deletion(key, key_calls, lists, earliest_times_s.get(key, math.inf))

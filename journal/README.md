@@ -100,6 +100,8 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [What the ledger assumes about etcd and SQLite](dependency-audit.md)
 - [A ledger whose results are final](final-results-ledger.md)
 - [A ledger whose work grows with leases](ledger-by-leases.md)
+- [Deleting sweeps](deletion.md)
+- [A year of history: starts and catch-up](long-history.md)
 - [Three hosts and 1,000 workers](control-plane.md). **Partly superseded** by [ledger-by-leases.md](ledger-by-leases.md).
 - [Changes that take effect at most once](at-most-once.md)
 - [One budget for an agent's caches](agent-memory.md)

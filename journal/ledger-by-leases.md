@@ -107,6 +107,8 @@ With 12,000 configurations queued, a process with the ledger and the views, but 
 
 ## A long history
 
+[long-history.md](long-history.md) and [deletion.md](deletion.md) supersede this section.
+
 A start verifies every row before the host votes. With 100,000 configurations (940,000 rows, 1.07 GB, in the page cache) that took 10.5 s. Building the table of checksums with
 one sort, and checking SQLite's pages in a second thread, gives 4.3 s, of which the bare scan is 2.7 s. That extrapolates to 22 s for 500,000, and **misses** the target of 15 s.
 

@@ -183,3 +183,11 @@ def test_a_superseded_sweep_answers_a_submission_until_its_successor_is_disputed
         assert not check_outdated()
     ledger.apply(DisputeBatch(successor, 0, "another digest"))
     assert check_outdated()
+
+
+def test_a_configuration_can_end_between_a_discarded_plan_and_the_next(ledger):
+    key = ledger.start_configuration()
+    ledger.apply(SupersedePlan(key, SupersessionCause.DECODER_CHANGED, 0))
+    assert (ledger.state.get_status(key).state, ledger.state.get_plan(key)) == ("running", None)
+    assert ledger.apply(CancelSweep(key.sweep_id)).status == "applied"
+    assert ledger.state.get_status(key).state == "cancelled"

@@ -10,6 +10,7 @@ import msgspec
 import pytest
 
 from qpunet.control.ledger.database import Database
+from qpunet.control.ledger.entries import CancelSweep, DeleteSweep, PurgeSweeps
 from qpunet.control.ledger.model import ConfigurationKey, Position
 from qpunet.control.ledger.records import Record
 from qpunet.control.ledger.released.state import ReleasedState
@@ -55,9 +56,11 @@ def replay_log(database, log):
     return state
 
 
-def upgrade_state(state):
-    """Apply an empty first record of format 9."""
-    record = Record.create(Record(state.position, Position(), "", "", b"").id, Position(), "")
+def upgrade_state(state, entries=()):
+    """Apply a record of format 9. The first one converts the state."""
+    record = Record.create(
+        Record(state.position, Position(), "", "", b"").id, Position(), "", entries
+    )
     apply_record(state, record)
 
 
@@ -138,3 +141,15 @@ def test_the_upgrade_keeps_all_counts_and_disputes_the_unconfirmed_ones(logs, tm
                 assert not any(table.rows for table in ReleasedState(loaded).released_tables)
                 assert not loaded.blob_references.rows
     assert len(dispute_counts) == 4 and min(dispute_counts.values()) >= 10
+
+
+def test_deleting_every_upgraded_sweep_leaves_none_of_its_rows(logs, tmp_path):
+    for log_index, log in enumerate(logs):
+        index = max(map(int, log["checkpoints"]))
+        with closing(open_checkpoint(tmp_path / str(log_index), log, index)) as database:
+            upgrade_state(state := LedgerState(database, database.metadata.position))
+            for sweep in state.list_sweeps():
+                upgrade_state(state, [CancelSweep(sweep.sweep_id), DeleteSweep(sweep.sweep_id)])
+                upgrade_state(state, [PurgeSweeps()])
+            tables = {name for name, rows in read_tables(database, state).items() if rows}
+            assert tables <= {"deleted_sweeps", "counters", "versions"}

@@ -62,7 +62,7 @@ def mark_self_audited(state: LedgerState, key: ConfigurationKey) -> None:
 def offer_prefix(state: LedgerState, key: ConfigurationKey) -> None:
     """Offer the sums of a configuration that is about to end."""
     status = require_status(state, key)
-    if status.state == "running":
+    if status.state == "running" and status.batch_size:  # A discarded plan leaves it running.
         counted = replace(status, later_batches=()) if status.max_errors is not None else status
         reuse.register_prefix(state, counted, state.get_reuse_key(key))
 

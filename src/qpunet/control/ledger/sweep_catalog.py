@@ -5,7 +5,7 @@ import itertools
 import math
 import sys
 from array import array
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple, get_args
 
 import numpy as np
@@ -36,19 +36,31 @@ class SweepFilter(NamedTuple):
     since: float = -math.inf
 
 
+CatalogRow = tuple[int, str, float, int, str, str]
+
+
+def describe_sweep(sweep: StoredSweep) -> CatalogRow:
+    """Return the columns of `sweep`: its order, time, state, owner, and name with tags."""
+    label = sys.intern("\n".join([sweep.name, *sweep.tags, ""]).casefold())
+    state, owner = _STATES.index(sweep.state), sys.intern(sweep.owner)
+    return sweep.submission_index, sweep.sweep_id, sweep.submitted_at, state, owner, label
+
+
 class SweepCatalog:
     """All sweeps, in the order of `submission_index` and then of `sweep_id`.
 
     A sweep takes about 50 bytes, and its name and tags unless another sweep has the same.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, rows: Iterable[CatalogRow] = ()) -> None:
         self._ids = bytearray()
         self._submission_indices, self._times = array("q"), array("d")
         self._states, self._owner_numbers = array("b"), array("i")
         self._labels: list[str] = []
         """The name and each tag, case-folded, each followed by a line feed."""
         self._owners: dict[str, int] = {}
+        for row, values in enumerate(sorted(rows)):
+            self._insert_row(row, *values)
 
     def __len__(self) -> int:
         return len(self._labels)
@@ -71,13 +83,18 @@ class SweepCatalog:
         if self._get_id(row) == sweep.sweep_id:
             self._states[row] = state
             return
-        assert len(sweep.sweep_id) == _ID_LENGTH
-        self._ids[row * _ID_LENGTH : row * _ID_LENGTH] = sweep.sweep_id.encode()
-        self._submission_indices.insert(row, sweep.submission_index)
-        self._times.insert(row, sweep.submitted_at)
+        self._insert_row(row, *describe_sweep(sweep))
+
+    def _insert_row(
+        self, row: int, index: int, sweep_id: str, time: float, state: int, owner: str, label: str
+    ) -> None:
+        assert len(sweep_id) == _ID_LENGTH
+        self._ids[row * _ID_LENGTH : row * _ID_LENGTH] = sweep_id.encode()
+        self._submission_indices.insert(row, index)
+        self._times.insert(row, time)
         self._states.insert(row, state)
-        self._owner_numbers.insert(row, self._owners.setdefault(sweep.owner, len(self._owners)))
-        self._labels.insert(row, sys.intern("\n".join([sweep.name, *sweep.tags, ""]).casefold()))
+        self._owner_numbers.insert(row, self._owners.setdefault(owner, len(self._owners)))
+        self._labels.insert(row, label)
 
     def remove(self, sweep: StoredSweep) -> None:
         """Undo `put`."""

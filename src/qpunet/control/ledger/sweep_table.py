@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from sortedcontainers import SortedList
 
 from qpunet.control.ledger.model import StoredSweep
-from qpunet.control.ledger.sweep_catalog import SweepCatalog, SweepFilter
+from qpunet.control.ledger.sweep_catalog import SweepCatalog, SweepFilter, describe_sweep
 from qpunet.control.ledger.tables import RowCache, RowSource, Table
 from qpunet.support.errors import SweepDeletedError
 
@@ -29,10 +29,17 @@ class SweepTable(Table[StoredSweep]):
         self.queued_counts: Counter[str] = Counter()
         self._active_keys: dict[str | None, SortedList[tuple[int, str]]] = defaultdict(SortedList)
         """By owner, `_get_order_key` of the active sweeps. None has those of all owners."""
-        self.catalog = SweepCatalog()
-        sweeps = [self._decode(data)[0] for _, data in source.read_rows(self.name)]
-        for sweep in sorted(sweeps, key=_get_order_key):
-            self._update_indices(sweep, None)
+        rows = []
+        for _, data in source.read_rows(self.name):
+            sweep = self._decode(data)[0]
+            rows.append(describe_sweep(sweep))
+            self.committed_shots += sweep.committed_shots
+            for state, count in sweep.state_counts.items():
+                self.state_counts[state] += count
+            if sweep.is_active:
+                self._update_active_indices(sweep, None)
+                self.active[sweep.sweep_id] = sweep
+        self.catalog = SweepCatalog(rows)
 
     def get(self, key: str) -> StoredSweep | None:
         return self.active.get(key) or super().get(key)
@@ -80,8 +87,10 @@ class SweepTable(Table[StoredSweep]):
             self.state_counts.update(sweep.state_counts)
             self.state_counts.subtract(previous.state_counts if previous else ())
             self._update_active_indices(sweep, previous)
+            self.catalog.put(sweep)
         elif previous.active_estimate_count != sweep.active_estimate_count:
             self._update_active_indices(sweep, previous)
+            self.catalog.put(sweep)
         self.committed_shots += sweep.committed_shots - (
             previous.committed_shots if previous else 0
         )
@@ -91,7 +100,6 @@ class SweepTable(Table[StoredSweep]):
             self.active.pop(sweep.sweep_id, None)
 
     def _update_active_indices(self, sweep: StoredSweep, previous: StoredSweep | None) -> None:
-        self.catalog.put(sweep)
         previous_count = previous.state_counts.get("queued", 0) if previous else 0
         self.queued_counts[sweep.owner] += sweep.state_counts.get("queued", 0) - previous_count
         if sweep.is_active != (sweep.sweep_id in self.active):

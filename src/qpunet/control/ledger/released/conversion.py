@@ -27,6 +27,15 @@ def convert_state(state: ReleasedState) -> None:
     for key, cause in causes.items():
         dispute_configuration(state, key, cause)
     _assign_inputs(state)
+    _delete_reusable_results(state)
+
+
+def _delete_reusable_results(state: ReleasedState) -> None:
+    """No plan of this engine has their keys, and no deletion could find all of them."""
+    tables = state.plan_sources, state.reuse_sources, state.estimate_runs
+    for table in (*tables, state.shared_batches, state.shared_pages, state.shared_counts):
+        for row_key in table.list_keys():
+            del table[row_key]
 
 
 def _assign_inputs(state: ReleasedState) -> None:
