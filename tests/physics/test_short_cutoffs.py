@@ -7,7 +7,6 @@ import pytest
 
 from qpunet.simulation.engine.clock_sampler import ClockSampler
 from qpunet.simulation.engine.timeline_format import LANE_COUNT, TRACE_HERALD, TRACE_START
-from qpunet.support.errors import RefusalError
 from tests.support.route_draws import RouteDraws
 from tests.support.timelines import get_mean_duration, simulate_cut
 
@@ -47,7 +46,6 @@ def test_reliable_hops_recover_from_a_failure(attempt_times_ms, round_count, cut
     assert get_mean_duration(batch) - protocol_s < cycle_s + 0.5 * (cycle_s + cutoff)
 
 
-@pytest.mark.xfail(reason="queued hops alternate", raises=RefusalError, strict=True)
 def test_serial_unequal_hops_recover_from_a_failure():
     link = {"success_probability": 0.999, "max_parallel_attempts": 1, "cutoff": 5e-3}
     assert simulate_route((10, 1, 10), **link).get_mean("link_attempt_count") < 8

@@ -6,6 +6,8 @@ from typing import NamedTuple
 
 from tests.support.event_simulator import pair_errors
 
+_MAX_JOIN_COUNT = 16
+
 
 class _Segment(NamedTuple):
     first_hop: int
@@ -23,6 +25,7 @@ class RouteRun:
     def __init__(self, request, start_time, network, draws, log, switches, turns):
         self._analyzers = [switches.list_analyzers(request, hop) for hop in request.hops]
         self._turns, self.is_late = turns, False
+        self._join_counts, self._is_draining = [0] * len(request.hops), False
         self._deadline = start_time + min(hop.deadline for hop in request.hops)
         self._pair, self._hops = request.pair, request.hops
         self._network, self._draws, self._log = network, draws, log
@@ -67,13 +70,25 @@ class RouteRun:
                 if segment.creation_time + self._lifetime == now:
                     self._log.count("segment expiry")
                     self._segments.remove(segment)
-                    self._start_hops(range(segment.first_hop, segment.last_hop + 1))
+                    if self._is_queued and min(self._join_counts) >= _MAX_JOIN_COUNT:
+                        self._log.count("restart of a queued route")
+                        self._segments, self._is_draining = [], True
+                        self._restart_if_idle()
+                    else:
+                        self._start_hops(range(segment.first_hop, segment.last_hop + 1))
                     break
         self.is_late = now == self._deadline
         return (1, 0, 0, 0) if self.is_late else None
 
+    def _restart_if_idle(self):
+        if not self._queue:
+            self._join_counts, self._is_draining = [0] * len(self._hops), False
+            self._start_hops(range(len(self._hops)))
+
     def _start_hops(self, indices):
         if self._is_queued:
+            for index in indices:
+                self._join_counts[index] += 1
             self._queue += sorted(indices, key=lambda index: index % 2)
             self._start_queued_hops()
             return
@@ -110,6 +125,9 @@ class RouteRun:
             if index in self._queue:
                 self._queue.remove(index)
                 self._start_queued_hops()
+            if self._is_draining:
+                self._segments.clear()
+                self._restart_if_idle()
 
     def _swap_segments(self):
         segments = []

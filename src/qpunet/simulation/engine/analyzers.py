@@ -184,6 +184,14 @@ def _count_analyzers(hop: Row) -> int:
     return int(hop.parallel_attempts if hop.analyzer_count else 0)
 
 
+@inline_kernel
+def count_route_analyzers(hops: Array) -> int:
+    count = 0
+    for hop in hops:
+        count += _count_analyzers(hop)
+    return count
+
+
 @int64_kernel
 def take_route_analyzers(registers: Array, hops: Array, start: Vector) -> Vector:
     """Return when all analyzers of a swapped or purified request from `start` are configured."""

@@ -24,7 +24,6 @@ from qpunet.simulation.engine.pair_states import (
     complete_pair,
     purify_pairs,
 )
-from qpunet.simulation.engine.pools import get_max_time
 from qpunet.simulation.engine.streams import (
     compute_decay,
     compute_hazards,
@@ -69,10 +68,11 @@ from qpunet.support.arrays import Array, Row
 _X, _Z, _Y, _AGE, _SLOT_SIZE = range(SLOT_TIME, SLOT_TIME + 5)
 # Its integer rows. Hop h's pair is a segment of the hops from h to below `_STOP`, made at `_TIME`
 # (-1 if the slot is empty). The hop itself attempts until `_BUSY_UNTIL`, and has made the draws
-# that the next two rows count. If hops share its analyzer, `_TURN` is the latest of them.
+# that the next two rows count. It has joined the queue `_START_COUNT` times.
+# If hops share its analyzer, `_TURN` is the latest of them.
 # Only slot 0 has a `_DUE_TIME` and a `_DEADLINE`, which are the route's.
-_TIME, _STOP, _BUSY_UNTIL, _PAIR_DRAWS, _ROUND_DRAWS, _TURN = range(6)
-_DUE_TIME, _DEADLINE, _INTEGER_COUNT = range(6, 9)
+_TIME, _STOP, _BUSY_UNTIL, _PAIR_DRAWS, _ROUND_DRAWS, _START_COUNT, _TURN = range(7)
+_DUE_TIME, _DEADLINE, _INTEGER_COUNT = range(7, 10)
 
 _STATE = np.dtype(
     [
@@ -92,6 +92,9 @@ _STATE = np.dtype(
 # Addresses in `Route.pair_counts`.
 _SUCCESS_COUNT, _FAILURE_HAZARD = LANE_COUNT, 2 * LANE_COUNT
 _MAX_OUTCOME_ROW_COUNT, _NESTED_RETRY_COUNT = 128, 6
+_MAX_START_COUNT = 16
+"""Reliable queued hops can alternate for ever, so their route starts again after this many pairs of
+each. That wastes at most one of them. See journal/short-cutoffs.md."""
 
 
 class Route(NamedTuple):
@@ -161,9 +164,9 @@ def _load_integer(route: Route, slot: int, field: int) -> Vector:
 
 
 @inline_kernel
-def _is_in_time(route: Route, time: Vector) -> Vector:
-    """Return the lanes in which the request has not given up before `time`."""
-    return time <= _load_integer(route, 0, _DEADLINE)
+def _drop_late_lanes(route: Route, mask: Vector, time: Vector) -> Vector:
+    """Return `mask` without the lanes in which the request has given up before `time`."""
+    return mask & (time <= _load_integer(route, 0, _DEADLINE)) if route.hops[0].deadline else mask
 
 
 @inline_int64_kernel
@@ -231,7 +234,7 @@ def flush_counts(route: Route, shot_count: int, slot_time: int, link_totals: Arr
 @inline_int64_kernel
 def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
     """Return when attempts from `start` succeed or pass the deadline, or `start` outside `mask`."""
-    link, mask = route.hops[hop], mask & _is_in_time(route, start)
+    link, mask = route.hops[hop], _drop_late_lanes(route, mask, start)
     sample = to_coarse_exponential(_draw_next_bits(route, hop, _PAIR_DRAWS, mask))
     if route.state[0].draw_count == 1:
         sample = load(route.first_draws, 0)
@@ -255,9 +258,9 @@ def _herald_pair(route: Route, hop: int, mask: Vector, start: Vector) -> Vector:
     log = to_pointer(route.state[0].log_address, LOG)[0]
     end = start + convert(count, route.integers.dtype) * link.attempt_time
     record_attempts(log, link, end, select(mask, count, 0), route.integers.dtype)
-    return select(
-        mask, select(attempts > count, _load_integer(route, 0, _DEADLINE) + 1, end), start
-    )
+    if link.deadline:
+        end = select(attempts > count, _load_integer(route, 0, _DEADLINE) + 1, end)
+    return select(mask, end, start)
 
 
 @inline_int64_kernel
@@ -314,7 +317,7 @@ def _purify_fresh_pair(
 
     Returns the lanes in which it passed the top level, the time, and the pair in those lanes.
     """
-    state, link, mask = route.state[0], route.hops[hop], mask & _is_in_time(route, time)
+    state, link, mask = route.state[0], route.hops[hop], _drop_late_lanes(route, mask, time)
     for level in range(link.purification_rounds):
         slot = len(route.hops) + level
         stored_time = _load_integer(route, slot, _TIME)
@@ -336,7 +339,7 @@ def _purify_fresh_pair(
         _add_count(route, hop, EBITS, mask, 2.0 * (level == 0))
         _store_integer(route, slot, _TIME, mask, -1)
         time = select(mask, time + link.purification_time, time)
-        mask &= _is_in_time(route, time)
+        mask = _drop_late_lanes(route, mask, time)
         mask &= _draw_outcome(route, hop, mask, success)
     return mask, time, pair
 
@@ -374,7 +377,7 @@ def _replace_expired_pairs(
     while True:
         first_time, time = min(time, other_time), max(time, other_time)
         mask &= (time - first_time > lifetime) & ~is_abandoned(route, time)
-        mask &= _is_in_time(route, first_time + lifetime)
+        mask = _drop_late_lanes(route, mask, first_time + lifetime)
         if not pack_mask(mask):
             return first_time, time
         _add_count(route, hop, EXPIRED, mask, 1.0)
@@ -401,7 +404,7 @@ def _purify_hop(route: Route, hop: int, mask: Vector, time: Vector) -> None:
             attempts = _load_field(route, hop, ATTEMPTS) - later_attempts
             _store_field(route, first_level, _AGE, needs_two, attempts)
         is_finished, time, pair = _purify_fresh_pair(route, hop, mask, time, fresh)
-        is_finished |= mask & (is_abandoned(route, time) | ~_is_in_time(route, time))
+        is_finished |= mask & ~_drop_late_lanes(route, ~is_abandoned(route, time), time)
         _store_pair(route, hop, is_finished, time, pair)
         mask &= ~is_finished
 
@@ -413,10 +416,10 @@ def _wait_for_turn(route: Route, hop: int, mask: Vector, time: Vector) -> Vector
     for other in range(len(route.hops)):
         if route.hops[other].shared_hop == link.shared_hop:
             time = max(time, _load_integer(route, other, _BUSY_UNTIL))
-    is_in_time = _is_in_time(route, time)
+    mask = _drop_late_lanes(route, mask, time)
     is_configured = _load_integer(route, link.shared_hop - 1, _TURN) == hop
-    _store_integer(route, link.shared_hop - 1, _TURN, mask & is_in_time, hop)
-    return select(is_in_time & ~is_configured, time + link.reconfiguration_time, time)
+    _store_integer(route, link.shared_hop - 1, _TURN, mask, hop)
+    return select(mask & ~is_configured, time + link.reconfiguration_time, time)
 
 
 @inline_int64_kernel
@@ -425,6 +428,8 @@ def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> Non
     if route.state[0].has_serial_hops:
         for neighbour in range(max(hop - 1, 0), min(hop + 2, len(route.hops))):
             time = max(time, _load_integer(route, neighbour, _BUSY_UNTIL))
+    if route.state[0].is_queued:
+        _store_integer(route, hop, _START_COUNT, mask, _load_integer(route, hop, _START_COUNT) + 1)
     if route.hops[hop].shared_hop:
         time = _wait_for_turn(route, hop, mask, time)
     if route.hops[hop].purification_rounds:
@@ -501,6 +506,15 @@ def _replace_segment(route: Route, mask: Vector, first_hop: Vector, time: Vector
         is_first = mask & (first_hop == hop)
         _add_count(route, hop, EXPIRED, is_first, 1.0)
         stop = select(is_first, _load_integer(route, hop, _STOP), stop)
+    if route.state[0].is_queued:
+        idle_time = time
+        for hop in range(len(route.hops)):
+            mask &= _load_integer(route, hop, _START_COUNT) >= _MAX_START_COUNT
+            idle_time = max(idle_time, _load_integer(route, hop, _BUSY_UNTIL))
+        for hop in range(len(route.hops)):
+            _store_integer(route, hop, _START_COUNT, mask, 0)
+        first_hop, stop = select(mask, 0, first_hop), select(mask, len(route.hops), stop)
+        time = select(mask, idle_time, time)
     _generate_segments(route, first_hop, stop, time)
 
 
@@ -536,15 +550,11 @@ def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vec
     zero, max_age = _broadcast_integer(route, 0), min(state.lifetime, route.hops[0].cutoff)
     for hop in range(hop_count * state.is_queued):
         _store_integer(route, hop, _BUSY_UNTIL, mask, 0)
+        _store_integer(route, hop, _START_COUNT, mask, 0)
     _store_integer(route, 0, _DUE_TIME, mask, 0)
     deadline = route.hops[0].deadline
-    _store_integer(
-        route,
-        0,
-        _DEADLINE,
-        mask,
-        start + deadline if deadline else get_max_time(route.integers, start),
-    )
+    if deadline:
+        _store_integer(route, 0, _DEADLINE, mask, start + deadline)
     _generate_segments(route, zero, select(mask, hop_count, zero), start)
     time = _load_integer(route, 0, _TIME)
     if hop_count == 1:
@@ -556,9 +566,11 @@ def _generate_route_pair(route: Route, mask: Vector, start: Vector) -> tuple[Vec
         swap, (oldest_time, oldest) = _find_next_events(route)
         time = select(mask, swap[0], time)
         is_expired = (time - oldest_time > max_age) & ~is_abandoned(route, time)
-        is_late = mask & ~_is_in_time(route, select(is_expired, oldest_time + state.lifetime, time))
-        _store_integer(route, 0, _TIME, is_late, time)
-        mask &= ~is_late
+        if deadline:
+            event_time = select(is_expired, oldest_time + state.lifetime, time)
+            is_late = mask & (event_time > _load_integer(route, 0, _DEADLINE))
+            _store_integer(route, 0, _TIME, is_late, time)
+            mask &= ~is_late
         is_expired &= mask
         if pack_mask(is_expired):
             _replace_segment(route, is_expired, oldest, oldest_time + state.lifetime)
@@ -613,6 +625,7 @@ def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, Pa
     The other results are its `purified` and its `age` at consumption, for `complete_pair`.
     """
     mask, state = start >= 0, route.state[0]
+    state.late_mask = 0
     state.lifetime, state.is_queued = _compute_lifetime(route.hops), state.has_serial_hops
     swap_time = state.protocol_time * (len(route.hops) > 1)
     for hop in range(len(route.hops)):
@@ -623,11 +636,14 @@ def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, Pa
     while True:
         # The slots of a lane outside `mask` keep the pair that it has accepted.
         time, age = _generate_route_pair(route, mask, start)
-        is_late, (x, z, y) = ~_is_in_time(route, time), _multiply_purified_hops(route)
-        herald = select(is_late, _load_integer(route, 0, _DEADLINE), time + swap_time)
-        purified = select(is_late, 0, x), select(is_late, 0, z), select(is_late, 0, y)
-        age, wait = select(is_late, 0, age + swap_time), max(ready - herald, 0)
-        state.late_mask = pack_mask(is_late)
+        herald, purified, age = time + swap_time, _multiply_purified_hops(route), age + swap_time
+        if route.hops[0].deadline:
+            deadline, (x, z, y) = _load_integer(route, 0, _DEADLINE), purified
+            is_late = time > deadline
+            herald, age = select(is_late, deadline, herald), select(is_late, 0, age)
+            purified = select(is_late, 0, x), select(is_late, 0, z), select(is_late, 0, y)
+            state.late_mask = pack_mask(is_late)
+        wait = max(ready - herald, 0)
         mask &= ~_is_usable(route, purified, age, wait)
         if not pack_mask(mask) or pack_mask(is_abandoned(route, herald)):
             return herald, purified, age + convert(wait, np.float32)

@@ -7,6 +7,7 @@ import numpy as np
 from qpunet.simulation.engine import stored_pairs
 from qpunet.simulation.engine import timeline_format as columns
 from qpunet.simulation.engine.analyzers import (
+    count_route_analyzers,
     find_attempt_windows,
     free_analyzer,
     free_route_analyzers,
@@ -345,12 +346,14 @@ def serve_request(
     else:
         start = wait_for_own_slots(registers, comm_claims, trigger)
         hops = timeline.hops[request.hop_start : request.hop_stop]
-        attempt_start = take_route_analyzers(registers, hops, start)
+        is_switched = count_route_analyzers(hops) > 0
+        attempt_start = take_route_analyzers(registers, hops, start) if is_switched else start
         attempt_start = wait_for_own_slots(registers, route_claims, attempt_start)
         herald = _herald_repeated_pair(
             timeline, workspace, stream, attempt_start, totals, shot_count
         )
-        free_route_analyzers(registers, hops, herald, ready)
+        if is_switched:
+            free_route_analyzers(registers, hops, herald, ready)
         attempt_claims = claims[_get_claim_rows(request, columns.ATTEMPT_POOL)]
         record_claims(registers, attempt_claims, attempt_start, max(herald, ready))
     record_claims(registers, comm_claims, start, max(herald, ready))
