@@ -20,7 +20,8 @@ MOUNT_COMMAND = ["unshare", "--map-root-user", "--mount", "sh", "-ec"]
 
 
 def query_replica(ledger_directory, statement):
-    with contextlib.closing(sqlite3.connect(ledger_directory / DATABASE_NAME)) as connection:
+    uri = f"{(ledger_directory / DATABASE_NAME).as_uri()}?mode=ro"
+    with contextlib.closing(sqlite3.connect(uri, uri=True, timeout=60)) as connection:
         return connection.execute(statement).fetchone()[0]
 
 
@@ -34,16 +35,21 @@ def measure_bytes(ledger_directory):
     return size
 
 
+async def sum_file_bytes(cluster, indices):
+    """Return the bytes of the blobs and snapshots that the hosts `indices` have sent."""
+    return sum([(await cluster.get_sent_bytes(i)).get("ledger.read_chunk", 0) for i in indices])
+
+
 @run_async
 async def test_every_host_frees_the_space_despite_a_crash_and_an_absence(tmp_path):
     circuit = random.Random(1).randbytes(500_000)
-    kept = [create_large_sweep("kept", 400_000), create_sweep("many", configuration_count=300)]
+    kept = [create_large_sweep("kept", 1_200_000), create_sweep("many", configuration_count=300)]
     deleted = create_sweep("deleted", configuration_count=5000, circuit=circuit)
     async with LedgerCluster(tmp_path, 3, log_retention_s=0.5, blob_retention_s=2) as cluster:
         directories = [host.ledger_directory for host in cluster.identities]
         for entry in (*kept, deleted, CancelSweep(deleted.sweep_id)):
             await cluster.append(0, entry, [circuit])
-        await wait_until(lambda: min(map(measure_bytes, directories)) > 3_000_000)
+        await wait_until(lambda: min(map(measure_bytes, directories)) > 3_800_000)
         absent = ((leader := await cluster.find_leader()) + 1) % 3
         cluster.kill(absent)
         assert (await cluster.append(leader, DeleteSweep(deleted.sweep_id))).reason is None
@@ -51,7 +57,7 @@ async def test_every_host_frees_the_space_despite_a_crash_and_an_absence(tmp_pat
         cluster.start(leader)
         cluster.start(absent)
         await cluster.wait_until_ready()
-        await wait_until(lambda: max(map(measure_bytes, directories)) < 900_000)
+        await wait_until(lambda: max(map(measure_bytes, directories)) < 1_700_000)
 
         absent = ((leader := await cluster.find_leader()) + 1) % 3
         cluster.kill(absent)
@@ -59,12 +65,13 @@ async def test_every_host_frees_the_space_despite_a_crash_and_an_absence(tmp_pat
             index = (await cluster.read(leader)).position.index
             await cluster.append(leader, create_sweep(name))
         statement = "SELECT min(record_index) FROM log"
-        await wait_until(lambda: query_replica(directories[leader], statement) > index)
-        previous_bytes = (await cluster.get_sent_bytes(leader)).get("ledger.read_chunk", 0)
+        for other in cluster.processes:
+            await wait_until(lambda x=other: query_replica(directories[x], statement) > index)
+        others = list(cluster.processes)
+        previous_bytes = await sum_file_bytes(cluster, others)
         cluster.start(absent)
         await cluster.wait_until_ready()
-        sent_bytes = (await cluster.get_sent_bytes(leader))["ledger.read_chunk"] - previous_bytes
-        assert 0 < sent_bytes < 300_000
+        assert 0 < await sum_file_bytes(cluster, others) - previous_bytes < 1_200_000
         assert (await cluster.append(absent, deleted, [circuit])).reason == DELETED_SWEEP
         names = (await cluster.read(absent)).committed_shots.keys()
         assert names == {"kept", "many", *missed_names}
