@@ -82,6 +82,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 
 - [Sharing the cluster between users](fair-share-scheduling.md)
 - [Scheduling that does not grow with the backlog](backlog-scheduling.md)
+- [Forecasts, priorities and downloads](forecasts.md)
 - [Leases for shared timelines, long units and workers](leases.md). **Partly superseded** by [leases-at-scale.md](leases-at-scale.md).
 - [Leases for 1,000 workers of 8 cores](leases-at-scale.md)
 - [Preemption for first results](preemption.md)

@@ -107,6 +107,7 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=1.0, help="a factor on the shots")
     parser.add_argument("--interval", type=float, default=0.0, help="seconds between submissions")
     parser.add_argument("--timeout", type=float, default=math.inf, help="omits unfinished sweeps")
+    parser.add_argument("--sequential", action="store_true", help="one sweep at a time")
     parser.add_argument("--plain", action="store_true", help="no priorities or dry runs")
     parser.add_argument("--output", type=Path, help="a JSON file for all forecasts")
     options = parser.parse_args()
@@ -122,6 +123,8 @@ def main() -> None:
         started_at = next_submission_at = time.monotonic()
         while len(ended_ids) < options.sweeps and time.monotonic() < started_at + options.timeout:
             while sweeps and time.monotonic() >= next_submission_at:
+                if options.sequential and len(sweeps) + len(ended_ids) < options.sweeps:
+                    break
                 [client] = generator.choices(clients, [1 / (i + 1) for i in range(len(clients))])
                 sweep, priority = sweeps.pop(), generator.choice([0, 0, 0, 1, -1])
                 next_submission_at += options.interval
