@@ -106,7 +106,11 @@ def test_categories_are_ordered_and_a_range_from_zero_is_spread(page, open_solut
     assert page.locator("#boundary .xtick").all_text_contents() == ["0.05", "5", "inf"]
     assert page.locator("#boundary .plot").evaluate("plot => plot.layout.yaxis.type") == "log"
     zero_y = list_centers(page, "#boundary .ygrid", "y")[0]
-    assert list_boxes(page, "#boundary .bars path")[0]["bottom"] == pytest.approx(zero_y, abs=2)
+    # Firefox's client rectangle includes the stroke, so this reads the geometry.
+    bottom = page.locator("#boundary .bars path").first.evaluate(
+        "path => path.getScreenCTM().f + path.getBBox().y + path.getBBox().height"
+    )
+    assert bottom == pytest.approx(zero_y, abs=2)
 
 
 @pytest.mark.parametrize("width", [1400, 390])
