@@ -13,6 +13,8 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Clocks for fast and slow links together](clock-range.md)
 - [Hops that take longer than the cutoff](short-cutoffs.md)
 - [One timeline for several configurations](shared-timelines.md)
+- [Dephasing during attempts](attempt-dephasing.md)
+- [Raw pairs](raw-pairs.md)
 - [Checking the engine and the plans](physics-checks.md)
 - [Frame programs as bit-level dataflow](frame-dataflow.md)
 - [Sampling and applying noise on QPU nodes](frame-noise.md)

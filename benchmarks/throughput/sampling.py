@@ -73,6 +73,7 @@ def main() -> None:
         "--processes", nargs="+", type=int, default=[1, len(os.sched_getaffinity(0))]
     )
     parser.add_argument("--seconds", type=float, default=3.0, help="per stage")
+    parser.add_argument("--attempt-dephasing", type=float, default=0.0)
     parser.add_argument("--no-stim", action="store_true")
     options = parser.parse_args()
     os.environ.update(_KEEP_FREED_MEMORY)
@@ -82,7 +83,8 @@ def main() -> None:
         if plan not in PLANS:
             parser.error(f"plan is {plan!r}, expected one of {list(PLANS)}")
         network = (int(qpu_count), dict(NETWORKS)[int(qpu_count)])
-        sweep = Sweep(sweep={"case": [build_case("x", network, plan, REFERENCE_DISTANCE)]})
+        keys = build_case("x", network, plan, REFERENCE_DISTANCE)
+        sweep = Sweep(sweep={"case": [keys | {"qpu.attempt_dephasing": options.attempt_dephasing}]})
         compiled = compile_configuration(sweep.configurations[0], None)
         with tempfile.TemporaryDirectory() as name, context.Manager() as manager:
             directory = Path(name)
