@@ -65,10 +65,34 @@ In an earlier run with 1,000 workers, 90% of them stopped. Of 1,233 running batc
 host faults, and some of those batches had been leased twice. All cannot run within 10 s: rebuilding five members of 900 families
 takes 22,500 CPU seconds, or 28 s of the 800 cores that remain.
 
+## Less work for each batch and lease
+
+Half of a follower's time went into decoding, checking, hashing and summing each batch's 550 counters and 52 records. These runs have 1,000 workers, one run each,
+on a machine that other programs overloaded. The agents then wait for a core for up to a quarter of their time, so **only the CPU time is comparable**, and only roughly.
+
+| Change, added to the previous ones | Load average on 32 vCPUs | Agents' ms for a sampled batch, third minute | Use, third and fourth minute | Committed, million shots a second, fourth minute |
+|---|--:|--:|--:|--:|
+| Before | 29 to 43 | 0.82 | 85 and 74% | 30 |
+| Workers pack each batch's counters and digests | 33 to 36 | 0.68 | 93 and 77% | 46 |
+| No timeout for each read, one decompression of a plan, smaller garbage collections, a GIL switch interval of 0.2 ms | 23 to 38 | 0.70 | 93 and 78% | 50 |
+| Leases stay long while their user has further work, and a lease is shared for reuse as a whole or not at all | 48 to 87 | 0.51 | 97 and 76% | 32 |
+| The final [placement](one-sweep-on-many-workers.md) | 49 to 92 | 0.58 | 92 and 80% | 30 |
+
+In the last run, the fifth minute fell to 56%, reads had a p99 of 3.3 s, and the largest agent had 1,306 MiB. **The targets are still missed**, and no quiet machine was available.
+
+- The third row gained nothing measurable. Its collections take 30 to 100 ms instead of 50 to 200, but 5% of the time instead of 2%.
+- Half of all leases had 1 to 3 batches, because each left half of the remainder to the family's other machines. That only matters at the end of all work.
+- Batches were shared for reuse one by one, within a rate. Each such batch split the sums of its neighbors.
+- A worker could also sum its whole lease, with a linear checksum of each batch for the audit. That would take another quarter off a follower,
+  but lose a lease's finished batches with its worker. It was not built.
+
+The replication relays were removed meanwhile. Only clusters of more than ten hosts used them, and workers now provide the scale. They are in commit 0ec6debd.
+
 ## Open
 
-- A host decodes, checks, hashes and sums every batch in Python. That was the largest item of the last profile, at about a quarter of the leader.
-  Workers could sum a lease themselves, but an audit of single batches would then not cover the sums. A process for each few hundred workers, which
-  terminates their connections and sums, would keep that and take the work off the replicating loop. It is the next step.
+- Workers' connections and clients' reads still share the replicating event loop. Workers arrive on the client port, and a TLS session cannot move to another
+  process, so a separate process would have to serve that whole port.
+- All families of a cold start end together, in the fourth and fifth minute. Audits, commits and new plans then take the leader's credit for grants.
+- The leader had 248 of the 1,000 workers, where 70 were intended. They cost a fifth of its time. Timeouts at the overloaded followers may be the cause.
 - With 500 workers, each had 21 configurations running, where 10 to 15 would do. They enlarge statuses, reads and memory.
 - The simulated workers do not preempt, so this benchmark's first results are too slow.
