@@ -9,6 +9,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [The order of requests](request-order.md)
 - [Ancillas start late](ancilla-timers.md)
 - [An independent simulator for the timing rules](timing-simulator.md)
+- [Switches and deadlines](switches.md)
 - [The policy in plan files](policy-in-plan-files.md)
 - [Clocks for fast and slow links together](clock-range.md)
 - [Hops that take longer than the cutoff](short-cutoffs.md)

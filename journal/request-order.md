@@ -38,3 +38,6 @@ The first remaining request of the circuit can then always start. The verifier c
 
 Four ready requests of 1 s take both qubits of a QPU, and a code on a fast link then ends after 2.3 s instead of 0.8 s. A dynamic arbiter does the same, and all qubits together wait
 3% longer than in circuit order (19% with prefetching). Release 0.4 happened to get this case right. Its test is an expected failure.
+
+Circuit order as a further candidate for links of unequal speed did not fix it. Its total wait is 21.08 s against 20.80 s, and its shots take 3.25 s instead of 2.69 s,
+because the slow gates' qubits then wait. The code's gain is their loss, so only the planner's objective could prefer it.

@@ -37,7 +37,7 @@ so its rule is unchanged. It needs 205 attempts, and the other draws took it pas
 because a fast hop off the grid could meet a slow pair with either of two attempts. Equal hops already paid that.
 A scalar model of 5,000 routes without an attempt limit had a worst ratio of 1.85. It refused 2,067 instead of 2,366, and 7 of them newly.
 
-## One attempt at a time: still open
+## One attempt at a time: due times fail
 
 With `max_parallel_attempts = 1`, a queued hop's start is not known when it joins the queue, so the due time is too early. In the scalar model:
 
@@ -49,7 +49,7 @@ With `max_parallel_attempts = 1`, a queued hop's start is not known when it join
 | No due time (kept) | 15,000 | 4 | 1 | 1.5 |
 
 The second rule made 32 routes over 20% faster, but left 9 reliable ones refused that run if nothing fails, against 13. So these routes only queue,
-and `test_serial_unequal_hops_recover_from_a_failure` is expected to fail.
+and the last section adds a restart.
 
 ## Draws and ticks
 
@@ -69,3 +69,10 @@ which no move of the main stratum may enter, so splitting alone measured only th
 My first guess was slow mixing, so I built a move that redraws the last retries of the longest request, with a Hastings ratio. It gave 0.37 over 72 runs, and
 neither six times the moves nor four times the levels changed that. Without the stratum's boundary, 24 runs gave 1.20 with the old moves and 1.18 with the new one,
 both with a deviation of 0.8, so it was not kept. The test now removes the boundary, and keeps its bound and its seeds.
+
+## One attempt at a time: a restart
+
+A queued route that runs if nothing fails can be brought back to that phase by starting it again as a whole. Doing so at every expiry would discard each pair of a slow hop,
+and so would a count of all expiries, which a fast hop reaches while a slow one still attempts. The route therefore restarts once *every* hop has joined the queue 16 times,
+which wastes at most one pair in 16 of each hop. Hops that take turns on an analyzer can alternate in the same way, and share the rule.
+`test_serial_unequal_hops_recover_from_a_failure` now passes. The 700 routes above were not measured again.

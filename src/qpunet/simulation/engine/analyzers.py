@@ -18,20 +18,20 @@ from qpunet.simulation.kernels.hints import keep_code_compact
 from qpunet.simulation.kernels.intrinsics import Pointer, get_pointers
 from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel
 from qpunet.simulation.kernels.simd import (
-    HALF_LANES,
     LINE_LANES,
+    REGISTER_LANES,
     Vector,
     get_rows,
     load,
-    load_half,
     load_like,
+    load_registers,
     select,
     store,
 )
 from qpunet.support.arrays import Array, Row
 
 _FREE, _LINK, _RECALL, _CONSUMED, _OFFSET = range(0, ANALYZER_COPY_SIZE, LANE_COUNT)
-_MAX_SCANNED_COUNT = 8
+_MAX_SCANNED_COUNT = REGISTER_LANES // 2
 """Up to this many analyzers, vectors over all of them are faster than an access for each lane."""
 
 
@@ -60,20 +60,20 @@ def _choose_analyzer(registers: Array, hop: Row, index: int) -> None:
         hop.analyzer_count * LANE_COUNT,
     )
     share = max(hop.analyzer_share - index, min(hop.analyzer_share, 1))
-    for lane in range(0, LANE_COUNT, HALF_LANES):
-        first_time = get_max_time(registers, load_half(times, lane))
+    for lane in range(0, LANE_COUNT, REGISTER_LANES):
+        first_time = get_max_time(registers, load_registers(times, lane))
         offsets = first_links = counts = first_time * 0
         if hop.reconfiguration_time == 0:  # Links do not matter, which halves the work.
             for offset in range(lane, stop, LANE_COUNT):
-                time = load_half(times, offset)
+                time = load_registers(times, offset)
                 offsets = select(time < first_time, offset - lane, offsets)
                 first_time = min(time, first_time)
         else:
             for offset in range(lane, stop * (share > 0), LANE_COUNT):
-                counts = select(load_half(links, offset) == link, counts + 1, counts)
+                counts = select(load_registers(links, offset) == link, counts + 1, counts)
             is_open = counts < max(share, 1)
             for offset in range(lane, stop, LANE_COUNT):
-                time, other_links = load_half(times, offset), load_half(links, offset)
+                time, other_links = load_registers(times, offset), load_registers(links, offset)
                 time = select(is_open | (other_links == link), time, first_time)
                 offsets = select(time < first_time, offset - lane, offsets)
                 first_links = select(time < first_time, other_links, first_links)

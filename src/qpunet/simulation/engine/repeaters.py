@@ -326,7 +326,8 @@ def _purify_fresh_pair(
         if pack_mask(is_stored):
             _add_count(route, hop, EXPIRED, is_expired, 1.0)
             _store_pair(route, slot, is_stored, time, pair)
-            _store_field(route, slot, _AGE, is_stored, _load_field(route, hop, ATTEMPTS))
+            if state.hop_dephasing_address:
+                _store_field(route, slot, _AGE, is_stored, _load_field(route, hop, ATTEMPTS))
             mask &= ~is_stored
             if not pack_mask(mask):
                 break
@@ -400,9 +401,10 @@ def _purify_hop(route: Route, hop: int, mask: Vector, time: Vector) -> None:
             other_time = _herald_pair(route, hop, needs_two, start)
             first_time, time = _replace_expired_pairs(route, hop, needs_two, time, other_time)
             _store_pair(route, first_level, needs_two, first_time, fresh)
-            later_attempts = convert(time - first_time, np.float32) / max(link.attempt_time, 1)
-            attempts = _load_field(route, hop, ATTEMPTS) - later_attempts
-            _store_field(route, first_level, _AGE, needs_two, attempts)
+            if route.state[0].hop_dephasing_address:
+                later_attempts = convert(time - first_time, np.float32) / max(link.attempt_time, 1)
+                attempts = _load_field(route, hop, ATTEMPTS) - later_attempts
+                _store_field(route, first_level, _AGE, needs_two, attempts)
         is_finished, time, pair = _purify_fresh_pair(route, hop, mask, time, fresh)
         is_finished |= mask & ~_drop_late_lanes(route, ~is_abandoned(route, time), time)
         _store_pair(route, hop, is_finished, time, pair)

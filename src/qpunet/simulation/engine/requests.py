@@ -46,13 +46,13 @@ from qpunet.simulation.engine.timeline_format import (
 from qpunet.simulation.kernels.hints import keep_code_compact
 from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, leaf_kernel
 from qpunet.simulation.kernels.simd import (
-    SHORT_LANES,
+    REGISTER_LANES,
     Vector,
     allocate_aligned,
     floor,
     get_rows,
     load,
-    load_short,
+    load_registers,
     pack_mask,
     select,
     store,
@@ -176,7 +176,7 @@ def _log_plain_attempts(log: Row, hop: Row, times: Array, draws: Array) -> None:
 def _herald_plain_pair(
     timeline: Timeline, workspace: Workspace, claims: Claims, index: int
 ) -> None:
-    """Work on `SHORT_LANES` at a time, whose values fit the processor's registers.
+    """Work on `REGISTER_LANES` at a time, whose values fit the processor's registers.
 
     A request that prefetches leaves its start in the register `HERALD`, and records no claims.
     """
@@ -187,13 +187,13 @@ def _herald_plain_pair(
     draws = get_rows(workspace.draws, (index & DRAW_BLOCK - 1) * LANE_COUNT, LANE_COUNT)
     store(draws, 0, _draw_attempts(workspace, hop, index))
     is_switched = hop.analyzer_count > 0
-    for lane in range(0, LANE_COUNT, SHORT_LANES):
+    for lane in range(0, LANE_COUNT, REGISTER_LANES):
         lanes = get_rows(registers, lane, 0)
-        attempts, ready = load_short(draws, lane), load_short(lanes, READY)
+        attempts, ready = load_registers(draws, lane), load_registers(lanes, READY)
         trigger = ready
         if is_early:
             trigger = min(
-                load_short(lanes, request.trigger_address) + request.trigger_offset, ready
+                load_registers(lanes, request.trigger_address) + request.trigger_offset, ready
             )
         start, stop, own_time = reserve_slots(lanes, claims, trigger, ready, notice)
         duration, claim_start = to_ticks(hop, attempts, lanes.dtype), start

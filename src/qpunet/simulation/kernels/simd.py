@@ -19,7 +19,8 @@ from typing import Any
 import numpy as np
 from llvmlite import ir
 from numba import types
-from numba.core import cgutils
+from numba.core import cgutils, config
+from numba.core.codegen import get_host_cpu_features
 from numba.extending import (
     intrinsic,
     lower_builtin,
@@ -31,8 +32,10 @@ from numba.extending import (
 from qpunet.support.arrays import Array
 
 VECTOR_LANES = 64
-HALF_LANES = VECTOR_LANES // 2
 SHORT_LANES = 16
+_CPU_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+REGISTER_LANES = VECTOR_LANES if "+avx512f" in _CPU_FEATURES else SHORT_LANES
+"""The most lanes at which six vectors fit the registers. Only for code that keeps lanes apart."""
 LINE_LANES = 8
 """The 64-bit lanes in a cache line."""
 
@@ -413,7 +416,8 @@ def _define_count_trailing_zeros(_context: Any, word: Any) -> Any:
 load, broadcast, get_lane_indices = create_constructors(VECTOR_LANES)
 load_short, broadcast_short, get_short_lane_indices = create_constructors(SHORT_LANES)
 load_line, broadcast_line, get_line_lane_indices = create_constructors(LINE_LANES)
-load_half, _, get_half_lane_indices = create_constructors(HALF_LANES)
+load_registers, _, _ = create_constructors(REGISTER_LANES)
+_, _, get_half_lane_indices = create_constructors(VECTOR_LANES // 2)
 multiply_add = intrinsic(_define_multiply_add)
 store = intrinsic(_define_store)
 store_uncached = intrinsic(_define_store_uncached)

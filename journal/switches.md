@@ -1,0 +1,100 @@
+# Switches and deadlines
+
+## Problem
+
+A switch has K analyzers, and a request holds one until its herald. The engine evaluates requests in a static order for 64 shots at once,
+so a request may depend only on earlier ones. A real controller must also be able to follow the rule, so no decision may use a later draw.
+Counting free analyzers fits both. Which analyzer a request gets does not, and that decides whether it pays a reconfiguration.
+
+## Which analyzer
+
+Only the last was built. The others were rejected on paper.
+
+| Rule | Verdict |
+|---|---|
+| At its start, a request takes its link's analyzer if that is free, else the longest idle | Not causal. A later request that starts sooner must know whether the earlier one will take its analyzer. |
+| The same, with starts in order | Causal, but every request waits for all earlier ones to start, even with 1,000 analyzers. |
+| The plan assigns an analyzer to each request | Constant cost, but three gates on two analyzers no longer take the first that is free. |
+| Each free analyzer goes to the first request that has none | Causal, but analyzers rotate: with many of them, nearly every request reconfigures. |
+| **That, except that a link with its `analyzer_share` waits for one of those** | Causal, since the count is known when the earlier reservations are. The planner samples a few shares. |
+
+If the switch has every link's share, no analyzer ever changes its link, and each link gets a small pool of its own.
+
+An expired pair needs its analyzer again, when a later request may have it. Holding it until the consumption would forbid a buffer behind one source.
+Exact preemption needs an unbounded list of intervals for each analyzer. A *recall* instead lasts from the first expiry until all earlier requests of that analyzer
+are consumed, which is two numbers. After a recall a request always reconfigures, because whether a later request changed the link is not known in order.
+
+A borrower must know an owner's start one `notice` ahead, and an analyzer becomes free without notice. So a request waits for its analyzer after its start, not before.
+
+The order simulation treats analyzers as slots. A variant lets requests of a configured link go first for one reconfiguration time.
+Total wait could not choose the share or that variant on circuits in which no state waits, so the duration breaks its ties.
+
+Reference circuit, baseline plan on 52 QPUs, 30,456 pairs of 20 ms on 129 links, reconfigurations of 1 ms:
+
+| Analyzers | Seconds a shot | Lower bound | Share | Links grouped |
+|---|---|---|---|---|
+| No switch | 9.16 | | | |
+| 1 | 625.1 | 609.1 | 1 | yes |
+| 8 | 79.9 | 76.1 | 1 | no |
+| 64 | 11.57 | 9.52 | 4 | no |
+| 300 | 9.37 | 9.16 | 4 | no |
+| 1,000 | 9.16 | 9.16 | 4 | no |
+
+## Deadline
+
+A direct request's attempts are one geometric draw, so a deadline is a minimum with `deadline / attempt_time`. That may be a fraction, which cuts the last attempt short,
+so a deadline below one attempt needs no special case. A late pair is timed like any other, and can expire. The alternative, in which only the first pair has a deadline,
+keeps the closed form exact under expiry, but no longer bounds the wait.
+
+A route's hops are simulated to their ends at once. Every draw and count is therefore masked by its time, and a hop that misses the deadline reports one tick after it.
+A deadline for each hop would have been shorter to write, but bounds nothing under purification.
+
+## Digests
+
+The random streams are keyed by the bytes of the link program. The new fields of a hop are dropped from the file where all are 0, so other plans keep their bits.
+
+## Against the event simulator
+
+The rules were written on the page first. The same model wrote the simulator's part and the engine's, so a shared misreading is possible. The simulator
+also checks, apart from the rules, that no analyzer serves two links less than a reconfiguration apart. Three differences showed in the first 2,800 circuits:
+
+| Symptom | Wrong side |
+|---|---|
+| A link's own pool ignored a share below the two analyzers of a purified hop | Lowering |
+| An attempt that a deadline cut short was one tick of 100 ps too long, from float32 | Compiler: with a deadline, the tick is no longer refined that far |
+| A route that `min_pair_fidelity` restarted had already freed its analyzers | Simulator and page |
+
+## Cost
+
+Link program alone, microseconds a shot, medians of seven on a Xeon with AVX-512 at a load of 35 to 70 on 32 threads. No switch takes 187 to 202.
+
+| Analyzers | First version | 32-bit clocks, fast path, no access by lane in the search | No search of links without reconfiguration |
+|---|---|---|---|
+| 8 | 881 | 333 | |
+| 16 in each of 5 switches | 596 (32-bit) | 397 | |
+| 64 | 1,571 | 668 | |
+| 64, no reconfiguration | 1,198 | 467 | 385 |
+| 300 | 4,350 | 1,956 | |
+| 1,000, so a pool for each link | 858 | 248 | |
+| 8, with prefetching | 1,026 | 492 | |
+
+The strict bound on a shot put 23 means of every pair in series, which forced 64-bit clocks. A bound on the sum replaces it. The three changes of the middle column were not timed apart.
+Searching 64 lanes at once, and writing back with vectors up to 32 analyzers instead of 8, then took 0.88 of the time at 16 analyzers, 0.92 at 64, and 1.15 at 64 without reconfiguration.
+The search is linear in the analyzers. Fixed banks of 16 would cap it, but would leave analyzers idle when the load moves between links, so they were not built.
+
+## Where the timeline's time goes
+
+The guess was that streaming 19 MB of tables for each 64 shots had doubled the timeline's cost. It is wrong on this processor. Microseconds a shot of the default plan, best and median of nine:
+
+| Program | Whole | Its first 27th, whose tables fit the second-level cache, times 27 |
+|---|---|---|
+| Everything | 172, 189 | 190, 198 |
+| Without waiting errors | 161, 174 | 152, 191 |
+| Requests replaced by joins | 40, 51 | 48, 55 |
+
+A profile puts about 45% in the requests' loop, 7% in their draws, 25% in binary joins and 5% in prefetching sites. The loop is about 230 instructions for 16 lanes, of which
+under half are vector operations. All 64 lanes at once take 0.93 of the time with AVX-512, and 1.14 times as much with AVX2, whose registers spill. So that width follows the processor.
+32 lanes changed nothing, and prefetching registers at this size was slower. Smaller tables and wider passes were therefore not built.
+
+Against commit 0ec6debd, before switches, deadlines, erasures and attempt dephasing, the median ratio of 31 alternations is 0.94 for the default plan. At distance 15 it is 1.06 on a grid
+and 1.12 with purification, although all of those keys are off. Guarding their vector operations by scalar branches brought the grid from about 1.13. The rest was not found.
