@@ -64,6 +64,8 @@ also checks, apart from the rules, that no analyzer serves two links less than a
 | An attempt that a deadline cut short was one tick of 100 ps too long, from float32 | Compiler: with a deadline, the tick is no longer refined that far |
 | A route that `min_pair_fidelity` restarted had already freed its analyzers | Simulator and page |
 
+`python -m tests.physics.compare_timing --switches` then found no difference in 4,260 compared circuits, of seeds 0 to 4,499. Late pairs are compared too.
+
 ## Cost
 
 Link program alone, microseconds a shot, medians of seven on a Xeon with AVX-512 at a load of 35 to 70 on 32 threads. No switch takes 187 to 202.
