@@ -84,6 +84,10 @@ The strict bound on a shot put 23 means of every pair in series, which forced 64
 Searching 64 lanes at once, and writing back with vectors up to 32 analyzers instead of 8, then took 0.88 of the time at 16 analyzers, 0.92 at 64, and 1.15 at 64 without reconfiguration.
 The search is linear in the analyzers. Fixed banks of 16 would cap it, but would leave analyzers idle when the load moves between links, so they were not built.
 
+The final code takes 160 us without a switch, 195 with a deadline, 201 with one analyzer, 260 with 8, 317 with the five switches, 584 with 64, 242 with 1,000, and 490 with 8 and prefetching.
+These are medians of five, and the runs with 1 and 8 analyzers have coherence times that grow with the shot. The QPU programs add 16. So the target of 1.5 times holds only below 8 analyzers, or with a pool for each link.
+Requests that can be recalled still take the general path. AVX2 code gives the same bits.
+
 ## Where the timeline's time goes
 
 The guess was that streaming 19 MB of tables for each 64 shots had doubled the timeline's cost. It is wrong on this processor. Microseconds a shot of the default plan, best and median of nine:
