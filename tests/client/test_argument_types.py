@@ -1,5 +1,7 @@
 """An argument of the wrong type gets an error that names it."""
 
+import datetime
+
 import pytest
 
 from qpunet import Client, InvalidInputError, Sweep
@@ -29,6 +31,9 @@ def test_merge_refuses_a_list():
         ("sweep", lambda client: client.solve(None, vary=("qpu.t2", 1, 2), target=0.1)),
         ("precision", lambda client: client.estimate("a", precision=float("nan"))),
         ("precision", lambda client: client.estimate("a", precision=None)),
+        ("sweep_id", lambda client: client.delete("\udcff")),
+        ("name", lambda client: client.list_sweeps(name="\udcff")),
+        ("user", lambda client: client.list_sweeps(user=5)),
         ("vary", lambda client: client.solve(Sweep(SETTINGS), vary=("qpu.t2", 1), target=0.1)),
         ("target", lambda client: client.solve(Sweep(SETTINGS), vary=("qpu.t2", 1, 2), target="a")),
     ],
@@ -37,3 +42,10 @@ def test_client_refuses_an_argument_before_any_request(name, call):
     settings = ClientSettings(("https://127.0.0.1:0",), "token")
     with Client(settings) as client, pytest.raises(InvalidInputError, match=f"^{name} = "):
         call(client)
+
+
+@pytest.mark.parametrize("expires", [float("nan"), datetime.timedelta(days=1), True])
+def test_client_refuses_an_expiry_that_is_no_duration(expires):
+    settings = ClientSettings(("https://127.0.0.1:0",), "token")
+    with Client(settings) as client, pytest.raises(InvalidInputError, match=r"^expires is "):
+        client.renew_worker_file("a", expires=expires)

@@ -2,14 +2,17 @@
 
 import asyncio
 import json
+import math
 from unittest.mock import Mock
 
 import pytest
 import stim
 from msgspec.structs import replace
 
-from qpunet.control.forecasts.costs import measure_circuit_size
-from qpunet.control.forecasts.forecaster import GET_FORECASTS, Forecaster
+from qpunet.control.forecasts.costs import measure_circuit_size, read_cost_inputs
+from qpunet.control.forecasts.forecaster import FORECAST_DRY_RUN, GET_FORECASTS, DryRun, Forecaster
+from qpunet.control.ledger.entries import SetPriority
+from qpunet.control.ledger.model import ConfigurationKey
 from qpunet.control.scheduler.ledger_feed import LedgerFeed
 from qpunet.control.scheduler.scheduler import Scheduler
 from tests.support.ledger_entries import (
@@ -42,7 +45,7 @@ def submit_sweep(ledger, name, distances, max_errors=None, measured_count=0):
     return sweep.sweep_id
 
 
-def get_forecasts(ledger, sweep_ids, core_count=1):
+def call_forecaster(ledger, method, argument, core_count=1, update_count=3):
     scheduler, ledger.register = Scheduler(), Mock()
     scheduler.capacity = Mock(effective_core_count=core_count)
     feed = LedgerFeed(scheduler, ledger.state)
@@ -51,13 +54,15 @@ def get_forecasts(ledger, sweep_ids, core_count=1):
 
     async def request_forecasts():
         forecaster = Forecaster(ledger, lambda: scheduler)
-        for _ in range(3):
+        for _ in range(update_count):
             await forecaster.update_costs()
-        return await dict(call.args for call in ledger.register.call_args_list)[GET_FORECASTS](
-            sweep_ids
-        )
+        return await dict(call.args for call in ledger.register.call_args_list)[method](argument)
 
     return asyncio.run(request_forecasts())
+
+
+def get_forecasts(ledger, sweep_ids, **options):
+    return call_forecaster(ledger, GET_FORECASTS, sweep_ids, **options)
 
 
 @pytest.mark.parametrize(("max_errors", "batch_count"), [(None, 1000), (500, 50)])
@@ -78,6 +83,31 @@ def test_a_waiting_sweep_gets_its_costs_from_an_earlier_one(ledger):
     assert second.start_seconds == pytest.approx(first.finish_seconds, rel=1e-3)
     ratio = (second.finish_seconds - second.start_seconds) / (10**5 * (7**3 + 11**3 + 15**3))
     assert 1 / 1.5 < ratio < 1.5
+
+
+def test_earlier_sweeps_count_before_the_first_periodic_update(ledger, monkeypatch):
+    """That is the state after an election, and after submissions in quick succession."""
+    monkeypatch.setattr("qpunet.control.forecasts.forecaster._MAX_REQUEST_S", math.inf)
+    submit_sweep(ledger, "a", (15,), measured_count=1)
+    second_id, earlier_seconds = submit_sweep(ledger, "b", (15,)), 999 * 15**3
+    forecast = get_forecasts(ledger, [second_id], update_count=0)[second_id]
+    assert forecast.start_seconds == pytest.approx(earlier_seconds, rel=1e-3)
+    key = ConfigurationKey(second_id, 0)
+    inputs = read_cost_inputs(ledger.state, key, ledger.state.get_spec(key), 0.0)
+    dry_run = DryRun(ledger.state.sweeps[second_id].owner, -1, 1, 1000 * BATCH_SIZE, 0.0, [inputs])
+    _, forecast = call_forecaster(ledger, FORECAST_DRY_RUN, dry_run, update_count=0)
+    assert forecast.start_seconds > earlier_seconds
+
+
+def test_only_unplanned_configurations_of_earlier_sweeps_precede_a_sweep(ledger):
+    sweep_ids = [
+        submit_sweep(ledger, "a", (3,) * 5, measured_count=2),
+        submit_sweep(ledger, "b", (3,) * 2),
+        submit_sweep(ledger, "c", (3,) * 4),
+    ]
+    ledger.apply(SetPriority(sweep_ids[2], 1))
+    forecasts = get_forecasts(ledger, sweep_ids)
+    assert [forecasts[sweep_id].preceding_count for sweep_id in sweep_ids] == [4, 7, 0]
 
 
 def test_there_is_no_forecast_without_a_computing_machine(ledger):

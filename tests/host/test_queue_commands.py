@@ -56,7 +56,7 @@ def test_bad_input_names_its_key_and_value(shared_cluster):
         (lambda: client.submit(sweep, priority=10**7), "priority = 10000000"),
         (lambda: client.submit(sweep, tags=["a", "b\n\nc"]), r"tags\[1\] = 'b\\n\\nc'"),
         (lambda: client.submit(sweep, tags=[" "]), r"tags\[0\] = ' '"),
-        (lambda: client.submit(sweep, tags=[3]), "tags has 3"),
+        (lambda: client.submit(sweep, tags=[3]), r"tags\[0\] = 3"),
         (lambda: client.list_sweeps(state="done"), "state = 'done'"),
         (lambda: client.list_sweeps(tags="a\nb"), r"tag = 'a\\nb'"),
         (lambda: client.list_sweeps(since="2027"), "since = '2027'"),

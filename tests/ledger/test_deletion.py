@@ -11,6 +11,7 @@ from qpunet.control.ledger.database import Database
 from qpunet.control.ledger.entries import DeleteSweep, PurgeSweeps
 from qpunet.control.ledger.model import ConfigurationSpec, UnauditedResults
 from qpunet.control.ledger.shared_values import extract_shared_values
+from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import DisputeCause
 from qpunet.support.errors import SweepDeletedError
 from tests.ledger.test_finality import draw_entry, list_statuses, read_result
@@ -207,6 +208,26 @@ def test_a_faulty_worker_still_disputes_the_copies_of_a_deleted_sweep(ledger):
     assert state.get_status(later).reused_shots == 200
     ledger.apply(entries.EndRepetition("worker", numbers[1], (1,)))
     assert {state.get_status(key).dispute for key in (copy, later)} == {DisputeCause.FAULTY_WORKER}
+
+
+def test_no_run_is_reused_once_its_record_for_a_repetition_is_gone(ledger, monkeypatch):
+    """The only other holder is deleted too, and a later step purges it."""
+    monkeypatch.setattr(deletion, "_ROWS_PER_STEP", 1)
+    keys = sorted(run_configuration(ledger, name) for name in ("a", "b"))
+    for key in keys:
+        ledger.apply(entries.RequestEstimates(key.sweep_id, [0], 1.5, ledger.state.position.index))
+        ledger.apply(entries.PublishEstimate(key, 1.5, "shared/1", "running", None, 0, 8, "{}"))
+    results = UnauditedResults("worker", keys[0], 0, {0: ("digest", "")}, runs_key="shared/1")
+    run = RunResult(1e-9, 0, 0, 1)
+    ledger.apply(entries.CommitEstimateRun(keys[0], "shared/1", 0, run, unaudited=results))
+    for key in keys:
+        ledger.apply(entries.CancelSweep(key.sweep_id))
+        ledger.apply(DeleteSweep(key.sweep_id))
+    assert ledger.state.get_estimate_runs("shared/1") == {0: run}
+    ledger.apply(PurgeSweeps())
+    assert keys[1].sweep_id in ledger.state.purges.rows
+    assert not ledger.state.unaudited_results.list_keys()
+    assert not ledger.state.get_estimate_runs("shared/1")
 
 
 def test_one_step_of_a_purge_changes_a_bounded_number_of_rows(ledger):

@@ -1,7 +1,10 @@
 """What becomes of the committed results of a worker that is later found wrong."""
 
+import random
+
 import pytest
 
+from qpunet.control.ledger.entries import DeleteSweep, PurgeSweeps
 from qpunet.control.scheduler import repetitions, windows
 from qpunet.control.scheduler.estimate_publisher import build_publication
 from qpunet.spec.states import DisputeCause
@@ -76,6 +79,31 @@ def test_a_wrong_batch_disputes_the_configurations_that_reused_it(ledger):
     cluster.run_until_idle()
     disputes = [bool(get_dispute(cluster, key)) for key in (earlier, source, copy, shorter)]
     assert disputes == [False, True, True, False]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_deletions_during_the_repetitions_change_no_dispute(ledger, seed):
+    generator, cluster = random.Random(seed), AuditedCluster(ledger, ["a:1"], host_count=3)
+    faults = {}
+    for group_index in range(4):
+        cluster.get_reuse_key = lambda key, name=f"group {group_index}": name
+        for _ in range(4):
+            fault = group_index % 2
+            faults[commit_batches(cluster, fault, shots=generator.choice([2000, 3000]))] = fault
+    cluster.get_reuse_key = str
+    exclude_worker(cluster)
+    for key in generator.sample(list(faults), 10):
+        del faults[key]
+        assert ledger.apply(DeleteSweep(key.sweep_id)).status == "applied"
+        ledger.apply(PurgeSweeps())
+        if generator.random() < 0.2:
+            cluster.elect_leader()
+        cluster.schedule()
+        if names := list(filter(cluster.list_leases, cluster.hosts)):
+            cluster.finish_lease(generator.choice(names))
+    cluster.run_until_idle()
+    assert {key: bool(get_dispute(cluster, key)) for key in faults} == faults
+    assert not count_remaining_results(cluster)
 
 
 def test_a_faulty_auditor_disputes_no_right_result(ledger):

@@ -16,7 +16,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from operator import itemgetter
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Self, cast
+from typing import TYPE_CHECKING, Any, Self
 from urllib.parse import quote
 
 import httpx
@@ -36,7 +36,7 @@ from qpunet.operations.client_file import (
 from qpunet.spec.aliases import AuditMode, Document, SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
-from qpunet.spec.units import parse_past_time
+from qpunet.spec.units import parse_duration, parse_past_time
 from qpunet.support.errors import InvalidInputError, SweepDeletedError
 
 if TYPE_CHECKING:
@@ -52,10 +52,16 @@ _MIN_POLL_INTERVAL_S = 0.1
 _logger = logging.getLogger(__name__)
 
 
+def _check_text(name: str, value: object) -> str:
+    if not isinstance(value, str) or value.encode(errors="replace").decode() != value:
+        raise InvalidInputError(f"{name} = {value!r:.80}: expected a text in UTF-8")
+    return value
+
+
 def _get_sweep_path(sweep_id: str) -> str:
     if not isinstance(sweep_id, str) or not sweep_id.strip(". "):
         raise InvalidInputError(f"sweep_id = {sweep_id!r}: expected the ID that submit returned")
-    return f"/v1/sweeps/{quote(sweep_id.strip(), safe='')}"
+    return f"/v1/sweeps/{quote(_check_text('sweep_id', sweep_id).strip(), safe='')}"
 
 
 def _get_configuration_path(sweep_id: str, index: int) -> str:
@@ -93,10 +99,11 @@ def _check_sweep(sweep: object) -> None:
 def _list_texts(name: str, value: object) -> list[str]:
     """A string is one text, and not a sequence of characters."""
     texts = list(value) if isinstance(value, Iterable) and not isinstance(value, str) else [value]
-    for text in texts:
-        if not isinstance(text, str) or text.encode(errors="replace").decode() != text:
-            raise InvalidInputError(f"{name} has {text!r:.80}: expected a text in UTF-8")
-    return cast(list[str], texts)
+    return [_check_text(f"{name}[{index}]", text) for index, text in enumerate(texts)]
+
+
+def _format_expiry(expires: str | float | None) -> Document:
+    return {} if expires is None else {"expires": parse_duration("expires", expires)}
 
 
 def _build_submission(sweep: Sweep, priority: int, tags: Iterable[str]) -> Submission:
@@ -289,7 +296,8 @@ class Client:
             since: the earliest submission: a date or time, local unless it states a zone, a Unix
                 time, or a duration such as "7d".
         """
-        params = {"limit": limit, "user": user or "", "active": is_active, "name": name or ""}
+        params: Document = {"limit": limit, "active": is_active}
+        params |= {"user": _check_text("user", user or ""), "name": _check_text("name", name or "")}
         params |= {"tag": _list_texts("tags", tags), "state": _list_texts("state", state)}
         if since is not None:
             params["since"] = f"{max(parse_past_time('since', since), 0):016.6f}"
@@ -448,8 +456,7 @@ class Client:
             audit: "all" repeats every result of these workers, at half the throughput.
         """
         Path(path).parent.mkdir(parents=True, exist_ok=True)
-        options: Document = {} if expires is None else {"expires": expires}
-        options |= {"token": secrets.token_urlsafe(32), "audit": audit}
+        options = _format_expiry(expires) | {"token": secrets.token_urlsafe(32), "audit": audit}
         summary = dict(self.request("POST", "/v1/worker-files", json=options).json())
         write_secret_file(Path(path), summary.pop("content"))
         return summary
@@ -465,7 +472,7 @@ class Client:
 
         Its workers keep running. `expires` is as for `create_worker_file`. Only administrators may.
         """
-        options = {} if expires is None else {"expires": expires}
+        options = _format_expiry(expires)
         path = f"{_get_worker_file_path(worker_file_id)}/renew"
         return dict(self.request("POST", path, json=options).json())
 

@@ -338,14 +338,22 @@ class Forecaster:
             )
         )
 
+    async def _add_missing_costs(self, scheduler: Scheduler, first: list[SweepQueue]) -> None:
+        """Compute the costs that no update has yet, of `first` and then of the other sweeps."""
+        deadline = time.monotonic() + _MAX_REQUEST_S
+        for sweep in [*first, *scheduler.queue.sweeps.values()]:
+            if sweep not in self._costs:
+                if time.monotonic() > deadline:
+                    return
+                await self._update_cost(scheduler, sweep, 1)
+
     async def _get_forecasts(self, sweep_ids: list[str]) -> dict[str, Forecast]:
         scheduler = self._get_scheduler()
         async with self._lock:
-            started_at, self._slice_started_at = time.monotonic(), time.thread_time()
+            self._slice_started_at = time.thread_time()
             sweeps = list(filter(None, map(scheduler.queue.sweeps.get, sweep_ids)))
-            for sweep in sweeps:
-                if sweep not in self._costs and time.monotonic() < started_at + _MAX_REQUEST_S:
-                    await self._update_cost(scheduler, sweep, 1)
+            if not all(sweep in self._costs for sweep in sweeps):
+                await self._add_missing_costs(scheduler, sweeps)
             has_all = all(sweep.sweep_id in self._forecasts for sweep in sweeps)
             max_age_s = self._prediction_s / (_DUTY_CYCLE if has_all else _NEW_SWEEP_DUTY_CYCLE)
             if (now := time.monotonic()) > self._predicted_at + max_age_s:
@@ -368,5 +376,7 @@ class Forecaster:
 
     async def _forecast_dry_run(self, dry_run: DryRun) -> tuple[float, Forecast | None]:
         async with self._lock:
-            forecasts = await self._predict_queue(self._get_scheduler(), dry_run)
+            scheduler, self._slice_started_at = self._get_scheduler(), time.thread_time()
+            await self._add_missing_costs(scheduler, [])
+            forecasts = await self._predict_queue(scheduler, dry_run)
         return self._predict_dry_run_cost(dry_run).cpu_seconds, forecasts.get("")

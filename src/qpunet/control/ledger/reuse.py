@@ -77,15 +77,17 @@ def release_holders(state: LedgerState, results_key: str, keys: Set[Configuratio
 
     Returns the argument for `delete_shared_batches`.
     """
-    if holders.remove_holders(state, results_key, keys):
+    has_holders = holders.remove_holders(state, results_key, keys)
+    # A deleted holder that awaits its purge cannot take over the records of unaudited runs.
+    if state.estimate_runs.has_row(results_key) and not holders.list_holders(state, results_key):
+        del state.estimate_runs[results_key]
+        # The leader may have judged a new estimate by these runs, and must do so again.
+        state.changed_keys.update(state.estimate_groups.get("", ()))
+    if has_holders:
         if sources := state.reuse_sources.get(results_key):
             prefixes = {n: key for n, key in sources.prefixes.items() if key not in keys}
             state.reuse_sources[results_key] = replace(sources, prefixes=prefixes)
         return []
-    if state.estimate_runs.has_row(results_key):
-        del state.estimate_runs[results_key]
-        # The leader may have judged a new estimate by these runs, and must do so again.
-        state.changed_keys.update(state.estimate_groups.get("", ()))
     if not state.reuse_sources.has_row(results_key):
         return []
     del state.reuse_sources[results_key]

@@ -394,10 +394,10 @@ class AuditTable:
             self._granter.grants[host].suspect_ids.append(worker_id)
 
     def _discard_window(self, window: Window) -> None:
-        assert window.host is not None
         self._leases.revoke_audits(window)
         self._remove_window(window)
         for event in window.holds:
+            assert window.host is not None  # A repetition has no host, and no holds.
             self._granter.grants[window.host].discards.append(event.hold_id)
             self.windows.remove_hold(event.hold_id)
 

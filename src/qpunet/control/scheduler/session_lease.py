@@ -216,9 +216,8 @@ class SessionLease:
             decoder_digest = programs and programs.plan.model_blob_digest
             if digest in (source.circuit_digest, source.plan_file_digest, decoder_digest):
                 return await host.get_blob(digest, is_compressed=True)
-            if programs and digest == programs.serialized_plan_digest:
-                plan = host.state.get_plan(key)
-                assert plan is not None
+            is_plan = programs and digest == programs.serialized_plan_digest
+            if is_plan and (plan := host.state.get_plan(key)):  # An audit may outlast its sweep.
                 return await asyncio.to_thread(compress_blob, plan.serialized_plan)
         return None
 
