@@ -59,9 +59,19 @@ def add_inputs(generator, entry):
     return replace(entry, configurations=specs, shared_values=values)
 
 
-def draw_entry_with_deletions(generator, state):
-    if generator.random() < 0.06:
+def draw_repetition(generator, state):
+    worker_id = generator.choice("xy")
+    if worker_id not in state.suspect_workers.rows:
+        return entries.SuspectWorker(worker_id)
+    number = unaudited.list_due_numbers(state, worker_id).start
+    return entries.EndRepetition(worker_id, number, generator.choice([(), (), (0,), None]))
+
+
+def draw_entry_with_deletions(generator, state, purge_probability):
+    if generator.random() < purge_probability:
         return PurgeSweeps()
+    if generator.random() < 0.01:
+        return draw_repetition(generator, state)
     if len(sweeps := state.list_sweeps()) > 3 and generator.random() < 0.08:
         return DeleteSweep(generator.choice(sweeps).sweep_id)
     match entry := draw_entry(generator, state):
@@ -74,7 +84,14 @@ def draw_entry_with_deletions(generator, state):
             count = state.get_status(batch.key).discard_count
             results = UnauditedResults(generator.choice("xyz"), batch.key, count, fingerprints)
             return replace(batch, unaudited=results)
-        case entries.CommitEstimateRun() | entries.PublishEstimate():
+        case entries.CommitEstimateRun(key):
+            runs_key, count = f"{entry.runs_key.rstrip('+')}/1", state.get_status(key).discard_count
+            fingerprints = {entry.run_index: ("digest", "")}
+            results = UnauditedResults(
+                generator.choice("xyz"), key, count, fingerprints, runs_key=runs_key
+            )
+            return replace(entry, runs_key=runs_key, unaudited=results)
+        case entries.PublishEstimate():
             return replace(entry, runs_key=f"{entry.runs_key.rstrip('+')}/1")
     return entry
 
@@ -91,11 +108,13 @@ def read_sweeps(state):
     }
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize(("row_count", "purge_probability"), [(5, 0.06), (40, 0.02), (1000, 0.01)])
+@pytest.mark.parametrize("seed", range(3))
 def test_random_deletions_change_no_other_sweep_and_leave_no_row(
-    ledger, tmp_path, monkeypatch, seed
+    ledger, tmp_path, monkeypatch, seed, row_count, purge_probability
 ):
-    monkeypatch.setattr(deletion, "_ROWS_PER_STEP", 5)
+    """A step of the purge covers a part of a configuration, or several whole sweeps."""
+    monkeypatch.setattr(deletion, "_ROWS_PER_STEP", row_count)
     generator, history, deleted_ids = random.Random(seed), [], set()
     for _ in range(900):
         is_repeated = history and generator.random() < 0.15
@@ -103,11 +122,13 @@ def test_random_deletions_change_no_other_sweep_and_leave_no_row(
         entry = (
             generator.choice(history)
             if is_repeated
-            else draw_entry_with_deletions(generator, state)
+            else draw_entry_with_deletions(generator, state, purge_probability)
         )
         previous = read_sweeps(state) if isinstance(entry, DeleteSweep | PurgeSweeps) else None
         history.append(entry)
-        if ledger.apply(entry).status == "applied" and isinstance(entry, DeleteSweep):
+        outcome = ledger.apply(entry)
+        assert outcome.status != "rejected" or not isinstance(entry, PurgeSweeps), outcome.reason
+        if outcome.status == "applied" and isinstance(entry, DeleteSweep):
             deleted_ids.add(entry.sweep_id)
         if previous:
             expected = {k: v for k, v in previous.items() if k.sweep_id not in deleted_ids}
@@ -123,8 +144,11 @@ def test_random_deletions_change_no_other_sweep_and_leave_no_row(
         assert read_rows(other) == read_rows(ledger)
     for sweep in ledger.state.list_sweeps():
         ledger.apply(entries.CancelSweep(sweep.sweep_id))
-        delete_and_purge(ledger, sweep.sweep_id)
+        assert ledger.apply(DeleteSweep(sweep.sweep_id)).status == "applied"
+    while ledger.state.purges.rows:
+        assert ledger.apply(PurgeSweeps()).status == "applied"
     rows = read_rows(ledger)
+    assert rows.pop("unaudited_counts", {}).keys() <= rows.pop("suspect_workers").keys()
     assert rows.keys() == {"deleted_sweeps", *BOUNDED_TABLES}
     assert rows["shared_counts"]["bytes"] == 0
     assert ledger.database.sum_sweep_bytes(rows["deleted_sweeps"]) == 0
@@ -208,6 +232,16 @@ def test_a_faulty_worker_still_disputes_the_copies_of_a_deleted_sweep(ledger):
     assert state.get_status(later).reused_shots == 200
     ledger.apply(entries.EndRepetition("worker", numbers[1], (1,)))
     assert {state.get_status(key).dispute for key in (copy, later)} == {DisputeCause.FAULTY_WORKER}
+
+
+def test_one_step_purges_a_copy_and_then_its_source(ledger):
+    keys = [run_configuration(ledger, name) for name in ("source", "first copy", "second copy")]
+    assert min(keys[1:]) < keys[0]
+    survivor = run_configuration(ledger, "survivor")
+    for key in keys:
+        ledger.apply(DeleteSweep(key.sweep_id))
+    assert ledger.apply(PurgeSweeps()).status == "applied" and not ledger.state.purges.rows
+    assert {x.key for x in read_rows(ledger)["unaudited_results"].values()} == {survivor}
 
 
 def test_no_run_is_reused_once_its_record_for_a_repetition_is_gone(ledger, monkeypatch):

@@ -92,10 +92,11 @@ def test_deletions_during_the_repetitions_change_no_dispute(ledger, seed):
             faults[commit_batches(cluster, fault, shots=generator.choice([2000, 3000]))] = fault
     cluster.get_reuse_key = str
     exclude_worker(cluster)
-    for key in generator.sample(list(faults), 10):
-        del faults[key]
-        assert ledger.apply(DeleteSweep(key.sweep_id)).status == "applied"
-        ledger.apply(PurgeSweeps())
+    for deletion_count in (1, 3, 1, 2, 1, 2):
+        for key in generator.sample(list(faults), deletion_count):
+            del faults[key]
+            assert ledger.apply(DeleteSweep(key.sweep_id)).status == "applied"
+        assert ledger.apply(PurgeSweeps()).status == "applied"
         if generator.random() < 0.2:
             cluster.elect_leader()
         cluster.schedule()

@@ -133,7 +133,7 @@ class _PurgeStep:
     def _transfer_results(self, source: ConfigurationStatus, results: UnauditedResults) -> None:
         """Record `results` for the holders of copies, which a faulty worker must still dispute."""
         state, remaining = self._state, dict(results.fingerprints)
-        for key in holders.list_holders(state, results.runs_key or results.reuse_key):
+        for key in holders.iterate_holders(state, results.runs_key or results.reuse_key):
             status, indices = require_status(state, key), list(remaining)
             if not results.runs_key:
                 indices = disputes.list_equal_batches(state, source, status, indices)

@@ -5,7 +5,7 @@ A *results key* is a `Plan.reuse_key` or an `EstimateStatus.runs_key`. Its holde
 """
 
 import itertools
-from collections.abc import Set
+from collections.abc import Iterator, Set
 
 from qpunet.control.ledger.model import ConfigurationKey
 from qpunet.control.ledger.state import LedgerState
@@ -22,9 +22,19 @@ def register_holder(state: LedgerState, results_key: str | None, key: Configurat
             return
 
 
+def iterate_holders(state: LedgerState, results_key: str | None) -> Iterator[ConfigurationKey]:
+    """Yield the configurations that have had `results_key`, except those of deleted sweeps.
+
+    The pages still name a sweep that the current step has purged, so `purges` does not suffice.
+    """
+    purges, is_deleted = state.purges.rows, state.deleted_sweeps.has_row
+    keys = _read_pages(state, results_key)
+    return (key for key in keys if not (key.sweep_id in purges or is_deleted(key.sweep_id)))
+
+
 def list_holders(state: LedgerState, results_key: str | None) -> list[ConfigurationKey]:
-    """Return the configurations that have had `results_key`, except those of deleted sweeps."""
-    return [key for key in _read_pages(state, results_key) if key.sweep_id not in state.purges.rows]
+    """Return all of `iterate_holders`."""
+    return list(iterate_holders(state, results_key))
 
 
 def list_runs_keys(state: LedgerState, reuse_key: str | None) -> set[str]:
