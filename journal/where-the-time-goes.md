@@ -82,3 +82,8 @@ Links are not the way either. In the real run a member of a group of ten cost 29
 Only searches had threads, so a machine with four plan leases or one rebuild left its other cores idle. A worker now divides its cores among the configurations
 that have a lease on it, up to four threads each. A full machine gives one, as before. On a busy Xeon, in one run, a first rebuild took 3.8 s instead of 6.1 and a second
 one 2.0 s instead of 2.8, for the same CPU time within 6%.
+
+## The question for the second run
+
+The [scheduler's changes](one-sweep-on-many-workers.md) were measured only on a virtual clock, and the [matcher's](matcher-avx2.md#it-was-slow-with-avx-512) only on a Xeon.
+Do they shorten the head, the tail and a shot on real machines? Only the same cluster gives a comparable table.
