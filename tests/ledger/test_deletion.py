@@ -148,7 +148,7 @@ def test_random_deletions_change_no_other_sweep_and_leave_no_row(
     while ledger.state.purges.rows:
         assert ledger.apply(PurgeSweeps()).status == "applied"
     rows = read_rows(ledger)
-    assert rows.pop("unaudited_counts", {}).keys() <= rows.pop("suspect_workers").keys()
+    assert rows.pop("unaudited_counts", {}).keys() <= rows.pop("suspect_workers", {}).keys()
     assert rows.keys() == {"deleted_sweeps", *BOUNDED_TABLES}
     assert rows["shared_counts"]["bytes"] == 0
     assert ledger.database.sum_sweep_bytes(rows["deleted_sweeps"]) == 0
