@@ -39,6 +39,8 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Noisy links, the race, and fewer pilots](planner-noisy-links.md)
 - [Less scatter in the planner](planner-scatter.md)
 - [Free slots, gate order and annealed cuts](planner-slots.md)
+- [Hardware effects in the planner](planner-hardware.md)
+- [The time of a reference plan](planner-time.md)
 - [Refinement: one annealer at several levels](refinement.md)
 - [One router for every strategy](router.md)
 - [The plan file format](plan-files.md)
