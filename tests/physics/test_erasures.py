@@ -230,3 +230,43 @@ def test_bits_depend_on_neither_slices_nor_shared_timelines(tmp_path):
 def test_refusal_names_the_key(sections, message):
     with pytest.raises(RefusalError, match=message):
         simulate_cut(REMOTE_GATE, [0, 0, 1, 1], budget={"min_pair_fidelity": 0.9}, **sections)
+
+
+@pytest.mark.parametrize(
+    ("hop_count", "link", "qpu"),
+    [
+        (1, {"fidelity": 0.8, "purification_rounds": 1}, {}),
+        (2, {"memory_t1": 0.05, "memory_t2": 0.05}, {}),
+        (2, {}, {"attempt_dephasing": 0.02}),
+    ],
+)
+def test_late_pairs_of_a_route_do_not_raise_its_fidelity(hop_count, link, qpu):
+    """Each error of a pair flips an observable, so the shots without a herald give its fidelity."""
+    text = "RX 0\nR 1\nCX[bell_pair] 0 1\nOBSERVABLE_INCLUDE(0) X0 X1\nOBSERVABLE_INCLUDE(1) Z0 Z1"
+    link, network = link | {"deadline": "15 ms"}, {"topology": "line"}
+    batch = simulate_cut(text, [0, hop_count], 50_001, link=link, qpu=qpu, network=network)
+    summary, export = batch.compiled.summary, batch.compiled.export(should_order_faults=False)
+    errors, export_errors = (
+        targets[~targets[:, 0]].any(axis=1)
+        for targets in (get_targets(batch), sample_targets(export, 200_000))
+    )
+    assert batch.statistics.delivered_pair_count == len(errors) < 20_000
+    assert_rate(errors, 1 - batch.mean_pair_fidelity)
+    for infidelity in (export_errors.mean(), 1 - summary["predicted"]["mean_pair_fidelity"]):
+        assert infidelity == pytest.approx(1 - batch.mean_pair_fidelity, rel=0.15)
+
+
+def test_route_that_is_always_late_has_no_fidelity():
+    link, network = {"deadline": "1 us", "fidelity": 0.9}, {"topology": "line"}
+    batch = simulate_cut(REMOTE_GATE, [0, 0, 2, 2], 100, link=link, network=network)
+    assert batch.statistics.delivered_pair_count == batch.statistics.infidelity == 0
+    assert batch.compiled.summary["predicted"]["mean_pair_fidelity"] is None
+    infidelity = batch.compiled.plan.evaluation.pilot.pair_errors.sum()
+    assert infidelity == pytest.approx(1 - 0.9**2 - 0.1**2 / 3)
+
+
+def test_min_pair_fidelity_ignores_values_that_no_link_has():
+    override = {"qpus": [0, 1], "deadline": "inf", "erasure_probability": 0}
+    link = {"deadline": "20 ms", "erasure_probability": 0.1, "override": [override]}
+    batch = simulate_cut(REMOTE_GATE, [0, 0, 1, 1], 1, link=link, budget={"min_pair_fidelity": 0.9})
+    assert not get_heralds(batch).size

@@ -165,7 +165,9 @@ def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Co
         "min_pair_fidelity": get_pair_figure(1 - statistics.max_infidelity / INFIDELITY_SCALE),
         "mean_pair_age_s": _compute_ratio(statistics.pair_age * _get_sum_unit_s(plan), pair_count),
         "max_pair_age_s": get_pair_figure(_convert_to_seconds(statistics.max_pair_age, tick_s)),
-        "max_hold_time_s": get_pair_figure(_convert_to_seconds(statistics.max_hold_time, tick_s)),
+        "max_hold_time_s": _convert_to_seconds(statistics.max_hold_time, tick_s)
+        if pair_count or statistics.erased_pair_count
+        else None,
     }
 
 

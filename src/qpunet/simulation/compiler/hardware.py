@@ -224,9 +224,9 @@ def _classify_links(network: Network, link: Link) -> tuple[Array, Array, Array]:
     return classes, switches, table
 
 
-def _check_erasure_budget(table: Array, min_pair_fidelity: float | None) -> None:
+def _check_erasure_budget(table: Array, min_pair_fidelity: float) -> None:
     for name, default in (("erasure_probability", 0), ("deadline", math.inf)):
-        if min_pair_fidelity and len(values := table[name][table[name] != default]):
+        if len(values := table[name][table[name] != default]):
             raise RefusalError(
                 f"budget.min_pair_fidelity = {min_pair_fidelity:g} cannot be met with "
                 f"link.{name} = {values[0]:g}, because an erased or late pair is consumed at "
@@ -321,7 +321,8 @@ class Hardware:
         """Build the arrays. With `purification_rounds = "auto"`, no link purifies yet."""
         network, link = configuration.network, configuration.link
         classes, switches, table = _classify_links(network, link)
-        _check_erasure_budget(table, configuration.budget.min_pair_fidelity)
+        if min_fidelity := configuration.budget.min_pair_fidelity:
+            _check_erasure_budget(table[np.unique(classes[classes >= 0])], min_fidelity)
         rounds = 0 if link.purification_rounds == "auto" else link.purification_rounds
         return cls(
             link,

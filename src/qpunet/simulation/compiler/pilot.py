@@ -51,7 +51,8 @@ class Pilot:
         sum_unit: the picoseconds in which `statistics` adds up times.
         idle_means: shape (group_count, 2): the probabilities of X (equal to Y) and of Z of each
             group of waiting sites.
-        pair_errors: shape (repeated requests, 3): the probabilities of X, Z and Y at consumption.
+        pair_errors: shape (repeated requests, 3): the probabilities of X, Z and Y at consumption,
+            given that the pair is not late.
         envelopes: the mean envelope of each segment, in ticks.
         trace: the times of some shots; see `Totals`.
         traced_clocks: shape (clock_count, traced lanes): the clocks of the same shots.
@@ -222,6 +223,8 @@ def _average_shots(program: _Program, groups: Array) -> Pilot:
     offsets, totals = groups["offset"] / program.tick, sampler.totals
     wait_count = int(sampler.sampler_row["attempt_site_count"])
     group_count = max(_TARGET_ATTEMPT_SITE_COUNT // (wait_count + 1) // LANE_COUNT, 1)
+    is_repeated = ~program.problem.routes.is_direct
+    pair_counts = np.full(len(is_repeated), shot_count)
     for key in range(shot_count // LANE_COUNT):
         if key == group_count:
             sampler.sampler_row["attempt_site_count"] = 0
@@ -229,6 +232,13 @@ def _average_shots(program: _Program, groups: Array) -> Pilot:
         program.run(key)
         _add_idle_probabilities(groups, offsets, faults.decay_classes, sampler.clocks, idle_sums)
         _add_lanes(sampler.pair_errors, pair_sums.reshape(-1))
+        pair_counts -= np.bitwise_count(sampler.late_masks[: len(pair_counts)]) * is_repeated
+    # A pair that was late in every shot gets the errors that it has without storage.
+    pair_sums += faults.pairs["errors"][is_repeated] * (pair_counts[is_repeated, None] == 0)
+    pair_counts = pair_counts.clip(1)
+    attempt_counts = np.full(len(sampler.attempt_sums), shot_count)
+    if program.attempt_faults:
+        attempt_counts[wait_count:] = pair_counts[program.attempt_faults.stored_pairs["request"]]
     return Pilot(
         program.problem,
         timeline,
@@ -239,12 +249,12 @@ def _average_shots(program: _Program, groups: Array) -> Pilot:
         shot_count,
         summarize_totals(timeline, totals, program.constants, sampler.sampler_row, shot_count),
         idle_sums / shot_count,
-        pair_sums / shot_count,
+        pair_sums / pair_counts[is_repeated, None],
         totals.envelopes / shot_count,
         totals.trace,
         sampler.clocks[:, : totals.trace.shape[2]].copy(),
         program.attempt_faults,
-        sampler.attempt_sums / shot_count,
+        sampler.attempt_sums / attempt_counts,
     )
 
 

@@ -57,6 +57,7 @@ def _count_correction_bits(evaluation: Evaluation) -> int:
 def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> dict[str, float | None]:
     pilot = evaluation.pilot
     statistics, has_pairs = pilot.statistics, len(evaluation.routes.links) > 0
+    is_delivered = statistics.delivered_pair_count > 0
     min_fidelity = 1 - statistics.max_infidelity / INFIDELITY_SCALE
     return {
         "shot_count": pilot.shot_count,
@@ -64,9 +65,9 @@ def _summarize_pilot(evaluation: Evaluation, lower_bound_s: float) -> dict[str, 
         "duration_lower_bound_s": lower_bound_s,
         "attempts_per_shot": sum(statistics.link_attempt_count) / pilot.shot_count,
         "expired_pairs_per_shot": sum(statistics.link_expired_count) / pilot.shot_count,
-        "mean_pair_fidelity": pilot.mean_pair_fidelity if has_pairs else None,
-        "min_pair_fidelity": min_fidelity if has_pairs else None,
-        "max_pair_age_s": statistics.max_pair_age * pilot.tick_s if has_pairs else None,
+        "mean_pair_fidelity": pilot.mean_pair_fidelity if is_delivered else None,
+        "min_pair_fidelity": min_fidelity if is_delivered else None,
+        "max_pair_age_s": statistics.max_pair_age * pilot.tick_s if is_delivered else None,
         "max_hold_time_s": statistics.max_hold_time * pilot.tick_s if has_pairs else None,
     }
 

@@ -25,6 +25,7 @@ from qpunet.simulation.engine.fault_format import (
     STORED_PAIR,
 )
 from qpunet.simulation.engine.frame_format import EVENT_SITE_SHIFT, OUTCOME_BITS
+from qpunet.simulation.engine.link_totals import clear_lanes
 from qpunet.simulation.engine.pair_states import complete_pair
 from qpunet.simulation.engine.streams import (
     compute_decay,
@@ -108,7 +109,9 @@ def _sum_storage_hazards(sampler: Row, log: Row, registers: Array, pair: Row) ->
 
 
 @inline_kernel
-def _add_infidelity(sampler: Row, log: Row, registers: Array, pair: Row, flip: Vector) -> None:
+def _add_infidelity(
+    sampler: Row, log: Row, registers: Array, pair: Row, flip: Vector, late_lanes: int
+) -> None:
     """Add to the statistics of `pair` a Z error with the probability `flip`."""
     if pair.is_direct:
         herald, consumption = _load_pair_times(log, registers, pair)
@@ -122,20 +125,26 @@ def _add_infidelity(sampler: Row, log: Row, registers: Array, pair: Row, flip: V
     x, z, y = complete_pair(purified, errors, age, decay)
     loss, lanes = flip * (1 - x - y - z - z), to_pointer(sampler.lanes, np.float32)
     store(lanes, AGEING_SUMS, load(lanes, AGEING_SUMS) + loss)
-    store(lanes, MAX_INFIDELITIES, max(load(lanes, MAX_INFIDELITIES), x + z + y + loss))
+    infidelity = clear_lanes(x + z + y + loss, late_lanes)
+    store(lanes, MAX_INFIDELITIES, max(load(lanes, MAX_INFIDELITIES), infidelity))
 
 
 @leaf_kernel
-def dephase_stored_pairs(sampler: Row, log: Row, registers: Array) -> None:
-    """Draw the error of each `STORED_PAIR`, or add up its probability in `attempt_sums`."""
+def dephase_stored_pairs(sampler: Row, log: Row, registers: Array, late_masks: Array) -> None:
+    """Draw the error of each `STORED_PAIR`, or add up its probability in `attempt_sums`.
+
+    A swapped or purified pair gets none in the lanes of its request's entry of `late_masks`.
+    """
     keep_code_compact()
     key = derive_key(sampler.packed_key, _PAIR_STREAM)
     for index in range(sampler.stored_pair_count):
         pair = to_pointer(sampler.stored_pairs, STORED_PAIR)[index]
         flip = compute_decay(_sum_storage_hazards(sampler, log, registers, pair)) * 0.5
+        late_lanes = 0 if pair.is_direct else np.int64(late_masks[pair.request])
+        flip = clear_lanes(flip, late_lanes)
         if not pack_mask(flip > 0):
             continue
-        _add_infidelity(sampler, log, registers, pair, flip)
+        _add_infidelity(sampler, log, registers, pair, flip, late_lanes)
         if sampler.attempt_sums:
             to_pointer(sampler.stored_pair_sums, np.float64)[index] += sum_lanes(flip)
         else:

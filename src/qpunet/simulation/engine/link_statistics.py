@@ -50,7 +50,7 @@ def summarize_totals(
     counts = links[: columns.SLOT_TIME].astype(np.int64)
     return LinkStatistics(
         duration=to_sum_units(scalars[columns.DURATION]),
-        delivered_pair_count=len(timeline.requests) * shot_count,
+        delivered_pair_count=len(timeline.requests) * shot_count - int(scalars[columns.UNFINISHED]),
         infidelity=int(sampler["infidelity"]) + int(fresh @ direct_counts) * shot_count,
         max_infidelity=int(fresh[direct_counts > 0].max(initial=sampler["max_infidelity"])),
         pair_age=to_sum_units(scalars[columns.AGE]),

@@ -8,6 +8,7 @@ from qpunet.simulation.kernels.hints import keep_code_compact
 from qpunet.simulation.kernels.jit import inline_int64_kernel, leaf_kernel
 from qpunet.simulation.kernels.simd import (
     Vector,
+    broadcast,
     convert,
     get_lane_indices,
     load,
@@ -50,6 +51,15 @@ def update_row_maximum(sums: Array, row: int, values: Vector) -> None:
 def mask_lanes(values: Vector, shot_count: int) -> Vector:
     """Return `values` with zeros in the lanes from `shot_count` on."""
     return select(get_lane_indices(np.int32) < shot_count, values, 0)
+
+
+@inline_int64_kernel
+def clear_lanes(values: Vector, lanes: int) -> Vector:
+    """Return `values` with zeros in the bit set `lanes`."""
+    if lanes:
+        is_kept = broadcast(np.int64(lanes)) >> get_lane_indices(np.int64) & 1 == 0
+        return select(is_kept, values, 0)
+    return values
 
 
 @inline_int64_kernel

@@ -24,6 +24,7 @@ from qpunet.simulation.engine.fault_format import (
 )
 from qpunet.simulation.engine.heralding import age_pairs
 from qpunet.simulation.engine.link_totals import (
+    clear_lanes,
     count_sum_rows,
     mask_lanes,
     sum_ticks,
@@ -50,6 +51,7 @@ from qpunet.simulation.engine.timeline_format import (
 from qpunet.simulation.kernels.hints import keep_code_compact
 from qpunet.simulation.kernels.intrinsics import get_pointers, to_pointer
 from qpunet.simulation.kernels.jit import inline_kernel, leaf_kernel
+from qpunet.simulation.kernels.lanes import count_set_bits
 from qpunet.simulation.kernels.simd import (
     Vector,
     allocate_aligned,
@@ -172,13 +174,17 @@ def deliver_repeated_pair(
         return False
     record_delivery(route, purified, age)
     flush_counts(route, shot_count, sum_ticks(max(herald, ready) - start, shot_count), totals.links)
+    late_lanes = np.int64(route.state[0].late_mask)
+    scalars[columns.UNFINISHED] += count_set_bits(late_lanes << LANE_COUNT - shot_count)
     if pack_mask(herald < ready):
-        scalars[columns.AGE] += sum_ticks(max(ready - herald, 0), shot_count)
-        update_maximum(scalars, columns.MAX_AGE, ready - herald, shot_count)
+        wait = clear_lanes(max(ready - herald, 0), late_lanes)
+        scalars[columns.AGE] += sum_ticks(wait, shot_count)
+        update_maximum(scalars, columns.MAX_AGE, wait, shot_count)
     for sampler in samplers:
         row = to_pointer(sampler.pairs, PAIR)[request_index]
         decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[PAIR_CLASS]
         x, z, y = complete_pair(purified, row.errors, age, decay)
+        x, z, y = clear_lanes(x, late_lanes), clear_lanes(z, late_lanes), clear_lanes(y, late_lanes)
         infidelity = min(x + z + y, 1.0)
         _add_infidelities(sampler, infidelity, shot_count)
         _update_max_infidelities(sampler, infidelity)

@@ -235,7 +235,7 @@ def simulate_shots(
             finish_log(log, workspace.registers)
             accept_attempt_candidates(workspace.samplers, log, workspace.registers)
             for sampler in workspace.samplers:
-                dephase_stored_pairs(sampler, log, workspace.registers)
+                dephase_stored_pairs(sampler, log, workspace.registers, workspace.late_masks)
                 if not sampler.attempt_segment_count:
                     dephase_waiting_qubits(sampler, log, workspace.registers)
         _add_durations(timeline, workspace, shot_count, totals)

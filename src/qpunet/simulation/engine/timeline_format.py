@@ -186,8 +186,8 @@ def count_segments(timeline: Timeline) -> int:
 # Columns of `TimelineTotals.links`. `SLOT_TIME` runs from the first attempt to consumption.
 EBITS, ATTEMPTS, EXPIRED, SLOT_TIME, LINK_COLUMN_COUNT = range(5)
 # Entries of `TimelineTotals.scalars`. A request is abandoned when it exceeds the pilot's limit on
-# draws.
-DURATION, AGE, MAX_DURATION, MAX_AGE, MAX_HOLD, ABANDONED, SCALAR_COUNT = range(7)
+# draws. `UNFINISHED` counts the late swapped or purified pairs, which have no fidelity or age.
+DURATION, AGE, MAX_DURATION, MAX_AGE, MAX_HOLD, ABANDONED, UNFINISHED, SCALAR_COUNT = range(8)
 # Columns of `TimelineTotals.trace`.
 TRACE_START, TRACE_HERALD, TRACE_CONSUME, TRACE_COLUMN_COUNT = range(4)
 
