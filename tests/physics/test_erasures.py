@@ -270,3 +270,13 @@ def test_min_pair_fidelity_ignores_values_that_no_link_has():
     link = {"deadline": "20 ms", "erasure_probability": 0.1, "override": [override]}
     batch = simulate_cut(REMOTE_GATE, [0, 0, 1, 1], 1, link=link, budget={"min_pair_fidelity": 0.9})
     assert not get_heralds(batch).size
+
+
+def test_advertised_cpu_time_grows_with_the_failures():
+    """The operations are the same at both rates."""
+    low, high = (
+        simulate_cut("M 0", [0], 1, qpu={"measurement_time": 1, "failure_rate": rate}).compiled
+        for rate in (10, 1000)
+    )
+    low_s, high_s = (compiled.summary["cpu_s_per_shot"]["sampling"] for compiled in (low, high))
+    assert high_s / low_s == pytest.approx(100, rel=0.15)

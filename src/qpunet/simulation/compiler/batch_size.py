@@ -15,7 +15,7 @@ _SLOW_DECODING_S = 0.25
 _SLOW_DECODING_S_PER_OPERATION = 5e-6
 """A slower decoder gets this much work a batch, which outweighs a batch's fixed costs."""
 
-_SAMPLING_S_PER_OPERATION = 1e-10
+_SAMPLING_S_PER_OPERATION, _SAMPLING_S_PER_FAILURE = 1e-10, 1e-7
 
 
 def choose_batch_size(circuit: Circuit, decoder_cost: DecoderCost | None = None) -> int:
@@ -40,11 +40,15 @@ def choose_batch_size(circuit: Circuit, decoder_cost: DecoderCost | None = None)
 
 
 def estimate_cpu_seconds(
-    distributed: Circuit, decoder_cost: DecoderCost | None
+    distributed: Circuit, failure_count: int, decoder_cost: DecoderCost | None
 ) -> dict[str, float | None]:
-    """Return a shot's expected CPU time for `sampling` and `decoding`. None means unknown."""
+    """Return a shot's expected CPU time for `sampling` and `decoding`. None means unknown.
+
+    `failure_count` is a shot's mean number of failures of QPUs and of their qubits.
+    """
+    sampling_s = _SAMPLING_S_PER_OPERATION * len(distributed.operations)
     return {
-        "sampling": float(f"{_SAMPLING_S_PER_OPERATION * len(distributed.operations):.2g}"),
+        "sampling": float(f"{sampling_s + _SAMPLING_S_PER_FAILURE * failure_count:.2g}"),
         "decoding": None
         if decoder_cost is None or decoder_cost.is_upper_bound
         else decoder_cost.shot_s,

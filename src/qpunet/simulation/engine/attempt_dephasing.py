@@ -110,7 +110,7 @@ def _sum_storage_hazards(sampler: Row, log: Row, registers: Array, pair: Row) ->
 
 @inline_kernel
 def _add_infidelity(
-    sampler: Row, log: Row, registers: Array, pair: Row, flip: Vector, late_lanes: int
+    sampler: Row, log: Row, registers: Array, pair: Row, flip: Vector, late_lanes: Any
 ) -> None:
     """Add to the statistics of `pair` a Z error with the probability `flip`."""
     if pair.is_direct:

@@ -1,5 +1,7 @@
 """Adds the values of a lane group's first `shot_count` lanes to `Totals`."""
 
+from typing import Any
+
 import numpy as np
 
 from qpunet.simulation.engine import timeline_format as columns
@@ -54,7 +56,7 @@ def mask_lanes(values: Vector, shot_count: int) -> Vector:
 
 
 @inline_int64_kernel
-def clear_lanes(values: Vector, lanes: int) -> Vector:
+def clear_lanes(values: Vector, lanes: Any) -> Vector:
     """Return `values` with zeros in the bit set `lanes`."""
     if lanes:
         is_kept = broadcast(np.int64(lanes)) >> get_lane_indices(np.int64) & 1 == 0

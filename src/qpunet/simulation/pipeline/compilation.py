@@ -100,7 +100,9 @@ class CompiledConfiguration:
             "lowered_distance": self._prediction.lowered_distance,
             "decoder_requested": self.configuration.decoder,
             "decoder": get_decoder_name(self.decoder_model) if cost else None,
-            "cpu_s_per_shot": estimate_cpu_seconds(evaluation.distributed.circuit, cost),
+            "cpu_s_per_shot": estimate_cpu_seconds(
+                evaluation.distributed.circuit, evaluation.erasures.event_count, cost
+            ),
             "batch_size": self.batch_size,
             "stream_batch_size": self._stream_batch_size,
             "timeline_digest": self.timeline_digest,
