@@ -152,6 +152,15 @@ def test_input_noise_is_kept_in_the_engine_the_export_and_the_plan_file(remote_g
     assert repeated.program_digest == compiled.program_digest
 
 
+def test_planner_keeps_the_raw_pairs_that_the_partition_cuts():
+    # If a reset put qubits 3 and 4 on one QPU, 3 pairs would suffice.
+    body = "RX 3\nR 4\nCX[bell_pair] 3 4\nCX 0 3 1 4\nM 3 4\nDETECTOR rec[-1] rec[-2]"
+    text = f"R 0 1 2 5\nREPEAT 4 {{\n{body}\n}}\nM 0\nOBSERVABLE_INCLUDE(0) rec[-1]"
+    plan = {"partition": [0, 1, 0, 0, 1, 1]}
+    summary = compile_text(text, {"network": {"qpu_count": 2}, "plan": plan}).summary
+    assert summary["ebits_per_shot"] == summary["pairs_by_style"]["raw"] == 4
+
+
 @pytest.mark.parametrize(
     "entry", [{"protocol": "state"}, {"keep": True}, {"operand": 1}, {"slot": "data"}]
 )

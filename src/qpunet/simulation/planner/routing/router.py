@@ -98,16 +98,13 @@ def route_assignment(
 
 
 def _settle_raw_pairs(interactions: Interactions, assignment: Assignment) -> Assignment:
-    """Return an assignment in which no qubit moves for a raw pair.
+    """Return an assignment in which each qubit receives a raw pair's half on its first QPU.
 
-    A qubit receives its half where its next gate needs it, or else where it is placed.
+    A reset could take it anywhere for free, which would remove the seam that a partition gives.
     """
     pins = np.flatnonzero(interactions.is_raw_pair.repeat(2))
-    qubits, qpus = interactions.qubits[pins], assignment.primary_qubits.copy()
-    is_used = (interactions.relations[pins] != UNRELATED) & (
-        interactions.first_pins[qubits] != pins
-    )
-    qpus[pins] = np.where(is_used, qpus[interactions.next_pins[pins]], assignment.placement[qubits])
+    qpus = assignment.primary_qubits.copy()
+    qpus[pins] = assignment.placement[interactions.qubits[pins]]
     return assignment._replace(primary_qubits=qpus)
 
 
