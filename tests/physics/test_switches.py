@@ -161,6 +161,19 @@ def test_dotted_key_sets_every_switch_or_makes_one():
         assert parameters["network.switch.analyzer_count"] == 3
 
 
+def test_swept_switches_replace_the_values_above_the_sweep():
+    network = {"qpu_count": 3, "switch": {"analyzer_count": 3}}
+    axis = {"network.switch": [[], [{"analyzer_count": 1}, {"qpus": [0, 1]}]]}
+    sweep = Sweep(circuit=GENERATOR, network=network, sweep=axis)
+
+    def list_analyzer_counts(configurations):
+        return [[switch.analyzer_count for switch in x.network.switch] for x in configurations]
+
+    assert list_analyzer_counts(sweep.configurations) == [[], [1, 3]]
+    varied = sweep.vary_key("network.switch.analyzer_count", [(1, 5)])
+    assert list_analyzer_counts(varied.configurations) == [[5, 5]]
+
+
 @pytest.mark.parametrize(
     ("switch", "message"),
     [
@@ -170,6 +183,10 @@ def test_dotted_key_sets_every_switch_or_makes_one():
         ({"analyzer_count": 0}, r"switch\[0\]\.analyzer_count = 0"),
         ({"reconfiguration_time": "inf"}, r"switch\[0\]\.reconfiguration_time = inf"),
         ({"analyser_count": 1}, "did you mean 'network.switch.analyzer_count'"),
+        ({"reconfiguration_latency": 1}, "only delay is network.switch.reconfiguration_time"),
+        ({"switching_time": 1}, "only delay is network.switch.reconfiguration_time"),
+        ({"rack": 1}, r"A rack is a \[\[network.switch\]\]"),
+        ({"cutoff": 1}, "link.cutoff has one value for the whole network"),
         ({"insertion_loss": 0.1}, "photon loss are not modelled"),
     ],
 )

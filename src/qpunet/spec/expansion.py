@@ -40,6 +40,7 @@ from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, MAX_SUBMISSION_BYTES
 from qpunet.spec.sweep_keys import (
     CONFIGURATION_KEYS,
     SWEEP_WIDE_KEYS,
+    SWITCH_KEYS,
     Settings,
     check_key,
     flatten_settings,
@@ -123,8 +124,15 @@ def _flatten_axes(axes: Settings) -> list[list[Settings]]:
 
 
 def _override_settings(base: Settings, points: Iterable[Settings]) -> Settings:
-    """Return `base` with one point of each axis. A file replaces a generator, and vice versa."""
+    """Return `base` with one point of each axis. A file replaces a generator, and vice versa.
+
+    For a swept list of switches, the values that `base` gives every switch are only defaults.
+    """
     swept = merge_uniquely(item for point in points for item in point.items())
+    if isinstance(switches := swept.get("network.switch"), list):
+        defaults = {key.rpartition(".")[2]: base[key] for key in SWITCH_KEYS if key in base}
+        swept["network.switch"] = [defaults | x if isinstance(x, dict) else x for x in switches]
+        base = {key: value for key, value in base.items() if key not in SWITCH_KEYS}
     if any(old in base and new in swept for old, new in itertools.permutations(_CIRCUIT_KINDS)):
         base = {key: value for key, value in base.items() if not key.startswith("circuit.")}
     if "circuit.basis" in swept and isinstance(generator := base.get("circuit.generator"), str):

@@ -57,6 +57,10 @@ CONFIGURATION_KEYS = (
 )
 SWEEP_WIDE_KEYS = ("name", "sweep", "swept_keys", "uncut_reference")
 _UNMODELLED_EFFECTS = {
+    r"(reconfig\w*|switch(ing)?)[._](latency|delay)|switch(ing)?[._]time": (
+        "A switch's only delay is network.switch.reconfiguration_time"
+    ),
+    r"(^|\.)rack": "A rack is a [[network.switch]] that lists its qpus",
     "latency|classical|delay|signal|propagat": (
         "Classical messages take no time in the model: add a herald's round trip to "
         "link.attempt_time, and a correction's delay to qpu.measurement_time"
@@ -88,9 +92,15 @@ def check_key(key: str, known_keys: Collection[str]) -> None:
     for pattern, explanation in _UNMODELLED_EFFECTS.items():
         if re.search(pattern, key[:100]):
             raise InvalidInputError(f"unknown key {format_value(key)}. {explanation}")
+    table, _, name = key.rpartition(".")
+    shared_key = f"{'qpu' if table == 'qpu.override' else 'link'}.{name}"
+    if table in _OVERRIDES and shared_key in CONFIGURATION_KEYS:
+        raise InvalidInputError(
+            f"unknown key {format_value(key)}. {shared_key} has one value for the whole network"
+        )
     # A key under the wrong table header has the right last part, but may differ much as a whole.
     last_parts = {known: known.rpartition(".")[2] for known in known_keys}
-    similar = difflib.get_close_matches(key.rpartition(".")[2][:100], last_parts.values(), 1, 0.85)
+    similar = difflib.get_close_matches(name[:100], last_parts.values(), 1, 0.85)
     candidates = [known for known in known_keys if last_parts[known] in similar] or known_keys
     raise InvalidInputError(f"unknown key {format_value(key)}; {suggest_nearest(key, candidates)}")
 
