@@ -199,6 +199,27 @@ def test_no_pair_is_used_below_min_pair_fidelity(topology, round_count):
     assert measure_min_fidelity({}) < 0.96 <= measure_min_fidelity({"min_pair_fidelity": 0.96})
 
 
+@pytest.mark.xfail(reason="a round counts only its own hop's attempts", raises=AssertionError)
+def test_pair_that_awaits_purification_feels_the_attempts_of_other_links():
+    # One analyzer makes the pairs of link [0, 1] at 1 and 2 ms. A Z error on the first fails the
+    # round, and repeats it. The only attempt of link [0, 2] ends between them, or much later.
+    plan = {"placement": [0, 1, 0, 2], "purification": [{"qpus": [0, 1], "rounds": 1}]}
+    plan |= {"version": 2, "schedule": {"prefetch_depth": 0, "timers": []}}
+
+    def count_pairs(attempt_time):
+        override = [{"qpus": [0, 2], "attempt_time": attempt_time}]
+        sections = {
+            "network": {"qpu_count": 3, "switch": [{"qpus": [0, 1]}]},
+            "link": {"success_probability": 1, "override": override},
+            "qpu": {"override": [{"qpus": [0], "attempt_dephasing": 0.2}]},
+        }
+        compiled = compile_plan_file("CX 0 1 2 3\nM 0 1 2 3", plan, TWO_QPUS, sections)
+        return compiled.summary["ebits_per_shot"]
+
+    # The first round fails with 0.32 instead of 0.2, and the rest then takes 2.5 pairs.
+    assert count_pairs("1.5 ms") - count_pairs("1 s") == pytest.approx(0.3, abs=0.1)
+
+
 def test_a_full_log_grows_without_changing_the_bits(monkeypatch):
     plan, sections = WAITING_PLAN, {"link": {"purification_rounds": 2, "fidelity": 0.9}}
     layers = (TWO_QPUS, sections, {"qpu": {"attempt_dephasing": 0.01}})
