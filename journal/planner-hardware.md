@@ -45,7 +45,7 @@ so that an intact partition reaches the trials. That was not measured by itself.
 
 ## Results
 
-The default's rate over that of the best of 17 restricted options, on 33 cases of seed 70113. The other 2 of the 35 had not finished.
+The default's rate over that of the best of 17 restricted options, on 34 cases of seed 70113. One more, with raw pairs, was stopped unfinished.
 No compared rate has a standard deviation above 6%. The codes have 41 to 177 qubits, on 3 to 8 QPUs.
 
 | Effect | Cases | Geometric mean | Highest |
@@ -56,7 +56,7 @@ No compared rate has a standard deviation above 6%. The codes have 41 to 177 qub
 | Switch | 5 | 1.00 | 1.05 |
 | Deadline | 5 | 1.02 | 1.16 |
 | Failure | 5 | 1.00 | 1.06 |
-| Raw pairs | 3 | 0.92 | 1.01 |
+| Raw pairs | 4 | 0.97 | 1.12 |
 
 At reference size only objectives were compared, on 48 QPUs at fidelity 0.99. The default had 0.59, 0.62 and 0.61 times that of `tiles` with `gate`,
 under failures, dephasing and four racks.
