@@ -78,6 +78,18 @@ def test_pairs_that_are_nearly_always_late_cost_only_their_own_qubits(decoder):
     assert tally_batch(batch).errors == 0 < batch.get_samples("observables").sum()
 
 
+@pytest.mark.xfail(reason="heralds are plain detectors", raises=AssertionError, strict=True)
+def test_library_is_no_worse_than_matching_if_a_link_is_always_erased():
+    text = generate_memory("surface_code:rotated_memory_z", noise=0.002)
+    link = {"fidelity": 0.99, "override": [{"qpus": [0, 1], "erasure_probability": 1}]}
+    cut = {"network": {"qpu_count": 3}, "link": link, "plan": CUT["plan"]}
+    errors, plain_errors = (
+        tally_batch(simulate_batch(compile_text(text, cut, {"decoder": name}), 4000)).errors
+        for name in ("bplsd", "matching")
+    )
+    assert errors <= 1.2 * plain_errors
+
+
 def test_plugin_gets_the_heralds_as_detectors(tmp_path, monkeypatch):
     """The plug-in is PyMatching without correlations, so it gains nothing from them."""
     install_plugins(tmp_path, monkeypatch)

@@ -99,6 +99,13 @@ def test_weights_alone_keep_the_distance_at_low_noise(has_search):
     assert not list_failures(problem, NAME, problem.sample_chains(2, 50_000)).any()
 
 
+@pytest.mark.xfail(reason="one edge lowers two of a path", raises=AssertionError, strict=True)
+@pytest.mark.parametrize("has_search", [False], indirect=True)
+def test_weights_alone_keep_the_distance_at_ordinary_noise(has_search):
+    problem = Problem("surgery", 5, 1, 2e-4)
+    assert not list_failures(problem, NAME, problem.sample_chains(2, 50_000)).any()
+
+
 @pytest.mark.parametrize("noise", [1e-4, 1e-6])
 def test_advantage_stays_at_low_noise(noise):
     problem = Problem("surgery", 5, 1, noise)
