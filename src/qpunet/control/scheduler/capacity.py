@@ -16,6 +16,7 @@ class CapacityEstimate:
     """Compares the leases' CPU time with the time of the cores that they occupy.
 
     The difference goes to audits, copies of programs, the hosts and unrelated processes.
+    `--cores` pins nothing, so the leases may also use more cores than their machines state.
     """
 
     def __init__(self) -> None:
@@ -27,7 +28,7 @@ class CapacityEstimate:
     def effective_core_count(self) -> float:
         prior_s = _PRIOR_WEIGHT_S * max(self._core_count, 1)
         efficiency = (self._productive_s + _PRIOR_EFFICIENCY * prior_s) / (self._busy_s + prior_s)
-        return self._core_count * min(efficiency, 1.0)
+        return self._core_count * efficiency
 
     def record_period(self, machines: Iterable[Machine], productive_s: float, now: float) -> None:
         """Add the time since the last call, in which leases have used `productive_s`."""
