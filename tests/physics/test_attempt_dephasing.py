@@ -220,6 +220,16 @@ def test_pair_that_awaits_purification_feels_the_attempts_of_other_links():
     assert count_pairs("1.5 ms") - count_pairs("1 s") == pytest.approx(0.3, abs=0.1)
 
 
+def test_advertised_cpu_time_grows_with_the_errors():
+    first, second, third = (
+        compile_plan_file(
+            WAITING_TEXT, WAITING_PLAN, TWO_QPUS, {"qpu": {"attempt_dephasing": q}}
+        ).summary["cpu_s_per_shot"]["sampling"]
+        for q in (0, 1e-4, 0.1)
+    )
+    assert first < second < third
+
+
 def test_a_full_log_grows_without_changing_the_bits(monkeypatch):
     plan, sections = WAITING_PLAN, {"link": {"purification_rounds": 2, "fidelity": 0.9}}
     layers = (TWO_QPUS, sections, {"qpu": {"attempt_dephasing": 0.01}})

@@ -93,6 +93,22 @@ def test_hops_of_a_route_take_turns_on_a_small_switch(analyzer_count, expected):
     assert measure_milliseconds(compiled) == pytest.approx(expected)
 
 
+def test_refusal_of_a_route_names_its_small_switch():
+    sections = {"network": {"topology": "line"}, "link": {"cutoff": "4 ms"}}
+    with pytest.raises(RefusalError, match=r"switch\[0\] has analyzer_count = 1 and .* = 0.05 s"):
+        compile_gates([(0, 2)], [{"reconfiguration_time": "50 ms"}], sections)
+
+
+@pytest.mark.xfail(reason="a recall assumes that another link was served", raises=AssertionError)
+def test_expired_pair_needs_no_reconfiguration_if_its_analyzer_served_no_other_link():
+    # The second pair is heralded at 6 ms and expires at 9 ms. Its next attempt could end at 10 ms.
+    schedule = {"order": [0, 1], "prefetch_timers": [{"request": 1}]}
+    schedule["timers"] = [{"request": 1, "delay": "10.5 ms"}]
+    switches, sections = [{"reconfiguration_time": "2 ms"}], {"link": {"cutoff": "3 ms"}}
+    compiled = compile_gates([(0, 1), (2, 3)], switches, sections, schedule=schedule)
+    assert measure_milliseconds(compiled) == pytest.approx(10.5)
+
+
 def test_link_has_the_values_of_its_override_and_then_of_its_first_switch():
     switches = [{"qpus": [0, 1, 2], "fidelity": 0.99, "attempt_time": 2}, {"fidelity": 0.9}]
     network = {"qpu_count": 4, "topology": [[0, 1], [1, 2], [2, 3]], "switch": switches}

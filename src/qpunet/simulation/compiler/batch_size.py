@@ -3,6 +3,7 @@
 from qpunet.simulation.circuit.model import Circuit
 from qpunet.simulation.decoding.cost import DecoderCost
 from qpunet.simulation.engine.streams import TILE_SHOTS
+from qpunet.support.arrays import Array
 
 _MAX_DEFAULT_BATCH_SIZE = 1 << 20
 _BATCH_WORK = 1 << 48
@@ -16,6 +17,7 @@ _SLOW_DECODING_S_PER_OPERATION = 5e-6
 """A slower decoder gets this much work a batch, which outweighs a batch's fixed costs."""
 
 _SAMPLING_S_PER_OPERATION, _SAMPLING_S_PER_FAILURE = 1e-10, 1e-7
+_SAMPLING_S_PER_DEPHASING_ERROR, _MAX_SAMPLING_S_PER_DEPHASING_SITE = 1e-6, 7e-8
 
 
 def choose_batch_size(circuit: Circuit, decoder_cost: DecoderCost | None = None) -> int:
@@ -40,13 +42,17 @@ def choose_batch_size(circuit: Circuit, decoder_cost: DecoderCost | None = None)
 
 
 def estimate_cpu_seconds(
-    distributed: Circuit, failure_count: int, decoder_cost: DecoderCost | None
+    distributed: Circuit, failure_count: int, attempt_means: Array, decoder_cost: DecoderCost | None
 ) -> dict[str, float | None]:
     """Return a shot's expected CPU time for `sampling` and `decoding`. None means unknown.
 
-    `failure_count` is a shot's mean number of failures of QPUs and of their qubits.
+    `failure_count` is a shot's mean number of failures of QPUs and of their qubits, and
+    `attempt_means` the error probability of each site of `qpu.attempt_dephasing`.
     """
-    sampling_s = _SAMPLING_S_PER_OPERATION * len(distributed.operations)
+    sampling_s = _SAMPLING_S_PER_OPERATION * len(distributed.operations) + min(
+        _SAMPLING_S_PER_DEPHASING_ERROR * float(attempt_means.sum()),
+        _MAX_SAMPLING_S_PER_DEPHASING_SITE * len(attempt_means),
+    )
     return {
         "sampling": float(f"{sampling_s + _SAMPLING_S_PER_FAILURE * failure_count:.2g}"),
         "decoding": None

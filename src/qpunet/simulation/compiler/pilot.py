@@ -114,6 +114,12 @@ def _describe_stalled_request(
     limits = f"link.cutoff = {hardware.link.cutoff:g} s"
     if hardware.min_pair_fidelity:
         limits += f" and budget.min_pair_fidelity = {hardware.min_pair_fidelity:g}"
+    for hop in np.flatnonzero((routes.hop_requests == request) & (routes.hop_leaders >= 0))[:1]:
+        count, seconds = hardware.switch_table[routes.hop_switches[hop]].item()
+        limits += (
+            f", with hops that take turns because network.switch[{routes.hop_switches[hop]}] has "
+            f"analyzer_count = {count} and reconfiguration_time = {seconds:g} s"
+        )
     keys = "qpu.protocol_error" + " or qpu.attempt_dephasing" * any(timeline.hop_dephasing.shape)
     return (
         f"pairs over the route {route} with link.purification_rounds = "

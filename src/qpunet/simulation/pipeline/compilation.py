@@ -101,7 +101,10 @@ class CompiledConfiguration:
             "decoder_requested": self.configuration.decoder,
             "decoder": get_decoder_name(self.decoder_model) if cost else None,
             "cpu_s_per_shot": estimate_cpu_seconds(
-                evaluation.distributed.circuit, evaluation.erasures.event_count, cost
+                evaluation.distributed.circuit,
+                evaluation.erasures.event_count,
+                evaluation.pilot.attempt_means,
+                cost,
             ),
             "batch_size": self.batch_size,
             "stream_batch_size": self._stream_batch_size,
