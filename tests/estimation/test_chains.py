@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from scipy.stats import binom
 
 from benchmarks.estimation.chain_cases import draw_chain_case
@@ -143,3 +144,16 @@ def test_walk_beyond_its_cpu_time_ends_and_reports_its_second_half(tmp_path, mon
     runs = [estimator.execute_run(1, index) for index in range(12)]
     assert runs[0].decode_count < complete.decode_count
     assert decide_estimate(runs, EstimateInputs(precision=1.3)).document["state"] == "conflict"
+
+
+def test_skipping_unchanged_shots_changes_only_the_decode_count(tmp_path, monkeypatch):
+    text = "E(1e-7) X1 X2 X5 X8\n" + build_repetition_codes((11, 1e-3))[0]
+    estimator = create_estimator(compile_text(text, UNCUT, {"decoder": "matching"}), tmp_path)
+    run = estimator.execute_run(1, 0)
+    monkeypatch.setattr(
+        "qpunet.simulation.estimation.return_times._list_changed_shots",
+        lambda current, _: np.arange(current.shot_count),
+    )
+    expected = estimator.execute_run(1, 0)
+    assert run.decode_count < expected.decode_count
+    assert replace(run, decode_count=expected.decode_count) == expected

@@ -6,6 +6,7 @@ import signal
 
 import pytest
 
+from qpunet.control.replication.protocol import messages
 from qpunet.support.errors import UnavailableError
 from tests.support.ledger_cluster import LedgerCluster, run_async
 from tests.support.ledger_entries import create_batch
@@ -55,3 +56,34 @@ async def test_half_of_the_hosts_commit_nothing_and_one_more_does(tmp_path):
         cluster.send_signal(signal.SIGCONT, followers[0])
         await cluster.append(leader, create_batch(key, 1))
         assert await count_batches_everywhere(cluster, excluded=followers[1:]) == {2}
+
+
+@run_async
+async def test_every_host_shows_each_commit_after_pauses_and_lost_disks(tmp_path):
+    async with LedgerCluster(tmp_path, HOST_COUNT) as cluster:
+        key = await cluster.start_configuration()
+        indices = range(20 * HOST_COUNT)
+        batches = [create_batch(key, i, shot_count=99 if i % 5 == 0 else 100) for i in indices]
+        outcomes = await asyncio.gather(
+            *(cluster.append(i % HOST_COUNT, batches[i]) for i in indices)
+        )
+        for index, outcome in enumerate(outcomes):
+            reason = f"batch {index} has shot_count 99, expected 100"
+            assert outcome.reason == (reason if index % 5 == 0 else None)
+        assert await count_batches_everywhere(cluster) == {16 * HOST_COUNT}
+
+        leader = await cluster.find_leader()
+        survivor, *_, first, second = sorted(cluster.processes.keys() - {leader}, key=str)
+        cluster.send_signal(signal.SIGSTOP, leader, first, second)
+        await cluster.append(survivor, create_batch(key, 0))
+        reads = asyncio.gather(*map(cluster.count_batches, (leader, first, second)))
+        await asyncio.sleep(messages.HEARTBEAT_INTERVAL_S)
+        cluster.send_signal(signal.SIGCONT, leader, first, second)
+        assert set(await reads) == {16 * HOST_COUNT + 1}
+
+        cluster.kill(first, second)
+        await cluster.append(survivor, create_batch(key, 5))
+        cluster.wipe(first, second)
+        cluster.start(first, second)
+        await cluster.wait_until_ready()
+        assert await count_batches_everywhere(cluster) == {16 * HOST_COUNT + 2}

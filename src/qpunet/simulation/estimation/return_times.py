@@ -29,6 +29,7 @@ from qpunet.simulation.estimation.settings import (
 from qpunet.simulation.estimation.shots import FaultShots, Noise
 from qpunet.simulation.estimation.single_moves import MatchingRangeError, PerturbedMatcher
 from qpunet.simulation.estimation.timelines import Timelines
+from qpunet.simulation.kernels.jit import kernel
 from qpunet.support.arrays import Array
 
 CHECK_RATIO = 64
@@ -143,6 +144,22 @@ def _compute_fraction_ratios(weights: Array, limit: float, last_limit: float) ->
     return ratios
 
 
+@kernel
+def _list_changed_shots(current: FaultShots, moved: FaultShots) -> Array:
+    """Return the indices of the shots whose timeline or sequence of faults differs."""
+    (offsets, faults), (moved_offsets, moved_faults) = current.faults, moved.faults
+    indices, count = np.empty(len(current.timelines), np.int64), 0
+    for shot, timeline in enumerate(current.timelines):
+        size = offsets[shot + 1] - offsets[shot]
+        is_changed = timeline != moved.timelines[shot]
+        is_changed |= size != moved_offsets[shot + 1] - moved_offsets[shot]
+        for index in range(0 if is_changed else size):
+            is_changed |= faults[offsets[shot] + index] != moved_faults[moved_offsets[shot] + index]
+        indices[count] = shot
+        count += is_changed
+    return indices[:count]
+
+
 def _walk_shots(
     sampler: Sampler, settings: RunSettings, walk: _Walk, planted: PlantedFailures, indices: Array
 ) -> Iterator[tuple[Noise, FaultShots, Array]]:
@@ -151,12 +168,14 @@ def _walk_shots(
     noise = sampler.build_noise(1.0, timelines)
 
     def accept_moves(current: FaultShots, moved: FaultShots) -> FaultShots:
-        proposed = walk.planter.compute_weights(noise, moved)
+        """A move often changes nothing in a shot with few faults. That one needs no test."""
         thresholds = draw_uniforms(generator, len(weights)) / np.maximum(weights, walk.last_limit)
-        accepted = np.flatnonzero(thresholds < 1 / np.maximum(proposed, walk.last_limit))
-        accepted = accepted[sampler.find_failures(moved.select(accepted))]
-        weights[accepted] = proposed[accepted]
-        return current.replace_rows(accepted, moved)
+        changed = _list_changed_shots(current, moved)
+        proposed = walk.planter.compute_weights(noise, moved.select(changed))
+        accepted = np.flatnonzero(thresholds[changed] < 1 / np.maximum(proposed, walk.last_limit))
+        accepted = accepted[sampler.find_failures(moved.select(changed[accepted]))]
+        weights[changed[accepted]] = proposed[accepted]
+        return current.replace_rows(changed[accepted], moved) if len(accepted) else current
 
     for _ in range(_MAX_STEP_COUNT):
         shots, weights = shots.select(indices), weights[indices]

@@ -147,13 +147,14 @@ class Sampler:
         """Return whether each shot is kept, and whether it is kept and mispredicted."""
         self._check_deadline()
         rows = compute_rows(self.model, shots.faults)
-        sections = [self._node_words, self.model.observable_start // 64]
-        syndromes, postselected, mispredictions = np.hsplit(rows, sections)
-        is_kept: Array = np.count_nonzero(postselected, axis=1) == 0
+        node_words, observable_word = self._node_words, self.model.observable_start // 64
+        mispredictions = rows[:, observable_word:]
+        is_kept: Array = np.count_nonzero(rows[:, node_words:observable_word], axis=1) == 0
         if self._predict is not None and len(kept := np.flatnonzero(is_kept)):
-            flips, discards = np.hsplit(self._predict(syndromes[kept]), [mispredictions.shape[1]])
-            mispredictions[kept] ^= flips
-            is_kept[kept] = ~discards.any(axis=1)
+            predictions = self._predict(rows[kept, :node_words])
+            flip_words = mispredictions.shape[1]
+            mispredictions[kept] ^= predictions[:, :flip_words]
+            is_kept[kept] = ~predictions[:, flip_words:].any(axis=1)
             self.decode_count += len(kept)
         self.has_discards |= not is_kept.all()
         return is_kept, is_kept & mispredictions.any(axis=1)
