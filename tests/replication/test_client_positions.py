@@ -20,6 +20,9 @@ class EmptySource:
     def read_rows(self, table_name):
         return []
 
+    def list_keys(self, table_name, prefix):
+        return []
+
 
 def apply_terms(*terms):
     """Return the state and its positions after one record for each (epoch, increment or None)."""
