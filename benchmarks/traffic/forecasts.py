@@ -4,7 +4,8 @@ A few users submit most of the sweeps, which `--seed` draws: codes, sizes, decod
 `max_errors`, estimates and priorities. Every sweep's forecast is read once a second. A forecast's
 error is the ratio of the predicted and the actual time left, or its inverse. A dry run cannot know
 the submissions that follow it. Only the public client is used, so with `--plain` the file also runs
-with an earlier release.
+with an earlier release. The first of `--rounds` tests the priors of a new cluster, and later ones
+a cluster that has measurements.
 """
 
 import argparse
@@ -98,12 +99,56 @@ def print_report(rows: list[dict[str, Any]], dry_runs: dict[str, tuple[float, fl
         print(summarize_errors(label, groups[label]))
 
 
+def run_round(
+    admin_client: qpunet.Client,
+    clients: list[qpunet.Client],
+    generator: random.Random,
+    options: argparse.Namespace,
+) -> dict[str, Any]:
+    """Run new sweeps, print the forecasts' errors, and return the forecasts and the CPU usage."""
+    sweeps = [draw_sweep(generator, options.scale) for _ in range(options.sweeps)]
+    rows, usage, dry_runs, active_ids, ended_ids = [], [], {}, set(), set()
+    started_at = next_submission_at = time.monotonic()
+    while (sweeps or active_ids) and time.monotonic() < started_at + options.timeout:
+        while sweeps and time.monotonic() >= next_submission_at:
+            if options.sequential and active_ids:
+                break
+            [client] = generator.choices(clients, [1 / (i + 1) for i in range(len(clients))])
+            sweep, priority = sweeps.pop(), generator.choice([0, 0, 0, 1, -1])
+            next_submission_at += options.interval
+            if options.plain:
+                active_ids.add(client.submit(sweep))
+                continue
+            seconds = client.dry_run(sweep, priority=priority)["remaining_seconds"]
+            active_ids.add(sweep_id := client.submit(sweep, priority=priority))
+            dry_runs[sweep_id] = time.monotonic(), seconds
+        used_s = sum(x["cpu_seconds"] for x in admin_client.get_cluster_status()["users"])
+        usage.append((time.monotonic(), used_s))
+        for summary in admin_client.list_sweeps():
+            if (sweep_id := summary["sweep_id"]) in active_ids:
+                rows.append(summary | {"time": time.monotonic()})
+                if summary["state"] not in ("queued", "running"):
+                    active_ids.remove(sweep_id)
+                    ended_ids.add(sweep_id)
+        time.sleep(1)
+    print(f"{time.monotonic() - started_at:.0f} s, {len(ended_ids)} sweeps ended")
+    for sweep_id in active_ids:
+        admin_client.cancel(sweep_id)
+    rows = [row for row in rows if row["sweep_id"] in ended_ids]
+    dry_runs = {sweep_id: dry_runs[sweep_id] for sweep_id in ended_ids & dry_runs.keys()}
+    periods = np.diff(usage[::20], axis=0)
+    print("cores in use, by period:", *(f"{cpu_s / wall_s:.1f}" for wall_s, cpu_s in periods))
+    print_report(rows, dry_runs)
+    return {"rows": rows, "usage": usage}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--cores", type=int, default=6)
     parser.add_argument("--users", type=int, default=5)
     parser.add_argument("--sweeps", type=int, default=16)
+    parser.add_argument("--rounds", type=int, default=1, help="of new sweeps, on one cluster")
     parser.add_argument("--scale", type=float, default=1.0, help="a factor on the shots")
     parser.add_argument("--interval", type=float, default=0.0, help="seconds between submissions")
     parser.add_argument("--timeout", type=float, default=math.inf, help="omits unfinished sweeps")
@@ -111,46 +156,18 @@ def main() -> None:
     parser.add_argument("--plain", action="store_true", help="no priorities or dry runs")
     parser.add_argument("--output", type=Path, help="a JSON file for all forecasts")
     options = parser.parse_args()
-    generator = random.Random(options.seed)
-    sweeps = [draw_sweep(generator, options.scale) for _ in range(options.sweeps)]
-    rows, usage, dry_runs, ended_ids = [], [], {}, set()
+    generator, rounds = random.Random(options.seed), []
     with qpunet.LocalCluster(cores=options.cores) as cluster:
         clients = []
         for index in range(options.users):
             account = cluster.client.request("POST", "/v1/users", json={"name": f"user-{index}"})
             settings = dataclasses.replace(cluster.client.settings, token=account.json()["token"])
             clients.append(qpunet.Client(settings))
-        started_at = next_submission_at = time.monotonic()
-        while len(ended_ids) < options.sweeps and time.monotonic() < started_at + options.timeout:
-            while sweeps and time.monotonic() >= next_submission_at:
-                if options.sequential and len(sweeps) + len(ended_ids) < options.sweeps:
-                    break
-                [client] = generator.choices(clients, [1 / (i + 1) for i in range(len(clients))])
-                sweep, priority = sweeps.pop(), generator.choice([0, 0, 0, 1, -1])
-                next_submission_at += options.interval
-                if options.plain:
-                    client.submit(sweep)
-                    continue
-                seconds = client.dry_run(sweep, priority=priority)["remaining_seconds"]
-                dry_runs[client.submit(sweep, priority=priority)] = time.monotonic(), seconds
-            used_s = sum(x["cpu_seconds"] for x in cluster.client.get_cluster_status()["users"])
-            usage.append((time.monotonic(), used_s))
-            for summary in cluster.client.list_sweeps():
-                if summary["sweep_id"] not in ended_ids:
-                    rows.append(summary | {"time": time.monotonic()})
-                if summary["state"] not in ("queued", "running"):
-                    ended_ids.add(summary["sweep_id"])
-            time.sleep(1)
-    print(
-        f"seed {options.seed}: {time.monotonic() - started_at:.0f} s, {len(ended_ids)} sweeps ended"
-    )
-    rows = [row for row in rows if row["sweep_id"] in ended_ids]
-    dry_runs = {sweep_id: dry_runs[sweep_id] for sweep_id in ended_ids & dry_runs.keys()}
-    periods = np.diff(usage[::20], axis=0)
-    print("cores in use, by period:", *(f"{cpu_s / wall_s:.1f}" for wall_s, cpu_s in periods))
-    print_report(rows, dry_runs)
+        for index in range(options.rounds):
+            print(f"seed {options.seed}, round {index + 1}:", end=" ", flush=True)
+            rounds.append(run_round(cluster.client, clients, generator, options))
     if options.output:
-        options.output.write_text(json.dumps({"rows": rows, "usage": usage}))
+        options.output.write_text(json.dumps(rounds))
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ import pytest
 import stim
 from msgspec.structs import replace
 
-from qpunet.control.forecasts.costs import measure_circuit_size, read_cost_inputs
+from qpunet.control.forecasts.costs import CostModel, measure_circuit_size, read_cost_inputs
 from qpunet.control.forecasts.forecaster import FORECAST_DRY_RUN, GET_FORECASTS, DryRun, Forecaster
 from qpunet.control.ledger.entries import SetPriority
 from qpunet.control.ledger.model import ConfigurationKey
@@ -83,6 +83,19 @@ def test_a_waiting_sweep_gets_its_costs_from_an_earlier_one(ledger):
     assert second.start_seconds == pytest.approx(first.finish_seconds, rel=1e-3)
     ratio = (second.finish_seconds - second.start_seconds) / (10**5 * (7**3 + 11**3 + 15**3))
     assert 1 / 1.5 < ratio < 1.5
+
+
+@pytest.mark.parametrize("exponent", [0.4, 0.7, 1.0])
+def test_three_small_configurations_determine_the_growth_with_size(ledger, exponent):
+    """A sweep's small configurations are measured first, but its large ones take the time."""
+    sweep_id, model = submit_sweep(ledger, "a", (3, 5, 7, 15)), CostModel()
+    keys = [ConfigurationKey(sweep_id, index) for index in range(4)]
+    *small, large = (read_cost_inputs(ledger.state, k, ledger.state.get_spec(k), 0) for k in keys)
+    for key, inputs in zip(keys, small, strict=False):
+        model.record_shots(key, inputs, 1e-7 * inputs.size**exponent)
+    for regression in model.regressions:
+        regression.fit()
+    assert model.predict_shot_seconds(large) == pytest.approx(1e-7 * large.size**exponent, rel=0.25)
 
 
 def test_earlier_sweeps_count_before_the_first_periodic_update(ledger, monkeypatch):

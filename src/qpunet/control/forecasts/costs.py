@@ -26,6 +26,9 @@ _TOKENS_PER_SIZE = 27
 _MAX_SCANNED_BYTES = 1 << 20
 _BLOCK_BOUNDARY = re.compile(rb"(?i)REPEAT[^\n{]{0,99}?(\d{1,18})\s*\{|\}")
 _MAX_SIZE = 1e12
+_EXPONENT_DEVIATION = 0.5
+"""Of the priors' exponents. It is wide, so that the first measurements determine them."""
+
 _DECODER_FACTORS = {
     "none": 0.6,
     "matching": 1.0,
@@ -105,14 +108,18 @@ class CostInputs(msgspec.Struct, frozen=True, dict=True):
         log_size = math.log(self.size / 300)
         features: dict[Hashable, float] = {
             "size squared": 0.01 * log_size**2,
-            "qpu_count": 0.1 * math.log(self.qpu_count / 4),
+            "qpu_count": _EXPONENT_DEVIATION * math.log(self.qpu_count / 4),
             "effort": 0.3 * math.log(self.effort),
-            (self.decoder, "errors"): 0.3 * math.log(self.error_probability / 0.002),
+            (self.decoder, "errors"): _EXPONENT_DEVIATION
+            * math.log(self.error_probability / 0.002),
             (self.code, self.size): 0.15,
             (self.plan_options, "plan"): 0.6,
         }
-        groups = ((), 1.0, 0.1), ((self.code, self.decoder), 1.5, 0.1), (self.sweep_id, 0.25, 0.04)
-        for group, deviation, slope_deviation in groups:
+        for group, deviation, slope_deviation in (
+            ((), 1.0, _EXPONENT_DEVIATION),
+            ((self.code, self.decoder), 1.5, 0.1),
+            (self.sweep_id, 0.25, 0.04),
+        ):
             features |= {group: deviation, (group, "size"): slope_deviation * log_size}
         return features
 
@@ -132,9 +139,11 @@ class CostInputs(msgspec.Struct, frozen=True, dict=True):
 
     @property
     def prior_shot_seconds(self) -> float:
+        """The links' cost grows with the area of the cuts, and the decoder's with the faults."""
         is_matched = self.decoder == "auto" and self.code.startswith(_MATCHABLE_CODES)
         factor = 1.0 if is_matched else _DECODER_FACTORS.get(self.decoder, _OTHER_DECODER_FACTOR)
-        return (3e-7 + 5e-9 * self.size) * factor
+        cut_area = math.pow(self.size * self.qpu_count, 2 / 3)
+        return (1e-8 * cut_area + 5e-7 * self.size * self.error_probability) * factor
 
     def get_prior_compile_seconds(self, has_search: bool) -> float:
         """Return the CPU time of the plan and the programs."""
