@@ -189,6 +189,8 @@ def test_no_pair_is_used_below_min_pair_fidelity(topology, round_count):
         "link": {"success_probability": 0.3, "purification_rounds": round_count},
         "qpu": {"attempt_dephasing": 1e-3},
     }
+    if round_count:
+        sections["link"]["max_parallel_attempts"] = 1
 
     def measure_min_fidelity(budget):
         compiled = compile_plan_file(text, plan, TWO_QPUS, sections, {"budget": budget})
@@ -199,7 +201,7 @@ def test_no_pair_is_used_below_min_pair_fidelity(topology, round_count):
     assert measure_min_fidelity({}) < 0.96 <= measure_min_fidelity({"min_pair_fidelity": 0.96})
 
 
-@pytest.mark.xfail(reason="a round counts only its own hop's attempts", raises=AssertionError)
+@pytest.mark.xfail(reason="attempts beside a purification are refused", raises=RefusalError)
 def test_pair_that_awaits_purification_feels_the_attempts_of_other_links():
     # One analyzer makes the pairs of link [0, 1] at 1 and 2 ms. A Z error on the first fails the
     # round, and repeats it. The only attempt of link [0, 2] ends between them, or much later.
@@ -218,6 +220,23 @@ def test_pair_that_awaits_purification_feels_the_attempts_of_other_links():
 
     # The first round fails with 0.32 instead of 0.2, and the rest then takes 2.5 pairs.
     assert count_pairs("1.5 ms") - count_pairs("1 s") == pytest.approx(0.3, abs=0.1)
+
+
+@pytest.mark.parametrize(
+    "exact_layer",
+    [
+        {"link": {"max_parallel_attempts": 1}},
+        {"network": {"comm_qubits": 2}},
+        {"link": {"purification_rounds": 0}},
+    ],
+)
+def test_purification_is_refused_only_beside_other_attempts(exact_layer):
+    text, plan = "CX 0 1 2 3\nM 0 1 2 3", {"version": 2, "placement": [0, 1, 0, 1]}
+    sections = {"link": {"purification_rounds": 1}, "qpu": {"attempt_dephasing": 0.01}}
+    with pytest.raises(RefusalError, match=r"QPU 0 has attempt_dephasing = 0\.01 and can attempt"):
+        compile_plan_file(text, plan, TWO_QPUS, sections)
+    compiled = compile_plan_file(text, plan, TWO_QPUS, sections, exact_layer)
+    assert compiled.summary["remote_gate_count"] == 2
 
 
 def test_advertised_cpu_time_grows_with_the_errors():

@@ -13,6 +13,7 @@ from qpunet.simulation.engine.fault_format import QPU_DEPHASING
 from qpunet.simulation.engine.streams import compute_geometric_scales
 from qpunet.simulation.engine.timeline_format import HOP_DEPHASING
 from qpunet.support.arrays import Array
+from qpunet.support.errors import RefusalError
 
 _MAX_HAZARD = 32.0
 """Dephases completely, to float32 precision."""
@@ -40,6 +41,25 @@ def bound_direct_hazard(hardware: Hardware, tick_s: float) -> tuple[float, float
     rows = compute_qpu_dephasing(hardware, tick_s)
     a, b = (float(np.sort(rows[name])[-2:].sum()) for name in ("max_burst", "max_rate"))
     return a, b
+
+
+def check_purified_hops(routes: Routes, hardware: Hardware) -> None:
+    """Refuse a plan in which other attempts can dephase a pair that awaits a purification round.
+
+    That error changes the round's outcome, and so the times, which no later request may affect.
+    """
+    if hardware.link.max_parallel_attempts == 1:
+        return
+    ends = routes.qpus[np.add.outer(routes.hop_entries, [0, 1])]
+    rounds, hop_counts = routes.hop_rounds[:, None], np.bincount(ends.ravel())
+    is_shared = (hop_counts[ends] > 1) & (hardware.comm_qubits[ends] > rounds + 1)
+    probabilities = hardware.qpu_table["attempt_dephasing"]
+    if len(qpus := ends[is_shared & (rounds > 0) & (probabilities[ends] > 0)]):
+        raise RefusalError(
+            f"QPU {qpus[0]} has attempt_dephasing = {probabilities[qpus[0]]:g} and can attempt for "
+            "other pairs while it purifies one, which is not simulated; set "
+            "link.max_parallel_attempts = 1, or link.purification_rounds = 0"
+        )
 
 
 def build_hop_dephasing(routes: Routes, hardware: Hardware, tick_s: float) -> Array:
