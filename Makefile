@@ -6,6 +6,8 @@ PYTHON ?= $(shell for name in python3 python3.14 python3.13 python3.12 python3.1
 SWEEP ?= examples/compare_cuts.toml
 OUTPUT ?= output
 REFERENCE ?= docs/python-reference.md
+FAST_TESTS := $(addprefix tests/,circuit engine error_model forecasts kernels ledger network nodes \
+    pipeline processes scheduler spec physics/test_closed_forms.py physics/test_timeline.py)
 # A cluster test starts many processes, so there is about one test worker for every two cores.
 TEST_WORKERS ?= $(shell cores=$$(nproc); echo $$(( cores > 22 ? 12 : cores / 2 + 1 )))
 UV_VERSION := 0.14.1
@@ -17,13 +19,16 @@ BIN := .venv/bin
 export UV_SYSTEM_CERTS := 1
 export PIP_DISABLE_PIP_VERSION_CHECK := 1
 
-.PHONY: run test check format reference install clean check-python
+.PHONY: run test test-fast check format reference install clean check-python
 
 run: install
 	$(BIN)/qpunet run $(SWEEP) --output $(OUTPUT)
 
 test: .venv/.all-extras install
 	$(BIN)/pytest --numprocesses $(TEST_WORKERS) --dist loadgroup $(PYTEST_ARGUMENTS)
+
+test-fast: .venv/.all-extras install
+	$(BIN)/pytest --numprocesses $$(nproc) --dist loadgroup $(FAST_TESTS) --ignore tests/scheduler/test_cluster.py
 
 check: .venv/.all-extras
 	$(BIN)/ruff check

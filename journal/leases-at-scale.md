@@ -96,3 +96,16 @@ The replication relays were removed meanwhile. Only clusters of more than ten ho
 - The leader had 248 of the 1,000 workers, where 70 were intended. They cost a fifth of its time. Timeouts at the overloaded followers may be the cause.
 - With 500 workers, each had 21 configurations running, where 10 to 15 would do. They enlarge statuses, reads and memory.
 - The simulated workers do not preempt, so this benchmark's first results are too slow.
+
+## On a quiet machine, at 476eefff
+
+`many_workers --periods 4` ran three times on 24 of a Zen 3's 32 vCPUs, while the forecasts' benchmark used the other 8. The vCPUs waited for their host for 202, 1 and 71 s.
+
+| Minute | Use | Committed shots | Agents' cores |
+|---|---|---|---|
+| 2 | 63, 97, 98% | 2, 9, 11% | 0.6 to 1.0 |
+| 3 | 95, 99, 86% | 21, 58, 43% | 0.7 to 1.0 |
+| 4 | 86, 86, 76% | 58, 84, 67% | 0.8 to 1.0 |
+
+There was no election, and commits paused for at most 2.8 s. Use falls in the fourth minute, when windows close and two of the three agents fill their core. So the
+one event loop of each agent is still the limit. Reads had a p99 of 1.3 to 3.2 s.

@@ -87,3 +87,48 @@ one 2.0 s instead of 2.8, for the same CPU time within 6%.
 
 The [scheduler's changes](one-sweep-on-many-workers.md) were measured only on a virtual clock, and the [matcher's](matcher-avx2.md#it-was-slow-with-avx-512) only on a Xeon.
 Do they shorten the head, the tail and a shot on real machines? Only the same cluster gives a comparable table.
+
+## Second table, at 08aef21a
+
+The same job and the same numbers of machines, in one run of 120 core-hours. **The machines were not the same**: this time all were Zen 4, where the first had Zen 5's
+instruction sets. QPU nodes, whose code had not changed, took 1.21 times as long. So the two tables are no alternating comparison.
+
+**It took 122.2 s**, and the first commit came after 25.3 s. Dividing by 1.21 gives 101 s on the first machines, against 111; that is an extrapolation, and the
+virtual clock had promised 0.78 times instead of 0.91. The limit for these kernels on these machines is 56 s: 3e8 x (109 + 28 + 42) us and 2,700 CPU s of plans. The run is 2.2 times that.
+
+| Phase | Leases | First start, s | Machines finished: 50 / 90 / 100%, s | One lease: median / slowest 1%, s | CPU s |
+|---|--:|--:|--:|--:|--:|
+| Searches | 30 | 0.1 | 12.8 / 19.4 / 26.1 | 12.7 / 26.0 | 768 |
+| Their audits | 21 | 0.2 | 13.7 / 23.7 / 37.5 | 13.5 / 34.8 | 563 |
+| Plans of the other members | 291 | 4.6 | 16.8 / 28.1 / 39.3 | 8.5 / 15.7 | 2,303 |
+| Their audits | 314 | 4.7 | 17.6 / 27.9 / 41.4 | 7.2 / 21.6 | 2,360 |
+| Rebuilds on further machines | 2,049 | 11.3 | 88.5 / 100.5 / 104.0 | 5.3 / 12.7 | 6,650 |
+| Sampling | 3,331 | 11.3 | 96.4 / 102.2 / 110.3 | 7.8 / 22.3 | 58,269 |
+| Its audits | 849 | 13.0 | 103.1 / 111.7 / 122.0 | 4.6 / 20.4 | 9,786 |
+| Everything | | | 103.1 / 111.5 / 122.0 | | 81,000 |
+
+Up to the 90%, cores computed shots for 59.6% of the time and compiled for 12.2%. The worker's own process, which sends, took 1.2%, the hypervisor 3.2% and the disk nothing.
+They idled for 6.6% beside a compilation, 3.3% beside too few batches, and 12.9% without a lease. `cluster status` took 26 ms at the median and 76 ms for the slowest 1%.
+
+| What changed | First run | Second run |
+|---|--:|--:|
+| Decoders' time over QPUs' time, which cancels the processor | 5.4 | 3.9 |
+| Members on a timeline, in first batches and in audits | 5.0 and 1.8 | 5.7 and 2.6 |
+| A member of a group of ten, over QPUs' time | 1.27 | 1.51 |
+| Cores without a lease in the first 10 s | 57% | 38% |
+| Audited batches | 1,883 | 2,487 |
+| From the last first result to the end | 7 s | 12 s |
+
+The matcher's fix holds on AMD: 1.39 times, on this measure. Links became dearer on it. That may be the processor, whose 512-bit operations take two passes, or that day's
+changes to the timeline; it was not separated.
+
+**Why the last ones were last.** Again audits, and again work and not speed. The last 12 leases were all audits of 4 to 10 members, of 29 to 90 CPU seconds each. Ten batches need about
+30, so the rest is probably a cold compilation: an idle machine is now preferred as the auditor, and it has none of the programs. Meanwhile 91% of the cores had no lease.
+
+## What stands in the way
+
+- **A shot.** The matcher is 57% of it, and is bound by its instructions. The hardware's floor of 12 s would need a matcher that nobody has found.
+- **The head, 25 s.** A search and then a plan, each about half serial. Cores idle for 55% of the first 20 s. Only a planner that uses a memory's period would shorten it much.
+- **The tail, 25 s.** The audit of a window cannot start before the window ends. Next: split a last audit by members among the machines that hold their programs.
+- **Repeated work, 24% of the CPU time.** Audits take 16%, since a worker runs only about 15 batches of a configuration here, and rebuilds take 8%. With a backlog, one
+  worker runs all 61, and the simulated audits take 6 to 9%.

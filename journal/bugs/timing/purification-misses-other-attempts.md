@@ -13,5 +13,6 @@ A timeline that serves requests in a static order cannot know it.
 | A dynamic arbiter | Exact, at 200 times the cost of a timeline. |
 | **Refuse the plans in which it can happen** | Chosen. The reason names the remedy. |
 
-A plan still runs with one attempt slot, which is how a colour centre works, with no spare communication qubit, or with a single hop at the QPU. The fidelity test with
-purification now has one attempt slot, because its former input is refused. The tester's case stays as an expected failure.
+A plan still runs with one attempt slot, which is how a colour centre works, with no spare communication qubit, or with a single hop at the QPU. The test of
+`min_pair_fidelity` lost its case with purification, whose input is now refused. With one attempt slot that case failed, rightly: nothing attempts while its pairs are stored,
+so their fidelity is 1 and the budget has nothing to do. The tester's case stays as an expected failure.
