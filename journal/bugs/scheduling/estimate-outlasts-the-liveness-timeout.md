@@ -24,4 +24,9 @@ The last two rows are one run each, at a load of about 50 after the fix. They in
 **Not built.** Without the windows that close early to show progress, 3 of the 47 runs would go. Decoding before weighting would save about 0.1 s a run here,
 but costs slow decoders the shots that the weight rejects.
 
-**Open.** The wait still grows with the CPU time of a run, so a core that is about 40% slower again reaches the timeout with seed 1.
+**Open.** The wait still grows with the CPU time of a run, and with other load on the worker's core. After the fix:
+
+| Run | Load about 55, with other clusters on the same 8 vCPUs | Load about 37 |
+|---|--:|--:|
+| `expire` in `tests/faults/test_workers.py`. The timeout covers all but its first 6 s. | 119 s | 69 s |
+| `cut inbound` in `workers-network-3`, which has four users and faults of hosts | Timeout, at 34 of 39 runs | 98 s |
