@@ -250,6 +250,7 @@ def test_entries_vary_in_the_order_of_the_text(read_sweep, axes):
 @pytest.mark.parametrize(
     ("key", "expected"),
     [
+        ("link.timeout", "after link.deadline"),
         ("link.classical_latency", "Classical messages take no time in the model"),
         ("network.Latency", "Classical messages take no time in the model"),
         ("link.length_km", "photon loss are not modelled"),

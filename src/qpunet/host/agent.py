@@ -167,14 +167,15 @@ class Agent:
         return status.reason
 
     def get_status(self) -> AgentStatus:
-        """Return this host's status."""
+        """Return this host's status. The death of any process that it lists becomes an event."""
+        self._history.record_changes(processes := self._list_processes())
         return AgentStatus(
             self.host.name,
             self.settings.machine_id,
             self.settings.get_endpoint(self.host.name),
             self.get_unready_reason(),
             self.runtime.executor.lease_count,
-            self._list_processes(),
+            processes,
             list(self._history.events),
             self.workers.list_workers(),
         )

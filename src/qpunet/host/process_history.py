@@ -46,7 +46,7 @@ class ProcessHistory:
             }
         stored_events = None
         while True:
-            self._record_changes({process.id: process.pid for process in list_processes()})
+            self.record_changes(list_processes())
             if stored_events != list(self.events):
                 stored_events = list(self.events)
                 with contextlib.suppress(OSError):
@@ -55,7 +55,9 @@ class ProcessHistory:
                     )
             await asyncio.sleep(_POLL_INTERVAL_S)
 
-    def _record_changes(self, pids: dict[str, int]) -> None:
+    def record_changes(self, processes: Iterable[NodeProcess]) -> None:
+        """Add the events since the last list of `processes`."""
+        pids = {process.id: process.pid for process in processes}
         for process, old_pid in self._pids.items():
             if (pid := pids.get(process)) != old_pid:
                 if old_pid:

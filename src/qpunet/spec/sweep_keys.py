@@ -61,6 +61,9 @@ _UNMODELLED_EFFECTS = {
         "A switch's only delay is network.switch.reconfiguration_time"
     ),
     r"(^|\.)rack": "A rack is a [[network.switch]] that lists its qpus",
+    r"^link\.(erasure|erasure_rate|timeout)$": (
+        "Pairs are erased with link.erasure_probability, and after link.deadline"
+    ),
     "latency|classical|delay|signal|propagat": (
         "Classical messages take no time in the model: add a herald's round trip to "
         "link.attempt_time, and a correction's delay to qpu.measurement_time"
