@@ -155,3 +155,8 @@ def test_waiting_sweeps_and_dry_runs_have_forecasts(shared_cluster, tmp_path):
     assert "Expected CPU time" in process.stderr
     assert json.loads(process.stdout)["remaining_seconds"] > 0
     assert len(client.list_sweeps(name=user)) == 2
+
+
+def test_a_filter_that_exceeds_a_url_is_invalid_input(shared_cluster):
+    with pytest.raises(InvalidInputError, match=r"name = 'x+: expected at most 1000 characters"):
+        shared_cluster.client.list_sweeps(name="x" * 70_000)

@@ -47,6 +47,8 @@ if TYPE_CHECKING:
 
 
 _LONG_POLL_S = 3
+_MAX_TEXT_LENGTH = 1000
+"""Longer than any name, tag or ID, and short enough for a URL."""
 _MIN_POLL_INTERVAL_S = 0.1
 
 _logger = logging.getLogger(__name__)
@@ -55,6 +57,10 @@ _logger = logging.getLogger(__name__)
 def _check_text(name: str, value: object) -> str:
     if not isinstance(value, str) or value.encode(errors="replace").decode() != value:
         raise InvalidInputError(f"{name} = {value!r:.80}: expected a text in UTF-8")
+    if len(value) > _MAX_TEXT_LENGTH:
+        raise InvalidInputError(
+            f"{name} = {value!r:.80}: expected at most {_MAX_TEXT_LENGTH} characters"
+        )
     return value
 
 
