@@ -77,3 +77,19 @@ import-linter holds one exhaustive list of layers, without exceptions. Three dec
 - `Member`, `UnavailableError` and the durable file functions left `ledger/`, so that `network/` is below
   the nodes, which use its frame reader.
 - Subprocesses run analyses, so their entry point is in `server/`, beside the agent's.
+
+## Grouping by layer, for 0.5
+
+Twenty packages and nine modules lay side by side, and only `import-linter` knew their layers. One mechanical commit (0ec6debd) moved them under `simulation`, `compute`,
+`control`, `host`, `operations` and `support`. The manual of every release names one deep import, `qpunet.decoding.matching`, so that is now a public module.
+The full suite then had two failures: a test that filtered a profile by directory, and one that lacked a wait for its nodes.
+
+The digest that governs reuse had covered everything except eight packages, so an edit of the HTTP server ended all reuse. It now lists what can change a result.
+A worker and its host still compare all code that a worker runs.
+
+Three of the five import cycles are gone. Two remain in the scheduler. The launcher still branches on the text of a host's `reason`: an enum would have to pass through the
+replication protocol's errors, which carry only text.
+
+Of the 138 regression scripts from earlier testers, 120 passed after the move, those on physics included. None reported its bug. The other 18 stopped before their verdict:
+one timed out on the overloaded machine, and the rest appear to rely on what 0.5 removes (the former `cluster init` and `restore`, plug-ins that change while a machine runs, and
+batches that count before their audit). They have not been adapted yet.
