@@ -164,6 +164,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [What the fixes of 0.4.0 cost](cost-of-0.4.md)
 - [Decoder measurements](decoder-measurements.md)
 - [Ledger measurements before 0.2.0](ledger-measurements.md)
+- [Measurements of versions 0.3 and 0.4](measurements-0.3.md)
 - [Measurements of version 0.2](measurements-0.2.md)
 - [Measurements of version 0.1](measurements-0.1.md)
 - [The baseline commit](baseline.md)

@@ -19,7 +19,7 @@ Cutting a link task below one tile of 4,096 shots would shorten the link stage i
 
 ## Result
 
-The 60 configurations then took [90 to 97 s](../docs/benchmarks.md#against-release-04), with 23.6 cores on shots instead of 20.3, and about 8% of the cores idle after the start.
+The 60 configurations then took [90 to 97 s](measurements-0.3.md#against-release-04), with 23.6 cores on shots instead of 20.3, and about 8% of the cores idle after the start.
 That comparison also includes a faster matcher (111 us instead of 120) and new cuts, so the three changes were not measured apart.
 
 Links still take 50 us. In the trace, a timeline cost about 245 us with all cores busy and each member 18, against 180 and 10 on one core. The likely cause is the 19 MB of tables

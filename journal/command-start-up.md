@@ -31,7 +31,7 @@ These phases were measured on a busy machine, before any change:
 ### Its result
 
 Ratios of the medians of three alternations of e535cc0 and c8cd5bd on an idle machine.
-The [benchmarks](../docs/benchmarks.md#commands) list the latest runs.
+The [benchmarks](measurements-0.3.md#commands) list the latest runs.
 
 | Command | Gain | Target |
 |---|---|---|

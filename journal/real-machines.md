@@ -5,7 +5,7 @@
 Workers, shared timelines and the new scheduler had run on one machine and in simulation. Each run below used virtual
 machines with AMD EPYC (Zen 5) vCPUs and 4 GiB a core. Their speed varies: one search took 5.0 to 10.5 s on 16 of them
 at once. A one-core machine loses 5 to 9% of its time to steal, its network tunnel and monitoring. All figures are
-single runs. [Scaling](../docs/scaling.md) has the final ones.
+single runs. [Scaling](measurements-0.3.md#scaling) has the final ones.
 
 *Efficiency* is the CPU time of committed batches, divided by the workers' core time. Shots a second mislead in short
 runs, because a shot at fidelity 0.95 costs several times one at 0.99, and a family starts with 0.95. Efficiency has the
