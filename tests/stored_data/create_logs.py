@@ -13,12 +13,12 @@ import sys
 from pathlib import Path
 
 import msgspec
+from qpunet.ledger import entries, model
+from qpunet.ledger.records import Record, RecordId
+from qpunet.ledger.reuse import renew_reuse_key
+from qpunet.ledger.state import LedgerState, format_row_key
+from qpunet.ledger.transitions import apply_record
 
-from qpunet.control.ledger import entries, model
-from qpunet.control.ledger.records import Record, RecordId
-from qpunet.control.ledger.reuse import renew_reuse_key
-from qpunet.control.ledger.state import LedgerState, format_row_key
-from qpunet.control.ledger.transitions import apply_record
 from qpunet.spec.batches import BatchResult, LinkStatistics, QpuRecord, Tally
 from qpunet.spec.estimates import RunResult
 
