@@ -1,5 +1,35 @@
 """Checks a history against the promises. It reads nothing but the history and the expected
-results."""
+results.
+
+The rules, with their promises, fail in these cases:
+
+- `lost_acknowledgement`: (P1) A host lacks an acknowledged sweep, estimate or account, or accepts a
+  revoked token.
+- `duplicate_sweep`: (P1) One idempotency key has two sweeps.
+- `repeated_change`: (P1) A delayed copy of a request undoes a later change.
+- `wrong_deletion`: (P1, P4) A sweep is gone although no request, or only a refused one, deleted it.
+  Or it is read, listed or submitted again after any client saw it gone.
+- `wrong_priority`: (P1, P4) A sweep shows a priority that nobody has set, or one that a change had
+  replaced before the request began.
+- `wrong_count`: (P2, P4) A count or the mean pair fidelity differs from that of the result's
+  batches, a completed result lacks one, or `max_errors` shows no prefix.
+- `wrong_digest`, `wrong_estimate`: (P2, P3) A digest, replayed sample or estimate differs from the
+  fault-free one.
+- `false_reuse`: (P2) No identical configuration can have supplied `reused_shots`.
+- `stale_read`: (P4) A reply lacks what any client saw before the request began: a batch is missing,
+  any sum or an estimate's `run_count` falls, a final state or result changes, or `disputed` or a
+  link to a successor is gone. It covers results, progress and lists, and needs no expected results.
+  Only a request for estimates may make an ended sweep run again.
+- `wrong_state`: (P1, P5) A configuration fails, exceeds its budget, ignores a cancellation, or is
+  cancelled without one. A result is disputed, or superseded without an upgrade or a successor.
+- `missing_reason`, `budget`: (P5) `queued` or `refused` has no reason, or a pair is below
+  `min_pair_fidelity` or older than `cutoff`.
+- `credential`: A host accepts a revoked worker file, or a worker's token on the HTTP API.
+- `liveness`: For 120 s a majority commits nothing, a repaired host is not ready, or a sweep does
+  not end.
+- `unexpected_status`, `malformed_reply`, `client_error`, `outage`: A valid request gets an error
+  other than 429, 503 or 507, or a scenario's own condition fails.
+"""
 
 import math
 from collections import defaultdict
@@ -23,7 +53,7 @@ from faults.order_checker import (
 
 
 class Violation(NamedTuple):
-    """A broken promise. docs/fault-testing.md lists the rules."""
+    """A broken promise. The module's docstring lists the rules."""
 
     rule: str
     time_s: float

@@ -154,6 +154,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 
 ## Measurements
 
+- [Figures from the manual, before its rewrite for 0.5.0](manual-figures.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [Workers on real machines](real-machines.md)
 - [The main job at 524daa7 and d4f90d5](main-job.md)

@@ -2,7 +2,7 @@
 
 Since 21da57e the replication protocol, scheduler, fork servers, framing and HTTP layer were rewritten, and reuse,
 estimates and ledger 3 were added. This audit was done by a model that wrote none of that code.
-[Fault testing](../docs/fault-testing.md#results) has the final figures.
+[The manual](manual-figures.md#fault-campaigns-and-failover) had the later figures.
 
 ## Promises, and what checks each
 

@@ -3,7 +3,7 @@
 ## Problem
 
 On the reference circuit at fidelity 0.94, PyMatching's correlated matching made over 20 times fewer errors than `matching`, but took 50 ms a shot, and its
-estimate was refused after 18 minutes. All times below are from a heavily loaded AMD EPYC with AVX2. [The manual](../docs/decoders.md#correlated-matching) has the final figures.
+estimate was refused after 18 minutes. All times below are from a heavily loaded AMD EPYC with AVX2. [The manual](manual-figures.md#correlated-matching) has the final figures.
 
 ## Design
 

@@ -1,6 +1,6 @@
 # Decoder measurements
 
-The full tables behind [the manual's summary](../docs/decoders.md), and the thresholds of the two `auto` rules in 0.2.0.
+The full tables behind [the manual's summary](manual-figures.md#other-decoders), and the thresholds of the two `auto` rules in 0.2.0.
 
 ## The rules of auto
 

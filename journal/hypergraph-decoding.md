@@ -7,7 +7,7 @@ distance-5 transversal CNOT. The targets were 5, 20 and 10 ms on cut circuits, w
 `auto` must not depend on optional packages: `relay-bp` has no wheel for Python 3.12.
 
 Figures here are single runs on a busy Xeon, on Stim's samples of circuits that were used for tuning.
-[The manual's](../docs/decoders.md#hypergraph-decoders) come from other noise values, cuts and seeds.
+[The manual's](manual-figures.md#other-decoders) come from other noise values, cuts and seeds.
 
 ## First guess: drop the other basis and call a library
 

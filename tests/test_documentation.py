@@ -86,7 +86,7 @@ def test_python_reference_is_current(tmp_path):
 
 
 def test_matcher_example():
-    (source,) = list_code_blocks("docs/matcher.md", "python")
+    (source,) = list_code_blocks("docs/architecture.md", "python")
     subprocess.run([sys.executable, "-c", source], check=True)
 
 

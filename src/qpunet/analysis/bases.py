@@ -1,4 +1,9 @@
-"""Combines an experiment's X and Z bases into the probability of either logical error."""
+"""Combines an experiment's X and Z bases into the probability of either logical error.
+
+Results of 0.4 and earlier have no `circuit.basis`, so each one's name gives it. There a lone letter
+counts too, as in `d5_X.stim`, unless it is beside `bias` or `noise`, or the name has both letters.
+In results of 0.4, the stored `plan.logical_operators` of such a pair must anticommute.
+"""
 
 import itertools
 import math

@@ -2,6 +2,14 @@
 
 Rows are ranked within a group, which has one engine, one circuit and one set of hardware values. A
 row on one QPU is an uncut reference if its circuit is also cut, and is then outside every ranking.
+
+Each network has its own group if all networks ran the same options, and otherwise they share one.
+
+A cut's `uncut` reference is a one-QPU row with its circuit and `[qpu]` values, and with its
+`qpu.override` or else none. If all QPUs of the cut have the same values, a row with those values is
+preferred to one without the override. A refused or failed row is the reference only if there is no
+other. A one-QPU row that is no cut's reference is listed once, with the values in which it differs,
+and is not plotted.
 """
 
 from collections import defaultdict

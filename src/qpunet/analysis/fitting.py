@@ -1,4 +1,10 @@
-"""Thresholds and error-suppression factors, from the slope of the log rate against the distance."""
+"""Thresholds and error-suppression factors, from the slope of the log rate against the distance.
+
+Between its points, a curve is bounded by their chord and the extensions of the adjacent segments. A
+saturated point enters no slope, but as a lower bound it can bracket a threshold. For a rate per
+round, every rate above a saturated one is saturated too. A crossing beside fidelity 1, noise 0 or
+`inf` has no value, and `reason` gives its range.
+"""
 
 import bisect
 import itertools

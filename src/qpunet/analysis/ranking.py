@@ -1,4 +1,10 @@
-"""Ranks one group of cuts, and says what the ranking proves."""
+"""Ranks one group of cuts, and says what the ranking proves.
+
+A cut without errors can beat others, but is on no Pareto front. The verdict advises `qpunet
+estimate` only if estimates at the default precision can separate the best cut from every tied one,
+and never for a result that already had an estimate. Where pairs are erased or late, the ranks stay
+those per shot, and the verdict names the cuts that beat the first one per second.
+"""
 
 import bisect
 import math

@@ -3,6 +3,14 @@
 The answer rests on no fitted curve, because the rate jumps where the plan changes. Its interval
 runs from a value measured to miss the target to a value measured to meet it, and holds every
 measurement that contradicts that order or is too close to the target to tell.
+
+The search interpolates on logarithmic scales. If both ends miss the target, it tries three values
+between them, and then those between the best and a refused one. If an end is refused or has no
+errors, the rates inside the range show which end is worse.
+
+Each value of an integer key can have another cut, so every value before the answer is measured. If
+there are more than 256, `reason` counts those left out. The search ascends, unless the low end
+meets the target, a higher value's rate does not, and the high end does not.
 """
 
 import bisect

@@ -1,7 +1,30 @@
-"""Groups rows into series along one key. docs/analysis.md states the rules for users.
+"""Groups rows into series along one key. docs/analysis.md has the summary for users.
 
 Each rule computes an identity from one row, and a series is the rows with equal identities. A row
 may be in several series, so a further row adds to series and takes no other row out of one.
+
+A sweep declares each configuration's `series`. *Size keys* are `circuit.rounds`, those of
+`[network]`, `budget.max_ebits`, `budget.max_duration`, `plan.effort`, `plan.partition`, `plan.file`
+and `postselected_detectors`. It has:
+
+- Each size key in the entry of `[sweep]` that sets `circuit.distance`. Of `network.topology`,
+  `plan.partition` and `postselected_detectors`, only lists and files may differ.
+- `circuit` for a circuit file, `circuit.rounds` if it is the default, and `network.qpu_count` if it
+  is "auto". Files of one series have names that differ only in numbers.
+- Two or more physical quantities of one `case`. Points whose quantities have a fixed ratio to
+  `x_key`, or to its inverse, are one noise scale. A fidelity F counts as 1 - F.
+
+An explicit `series` replaces the first and third item. It is null, which stands for all of these
+keys, if no entry sets the distance, and in results of 0.4 and earlier.
+
+A series with one size at each distance is a fit, whatever other results there are. A result that
+this leaves out joins:
+
+1. All results that differ from it only in their sizes, if each distance has one size.
+2. Those with its sizes, or with the same multiples of the distance, the fewest QPUs, or file names
+   that differ only in the distance and the noise.
+3. Those with its `label`.
+4. The distances at which its series has only one size.
 """
 
 import functools

@@ -1,4 +1,4 @@
-"""The public interface of the exact matcher. See docs/matcher.md."""
+"""The public interface of the exact matcher. See docs/architecture.md."""
 
 from qpunet.simulation.decoding.matching import Matcher, build_matching_tables
 

@@ -1,4 +1,21 @@
-"""Copies the decoder plug-ins when a machine starts, and derives their versions from the copy."""
+"""Copies the decoder plug-ins when a machine starts, and derives their versions from the copy.
+
+The copy is in a host's data directory, or in a worker's `$TMPDIR`, and is deleted when the machine
+stops. What a plug-in writes into its own files stays in the copy. Hidden directories, `__pycache__`
+and virtual environments are omitted. A relative path that leaves the package finds no file. This is
+copied:
+
+- Of an installed distribution: its files in `site-packages`, and all other files in its package's
+  directory.
+- Of an editable installation, or one on `PYTHONPATH`: all modules and packages of its source
+  directory, with the packages' data files.
+- Of an entry point's module that is in no package: also the files beside it.
+- Of a dependency that is pure Python or editable: the same as of a plug-in.
+- Of a dependency with native code, or one of qpunet's own: nothing.
+
+The dependencies are the installed distributions that the metadata requires, with any extra and
+transitively, but not beyond qpunet's own.
+"""
 
 import contextlib
 import hashlib

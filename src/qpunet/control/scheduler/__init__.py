@@ -1,1 +1,53 @@
-"""Fair share, queues and leases, and the leader's loop that runs them."""
+"""Fair share, queues and leases, and the leader's loop that runs them.
+
+docs/scheduling.md has the rules that users see. These are the details.
+
+Shares. CPU time is charged while a lease runs, and a shared timeline is charged once. A user's debt
+for idle cores is about 10 s of the cluster, or 30 CPU seconds if that is more. Several machines
+allow 90 to 530 CPU seconds, as moving a user to another machine costs compilations. If memory is
+short, the long lease that has done the least is revoked, but never a user's only one. A user who is
+5 CPU seconds behind compiles beside long compilations, while a quarter of the memory is free.
+Audits come first: a worker runs one for each compile slot, and a full host one for every 4. A host
+commits its users' results in turn. A user whose results wait for the ledger gets no new lease, but
+other users do.
+
+A *family* is up to 12 configurations of a sweep that differ only in circuit file, basis, noise,
+fidelity, coherence times, built-in decoder or shots. A machine compiles a family's members, and
+then runs the same batches of all that have one `timeline_digest` in one lease. Each member still
+commits, stops, fails and is cancelled by itself. A lease has more batches in a larger cluster, up
+to 15 s of its machine.
+
+A machine prefers batches that were lost with a machine or a window, whoever's turn it is. Then come
+the programs that it holds, a family that no machine has, and last a copy of another machine's
+programs. A full machine starts lost batches beside its leases. A worker builds a family for them
+only if workers have been living 10 times as long as that takes. Programs that were opened for an
+audit get no batches otherwise.
+
+On an empty cluster, each family gets an equal number of idle machines as soon as its search ends.
+They divide its plans, and audit each other. While workers live under 5 minutes and keep being
+replaced, they keep their programs, and new workers serve the users who lag.
+
+The leader grants leases only with the CPU time that its other work leaves of 80% of a core, or with
+10% in any case. Beyond its capacity, machines therefore wait in turn for their next leases. Beyond
+50 workers of its own, it sends most new ones on to the other hosts.
+
+The planner searches once in a cluster for all configurations that share the search and any optional
+decoder, and once more to audit a worker's search. Hosts keep the latest 32 MiB of confirmed search
+results in memory, so a restarted cluster searches again.
+
+Slow and failing machines:
+
+- A slower processor is noticed by its batch's rate of decoding, and before that only by an overrun
+  of the expected CPU time. An overrun lease runs once more, on an idle machine.
+- If all leases of a machine stall, its other configurations move as well, and the timeout is 3 s
+  until it computes again.
+- A malformed result counts as a worker's failure. Even a host with `--cores 0` compiles or runs one
+  batch for a verdict. An only worker tries twice.
+- A worker that fails 4 configurations of a sweep in a row leaves that sweep to other machines for
+  0.5 to 60 s, or until its next result. After a local failure, a machine waits as long before it
+  tries that work again.
+- When the leader changes, hosts keep their leases, held results and verified workers. Audits start
+  again at once, and other leases once all hosts have reported theirs.
+- A configuration that predates a restore or a host's removal, and that no machine can run, waits
+  for that host's successor.
+"""

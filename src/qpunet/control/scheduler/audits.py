@@ -1,4 +1,74 @@
-"""Has windows audited, and releases or discards each one by its auditors' votes."""
+"""Has windows audited, and releases or discards each one by its auditors' votes.
+
+Of a plan, an audit repeats the whole compilation at the same time, and a search once for all
+configurations that share it. It compares the programs, random streams, decoder model and summary,
+`alternatives` included. A model that Stim builds goes to the hosts once its plan has passed. Of a
+window, it repeats the latest full batch and a short last batch, or the latest run. One of a
+worker's windows at a time also has one chosen at random: always above 32 batches, and in proportion
+below.
+
+A window closes at 64 batches, when the configuration has no batch left to start, or after 5
+minutes. Three kinds close earlier:
+
+- one of a worker that is not verified yet and has many batches ahead, so that its last audits need
+  no second one;
+- the first results of each sweep, and those of each worker after a change of its host or of the
+  leader;
+- a sweep's oldest window of at least 8 batches, if none of that sweep has closed for 1 s, and for 5
+  times a batch's CPU time.
+
+A worker with 256 held batches of a configuration gets no more of them. Losing a host loses its
+windows, whose batches run again.
+
+A worker is *verified* once a chain of agreeing results connects it to a host. That holds for one
+kind of result and one optional decoder, until any worker is found wrong. While a host can run the
+work, results count only if the worker or its auditor is verified, or the auditor is a host. The
+auditor is the first of these that can run the work and has room:
+
+1. A host, if neither the worker nor any of the workers in step 2 is verified.
+2. A worker with another hostname: the least busy one that has the programs or works on the family,
+   or else one of its 8 successors in a fixed order of all workers. Within a sweep that is the same
+   one, so it compiles each configuration once. An idle worker takes batches if it would compile
+   sooner than that one becomes free. An unverified worker's first plan goes to a successor. Two
+   workers that are not verified yet keep their agreement until one of them is.
+3. A computing host. One with `--cores 0`, or a drained one, only if step 2 has no verified worker.
+4. Another worker with the same hostname, and last the worker itself. The configuration's `reason`
+   then says so, for good.
+
+Workers may all get the same fault later. So a host that has room also takes each sweep's first
+batch and run, and one audit a minute of a sweep that has work left.
+
+An auditor is passed over if it lacks the decoder or the memory, fails, or has had transient
+failures for 15 s. So is one that *blocks*:
+
+- after 2 minutes, or if that is longer, 10 times the sum of its CPU time and the worker's core time
+  for a lease;
+- after decoding no shot for 8 minutes, or if that is longer, 100 times that core time.
+
+It may be only slow, so it keeps running, and step 4 waits 10 times as long. A window that no
+connected machine can audit is discarded, 10 minutes later if a blocked audit of it still runs.
+
+If an audit differs, a further machine repeats it, a host if one can. A result is confirmed once two
+agree on it, and one of them must be a host if any host took part. Two workers of one hostname
+outvote no other machine.
+
+- Two others agree against a worker or its auditor: That worker is *excluded*: its windows are
+  discarded, and it prints the reason and exits with code 3.
+- One host differs, and no second machine agrees with it: The window is discarded, and the worker
+  gets no more of that configuration. All of its batches and runs are repeated from then on, and so
+  are its committed ones. With an optional decoder, that covers only new results of that decoder,
+  until the leader changes.
+- Only a plug-in's counts differ: The same. No worker is excluded, since the plug-in may be random
+  without declaring it.
+- Two workers differ, and no third machine can run the work: The configuration waits 10 minutes for
+  one, and `reason` says so. Then the window is discarded, and its worker gets no more of that
+  configuration.
+- Only predictions, `alternatives` or a decoder model from Stim differ: No worker is excluded, since
+  their last bits may depend on the processor. A host plans instead. If no host can, another worker
+  decides, and without one the plan counts.
+- A released batch differs from a committed one: It is audited itself. If it is right, the committed
+  one is disputed.
+"""
 
 import math
 from collections.abc import Callable, Iterable

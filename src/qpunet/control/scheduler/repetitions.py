@@ -1,4 +1,11 @@
-"""Repeats the committed results of suspect workers, which audits had only sampled."""
+"""Repeats the committed results of suspect workers, which audits had only sampled.
+
+The ledger records a fingerprint of each committed batch and run that no other machine has repeated,
+with its worker process. Once that worker is excluded, other machines repeat all of them, 16 leases
+at a time, also under a new leader. A result is disputed if its repetition differs and a further
+machine does not agree with the worker either. It is also disputed if for 10 minutes no host and no
+worker with another hostname can run it, or if the engine or the estimator has changed.
+"""
 
 from qpunet.control.ledger import unaudited
 from qpunet.control.ledger.entries import EndRepetition

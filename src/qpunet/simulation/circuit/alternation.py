@@ -2,6 +2,17 @@
 
 A *round* is the gates between two measurements or resets. It repeats an earlier round if it
 entangles the same pairs of qubits, so X and Z checks that are measured in turn each alternate.
+
+A noise line between two gates without a `TICK` belongs to the gates whose qubits, or whose idle
+qubits, it has. Otherwise it lies on the same side of its gates as the round's other lines with its
+name. Without `TICK`s, `si1000` noise is added after the reversal. Two kinds of gate can be added to
+keep a reversed round the same unitary: noiseless Paulis after a round with echo pulses, and basis
+changes where a compiler merged them into the first or last round. The latter have the noise of the
+qubit's other one-qubit gates.
+
+A circuit is refused, with the line and the reason, if a round has another effect in reverse order,
+has heralded noise or `SPP` between its gates, has noise that can belong to either of two gates, or
+if no round repeats, as in the honeycomb code.
 """
 
 import contextlib

@@ -1,4 +1,30 @@
-"""Decides in which order pairs are requested, and what each operation waits for."""
+"""Decides in which order pairs are requested, and what each operation waits for.
+
+docs/physical-model.md defines a policy. The planner chooses its items as follows:
+
+- The order comes from an event simulation at mean times, in which a ready request starts as soon as
+  all of its slots are free. It runs twice, and the order in which qubits wait less is kept. One run
+  breaks ties by the longest remaining time. The other breaks them by the remaining layers of gates,
+  and defers a request that runs ahead of its QPUs, by at most four times their queue's time. If
+  reconfigurations take time, each run has a variant in which a request that needs one lets others
+  go first for that long. `analyzer_share` is the power of two, or a link's most parallel attempts,
+  with the least wait.
+- `notice` is the time of a remote gate with a short preparation, or 0 if no request can borrow.
+  `link.borrow_depth` sets that depth.
+- `preparation_limit` is an eighth of the fastest pair's time, or a two-qubit gate if that is
+  longer. It is at most an eighth of the largest standard deviation of a pair's time, and so 0 if no
+  time is random.
+- Timers start longer preparations, those of several qubits, and those with remote gates, so that
+  they end at their use on average. Requests, and the final measurements of a preparation's helper
+  qubits, are postponed only if qubits then wait less in total.
+- An *ancilla* is a qubit between a reset and a measurement. A timer starts its first gate as late
+  as no measurement and no request notices on average, if that is over a pair's time later. These
+  timers slightly lengthen a shot, so they are kept only if the total wait falls by more than twice
+  that fraction.
+- A prefetch timer precedes its request's readiness by as long as that request waits without
+  prefetching, plus 1.5 standard deviations. It is omitted if its pair could expire over 100 times
+  on average. The planner prefetches if that improves its objective.
+"""
 
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
