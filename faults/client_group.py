@@ -10,8 +10,8 @@ from dataclasses import dataclass
 from multiprocessing.sharedctypes import Synchronized
 from pathlib import Path
 
+from faults.liveness import wait_until
 from faults.scenario_steps import Run
-from faults.workload import wait_until
 from qpunet import Client
 from qpunet.operations.client_file import ClientSettings
 from qpunet.support.processes.linux import exit_with_parent

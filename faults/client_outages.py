@@ -11,10 +11,10 @@ import httpx
 
 from faults.client_group import replay_batch, run_client_group, watch_sweep
 from faults.deployment import Host
+from faults.liveness import LIVENESS_TIMEOUT_S, wait_until
 from faults.measurements import ENDLESS_SHOTS, create_sweep
 from faults.scenario_steps import Run, create_fault
 from faults.session import open_http_client
-from faults.workload import LIVENESS_TIMEOUT_S, wait_until
 from qpunet import Client
 from qpunet.compute.nodes.sockets import raise_descriptor_limit
 

@@ -9,9 +9,9 @@ import httpx
 
 from faults.deployment import Host
 from faults.history import Call
+from faults.liveness import wait_until
 from faults.scenario_steps import Run, create_fault
 from faults.session import open_http_client
-from faults.workload import wait_until
 from qpunet import Client, Sweep
 from qpunet.operations.client_file import IDEMPOTENCY_HEADER
 

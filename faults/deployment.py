@@ -17,9 +17,9 @@ from typing import Any
 import httpx
 import psutil
 
+from faults.liveness import LivenessError, wait_until
 from faults.network import FAKETIME_LIBRARY, Network
 from faults.session import open_http_client
-from faults.workload import LivenessError, wait_until
 from qpunet.control.replication.protocol.etcd_layout import get_client_url
 from qpunet.operations.client_file import ClientSettings, read_client_file
 from qpunet.operations.machine import LOADING_KERNELS, DataDirectory

@@ -7,8 +7,8 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from faults.deployment import Deployment, Host
+from faults.liveness import wait_until
 from faults.scenario_steps import Run
-from faults.workload import wait_until
 from qpunet.control.replication.etcd.binary import find_etcd, read_etcd_version
 from qpunet.support.paths import get_cache_directory
 

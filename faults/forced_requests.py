@@ -4,10 +4,11 @@ The workload's requests interleave freely, so a short run of them alone can miss
 """
 
 from faults.history import Call
+from faults.liveness import LIVENESS_TIMEOUT_S, wait_until
 from faults.order_checker import FINAL_STATES
 from faults.scenario_steps import Run
 from faults.session import Session, open_http_client
-from faults.workload import ACCOUNT_STEPS, LIVENESS_TIMEOUT_S, PRIORITY_STEPS, wait_until
+from faults.workload import ACCOUNT_STEPS, PRIORITY_STEPS
 
 _NAME = "forced"
 _SWEEP_KEY = f"{_NAME}:{_NAME}"

@@ -15,7 +15,7 @@ import psutil
 
 from faults.deployment import Deployment, Host, kill_processes, send_signal
 from faults.history import History
-from faults.workload import wait_until
+from faults.liveness import wait_until
 from qpunet.control.replication.high_water_mark import get_mark_path
 from qpunet.support.network.identity import load_identity
 

@@ -15,7 +15,7 @@ import psutil
 from faults.deployment import Deployment, Host
 from faults.history import History
 from faults.injector import Injector
-from faults.workload import wait_until
+from faults.liveness import wait_until
 from qpunet import Client, LocalCluster, Sweep
 from qpunet.control.ledger.replica import DATABASE_NAME
 

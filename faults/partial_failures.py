@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from faults.deployment import Deployment, Host
 from faults.history import BACKUP_CLIENT, History
+from faults.liveness import LIVENESS_TIMEOUT_S, wait_until
 from faults.scenario_steps import Run
 from faults.session import Session, open_http_client
-from faults.workload import LIVENESS_TIMEOUT_S, wait_until
 from qpunet.operations.machine import DataDirectory
 
 

@@ -7,9 +7,9 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
+from faults.liveness import LIVENESS_TIMEOUT_S, wait_until
 from faults.measurements import ENDLESS_SHOTS
 from faults.scenario_steps import Run
-from faults.workload import LIVENESS_TIMEOUT_S, wait_until
 from qpunet import Client
 from qpunet.operations.launcher import is_local_cluster_running
 

@@ -15,10 +15,11 @@ from faults.deployment import Deployment
 from faults.expected_results import ExpectedResults
 from faults.history import Call, Event, History, Note
 from faults.injector import Injector
+from faults.liveness import LivenessError
 from faults.network import Network
 from faults.scenario_steps import Run
 from faults.scenarios import Scenario
-from faults.workload import LivenessError, Workload
+from faults.workload import Workload
 from qpunet.operations.client_file import ClientSettings
 from qpunet.support.errors import QpunetError
 

@@ -18,6 +18,7 @@ from faults.etcd_outages import install_etcd_wrapper
 from faults.expected_results import CONFIGURATION_NAMES
 from faults.forced_requests import send_forced_requests
 from faults.injector import DISK_DAMAGES, erase_memory, roll_back_disk, roll_back_machine, wipe_disk
+from faults.liveness import wait_until
 from faults.measurements import CommitProbe
 from faults.partial_failures import enable_disk_stalls, inject_partial_failures
 from faults.run_outages import share_output_directory
@@ -33,7 +34,6 @@ from faults.scenario_steps import (
 )
 from faults.session import Session, open_http_client
 from faults.worker_scenarios import add_worker_faults, inject_worker_faults
-from faults.workload import wait_until
 from qpunet.control.replication.etcd.binary import find_etcd
 from qpunet.control.replication.storage import StorageSettings
 

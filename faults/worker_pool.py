@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 
 from faults.deployment import Deployment, kill_processes, list_process_tree
-from faults.workload import wait_until
+from faults.liveness import wait_until
 from qpunet import Client
 from qpunet.spec.aliases import AuditMode
 

@@ -13,6 +13,7 @@ from itertools import takewhile
 import httpx
 
 from faults.deployment import has_exited
+from faults.liveness import wait_until
 from faults.preload.worker_faults import (
     FAULT_VARIABLE,
     INTERMITTENT_FAULT,
@@ -24,7 +25,6 @@ from faults.preload.worker_faults import (
 from faults.scenario_steps import DIRECTIONS, LOSS_PERCENT, Run, cycle_shuffled
 from faults.session import open_http_client
 from faults.worker_pool import Worker, WorkerPool
-from faults.workload import wait_until
 from qpunet import Client
 from qpunet.compute.worker import protocol
 from qpunet.compute.worker.worker_file import read_worker_file

@@ -11,12 +11,10 @@ from dataclasses import dataclass, field
 from faults.change_checker import CONFLICT, GONE
 from faults.expected_results import CONFIGURATION_NAMES, SHARING_NAMES, TOP_UP_NAMES
 from faults.history import Call, History
+from faults.liveness import LIVENESS_TIMEOUT_S, Deadline, wait_until
 from faults.order_checker import ACTIVE_STATES, FINAL_STATES
 from faults.session import Session, open_http_client
 from qpunet.operations.client_file import ClientSettings
-
-LIVENESS_TIMEOUT_S = 120
-"""How long a cluster may take for anything that the injected faults must not prevent."""
 
 _WRITER_COUNT = 3
 _READER_COUNT = 6
@@ -41,19 +39,6 @@ _REPLAY_COUNT = 4
 """Batches that each host replays at the end, for which it needs their circuits and plans."""
 
 
-class LivenessError(Exception):
-    """The cluster did not do in time what it must."""
-
-
-def wait_until(predicate: Callable[[], object], description: str, interval_s: float = 0.1) -> None:
-    """Return once `predicate()` is true, or raise `LivenessError` with `description`."""
-    deadline = time.monotonic() + LIVENESS_TIMEOUT_S
-    while not predicate():
-        if time.monotonic() > deadline:
-            raise LivenessError(f"timeout after {LIVENESS_TIMEOUT_S} s: {description}")
-        time.sleep(interval_s)
-
-
 @dataclass
 class _Sweep:
     key: str
@@ -63,6 +48,11 @@ class _Sweep:
     shot_count: int = 0
     is_finished: bool = False
     completed_index: int | None = None
+    step_count: int = 0
+
+    def get_step_count(self) -> int:
+        """Return the most committed batches and estimate runs that any reply has shown."""
+        return self.step_count
 
 
 @dataclass
@@ -97,17 +87,27 @@ class Workload:
                 thread.join()
 
     def wait_for_new_sweep(self) -> None:
-        """Return once a sweep that was submitted after this call began has a committed batch."""
-        start_s = self.history.get_time()
+        """Return once a sweep that was submitted after this call began has a committed batch.
+
+        The writers first wait for their open sweeps, whose progress therefore counts.
+        """
+        start_s, sweeps = self.history.get_time(), list(self._sweeps)
         wait_until(
             lambda: any(s.submitted_at_s > start_s and s.shot_count for s in self._sweeps),
             "no new sweep commits a batch",
+            get_step_count=lambda: sum(sweep.step_count for sweep in sweeps),
         )
 
     def wait_for_open_sweeps(self) -> None:
-        """Return once every sweep that is acknowledged by now has ended."""
-        sweeps = list(self._sweeps)
-        wait_until(lambda: all(sweep.is_finished for sweep in sweeps), "a sweep does not end")
+        """Return once every sweep that is acknowledged by now has ended. Each has its deadline."""
+        deadlines = [
+            (sweep, Deadline(f"{sweep.key} does not end", sweep.get_step_count))
+            for sweep in self._sweeps
+        ]
+        while deadlines := [pair for pair in deadlines if not pair[0].is_finished]:
+            for _, deadline in deadlines:
+                deadline.require_unexpired()
+            time.sleep(_REQUEST_INTERVAL_S)
 
     def read_final_state(self) -> None:
         """Wait for every acknowledged sweep to end, then read all of them from every host."""
@@ -121,6 +121,7 @@ class Workload:
             wait_until(
                 lambda: self._read_sweep(session, endpoint, "results", sweep) and sweep.is_finished,
                 f"{endpoint} does not show the end of {sweep.key}",
+                get_step_count=sweep.get_step_count,
             )
 
         def replay_batch(sweep: _Sweep) -> None:
@@ -271,6 +272,9 @@ class Workload:
         if call.is_successful:
             counts = [row.get("counts", row) for row in call.reply]
             sweep.shot_count = sum(row.get("committed_shots", 0) for row in counts)
+            step_count = sum(row.get("committed_batches", 0) for row in counts)
+            step_count += sum(row["estimate"]["run_count"] for row in call.reply if row["estimate"])
+            sweep.step_count = max(sweep.step_count, step_count)
             sweep.is_finished |= all(
                 row["state"] in FINAL_STATES
                 and (row["estimate"] or row)["state"] not in ACTIVE_STATES

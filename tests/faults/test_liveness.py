@@ -1,0 +1,59 @@
+"""The deadlines of the scenarios, on a simulated clock."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from faults import liveness, workload
+from faults.liveness import LIVENESS_TIMEOUT_S, LivenessError
+
+
+@pytest.fixture
+def clock(monkeypatch):
+    """Each `sleep` takes one second, and then calls `handle_tick`."""
+
+    def advance_clock(_):
+        clock.now_s += 1
+        clock.handle_tick()
+
+    clock = SimpleNamespace(now_s=0, monotonic=lambda: clock.now_s, sleep=advance_clock)
+    for module in (liveness, workload):
+        monkeypatch.setattr(module, "time", clock)
+    return clock
+
+
+def wait_for_sweeps(clock, *step_functions):
+    """Each function gives a sweep's step count at a time. A sweep ends after 40 steps."""
+    clients = workload.Workload(None, None, seed=0, has_sharing=False)
+    clients._sweeps += [
+        workload._Sweep(f"sweep-{i}", [], "", 0) for i in range(len(step_functions))
+    ]
+
+    def update_sweeps():
+        for sweep, get_step_count in zip(clients._sweeps, step_functions, strict=True):
+            sweep.step_count = get_step_count(clock.now_s)
+            sweep.is_finished = sweep.step_count >= 40
+
+    clock.handle_tick = update_sweeps
+    clients.wait_for_open_sweeps()
+
+
+def test_slow_sweeps_end_in_single_steps_or_in_windows(clock):
+    wait_for_sweeps(clock, lambda time_s: time_s // 10, lambda time_s: time_s // 80 * 8)
+    assert clock.now_s == 400
+
+
+@pytest.mark.parametrize(
+    ("get_step_count", "expected_time_s"),
+    [
+        (lambda _: 0, LIVENESS_TIMEOUT_S),
+        (lambda time_s: min(time_s, 39), 39 + LIVENESS_TIMEOUT_S),
+        (lambda time_s: time_s % 2, 1 + LIVENESS_TIMEOUT_S),
+        (lambda time_s: time_s // 30, 170),
+    ],
+    ids=["never starts", "stops", "alternates", "advances only after lease timeouts"],
+)
+def test_stalled_sweep_times_out_while_another_advances(clock, get_step_count, expected_time_s):
+    with pytest.raises(LivenessError, match="sweep-1 does not end"):
+        wait_for_sweeps(clock, lambda time_s: time_s // 10, get_step_count)
+    assert clock.now_s == expected_time_s + 1
