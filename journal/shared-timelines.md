@@ -85,3 +85,14 @@ differences conservative and those of sums too narrow, by at most 3% for two con
 - In a group, a profile of all nodes has decoder kernels at 75%, QPU kernels at 9%, system time at 7% and Python at 5%.
   The QPU nodes' Python is flat: no function has over 2% of their time.
 - Transparent huge pages for malloc, against the first batch's page faults, raised the QPUs' system time from 21-32 to 121-143.
+
+## What is left, at release 0.5.0
+
+On a Xeon with AVX-512 at a load of 70, the fifth of the reference sweep has nine timelines: six with 8 or 10 members, and three with 2, because `auto` chooses other plans at
+fidelity 0.99. A timeline takes 171 to 231 us, and each further member 11 to 17. Perfect sharing would thus give 43 us a shot, of which 28 are timelines. A whole sweep on a Zen 3 had 56.
+
+In a group of eight, joins and requests take 58%, drawing 6%, and taking candidates 28%. A member has about 700 candidates for 109 errors. Choosing a step by a prefix sum and then a site
+would leave about 230, each with a binary search, and would add a store to every step. That is an estimated 1% of a shot, so it was not built.
+
+A profile of all processes, for ten configurations with `graph` and `state` on four cores: decoder kernels 46%, link kernels 19%, QPU kernels 8.5%, the QPU nodes' Python 7% for 2,283 messages a
+batch, and 1.5% for the comparison of the members' timelines. That comparison wrote one byte for each byte that it read. With words it takes 7 us a shot for a group of ten and a slice of one tile, instead of 13 to 15.

@@ -9,6 +9,7 @@ The buffer for one QPU holds, for each tile in turn and with each part padded to
 """
 
 import itertools
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -125,9 +126,10 @@ def can_share_timeline(members: Sequence[LinkMember]) -> bool:
 
 
 def _is_copy(first: Array, second: Array) -> bool:
+    word = f"u{math.gcd(first.nbytes, 8)}"  # A comparison writes one byte for each element.
     return first is second or (
         (first.dtype, first.shape) == (second.dtype, second.shape)
-        and np.array_equal(first.ravel().view(np.uint8), second.ravel().view(np.uint8))
+        and np.array_equal(*(np.frombuffer(array.ravel(), word) for array in (first, second)))
     )
 
 
