@@ -48,7 +48,6 @@ def test_interrupt_ends_the_command(command, function_name):
     assert process.returncode == 130, process.stderr
 
 
-@pytest.mark.xfail(reason="only the commands repeat an interrupt", raises=AssertionError)
 def test_interrupt_ends_planning_in_a_program():
     definitions = PROGRAM.partition("qpunet.Sweep.from_file")[0]
     program = f"""{definitions}
@@ -58,6 +57,4 @@ planning.plan_sweep = lambda *arguments, **options: bool(Finalizer())
 qpunet.Sweep(circuit={SURFACE_CODE!r}, network=dict(qpu_count=2)).plan()
 """
     process = subprocess.run([sys.executable, "-c", program], check=False, timeout=60)
-    if process.returncode != -signal.SIGINT:
-        process.check_returncode()  # An error in `program` is not the expected failure.
     assert process.returncode == -signal.SIGINT

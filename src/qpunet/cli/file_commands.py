@@ -11,7 +11,6 @@ import typer
 
 import qpunet
 from qpunet.analysis.output_files import write_output_file
-from qpunet.cli.interrupts import enforce_interrupts
 from qpunet.cli.output import (
     Format,
     FormatOption,
@@ -21,6 +20,7 @@ from qpunet.cli.output import (
 )
 from qpunet.cli.sweep_commands import IdempotencyKeyOption, print_dry_run, print_sweep_id
 from qpunet.support.errors import InvalidInputError
+from qpunet.support.interrupts import enforce_interrupts
 
 SweepFileArgument = Annotated[Path, typer.Argument(metavar="SWEEP_FILE", show_default=False)]
 

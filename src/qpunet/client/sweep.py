@@ -17,6 +17,7 @@ from qpunet.spec.submission import Submission
 from qpunet.spec.sweep_files import read_sweep_file
 from qpunet.spec.validation import check_index, format_value
 from qpunet.support.errors import InvalidInputError
+from qpunet.support.interrupts import enforce_interrupts
 from qpunet.support.paths import get_plan_cache_directory
 from qpunet.support.processes.resources import count_cores
 
@@ -102,6 +103,7 @@ class Sweep:
     def __repr__(self) -> str:
         return f"<Sweep {self.name!r} with {len(self)} configurations>"
 
+    @enforce_interrupts()
     def plan(
         self,
         *,
@@ -143,6 +145,7 @@ class Sweep:
             show_progress=show_progress,
         )
 
+    @enforce_interrupts()
     def export(self, index: int = 0) -> str:
         """Return configuration `index`'s explicit distributed circuit as Stim text.
 
@@ -151,6 +154,7 @@ class Sweep:
         """
         return self._compile_configuration(index).export()
 
+    @enforce_interrupts()
     def export_plan(self, index: int = 0, *, resolve_policy: bool = False) -> str:
         """Return the text of configuration `index`'s plan file, which `plan.file` can name.
 

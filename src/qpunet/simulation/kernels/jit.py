@@ -18,7 +18,7 @@ from typing import Any, TypeVar, cast
 import numba
 
 from qpunet.simulation.kernels.cache import MachineCodeCache
-from qpunet.simulation.kernels.signals import defer_signals_during_boxing
+from qpunet.support.interrupts import enforce_interrupts
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
 _SOURCE_ROOT = Path(__file__).parents[3]
@@ -105,7 +105,7 @@ class _Kernel:
     def __call__(self, *args: Any, **kwargs: Any) -> Any:
         if not self._may_return_named_tuple:
             return self.dispatcher(*args, **kwargs)
-        with defer_signals_during_boxing():
+        with enforce_interrupts():
             result = self.dispatcher(*args, **kwargs)
         if self._signature_count != len(self.dispatcher.overloads):
             signatures = self.dispatcher.nopython_signatures  # Slow: it hashes each type.
