@@ -129,7 +129,7 @@ def _is_copy(first: Array, second: Array) -> bool:
     word = f"u{math.gcd(first.nbytes, 8)}"  # A comparison writes one byte for each element.
     return first is second or (
         (first.dtype, first.shape) == (second.dtype, second.shape)
-        and np.array_equal(*(np.frombuffer(array.ravel(), word) for array in (first, second)))
+        and np.array_equal(np.frombuffer(first.ravel(), word), np.frombuffer(second.ravel(), word))
     )
 
 
