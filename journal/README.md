@@ -156,6 +156,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 
 - [Figures from the manual, before its rewrite for 0.5.0](manual-figures.md)
 - [Where the main job's time goes](where-the-time-goes.md)
+- [A backlog and faults on 200 real workers](real-workers-with-faults.md)
 - [Workers on real machines](real-machines.md)
 - [The main job at 524daa7 and d4f90d5](main-job.md)
 - [Checking the main job's rates](rate-check.md)
