@@ -2,7 +2,7 @@
 
 python -m tests.physics.compare_timing --count 10000
 python -m tests.physics.compare_timing --reduce SEED
-python -m tests.physics.compare_timing --switches --count 5000
+python -m tests.physics.compare_timing --cases switches --count 5000
 """
 
 import argparse
@@ -17,8 +17,9 @@ from qpunet.support.errors import InvalidInputError, RefusalError
 from tests.support.engine_times import EngineRun, describe_policy
 from tests.support.event_simulator.draws import Draws
 from tests.support.event_simulator.simulation import Simulation
-from tests.support.timing_cases import generate_case, generate_switch_case
+from tests.support.timing_cases import generate_case, generate_dephasing_case, generate_switch_case
 from tests.support.timing_features import (
+    EXPECTED_DEPHASING_FEATURES,
     EXPECTED_FEATURES,
     EXPECTED_SWITCH_FEATURES,
     list_plan_features,
@@ -26,6 +27,12 @@ from tests.support.timing_features import (
 
 SHOT_COUNT = 3
 """Shots of each circuit."""
+CASE_KINDS = {
+    "links": (generate_case, EXPECTED_FEATURES),
+    "switches": (generate_switch_case, EXPECTED_SWITCH_FEATURES),
+    "dephasing": (generate_dephasing_case, EXPECTED_DEPHASING_FEATURES),
+}
+"""The generator of each kind of case, and the features that its cases must show."""
 _DEADLOCK_MESSAGES = {"random order": "earlier pairs keep", "random timers": "with this timer"}
 
 
@@ -119,10 +126,9 @@ def main():
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--reduce", type=int, metavar="SEED", help="print a reduced failing case")
-    parser.add_argument("--switches", action="store_true", help="add switches and deadlines")
+    parser.add_argument("--cases", choices=CASE_KINDS, default="links")
     arguments = parser.parse_args()
-    generate = generate_switch_case if arguments.switches else generate_case
-    expected = EXPECTED_SWITCH_FEATURES if arguments.switches else EXPECTED_FEATURES
+    generate, expected = CASE_KINDS[arguments.cases]
     if arguments.reduce is not None:
         case = reduce_case(generate(arguments.reduce))
         pprint.pprint(case)

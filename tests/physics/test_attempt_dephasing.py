@@ -2,7 +2,6 @@
 
 import collections
 import dataclasses
-import random
 
 import numpy as np
 import pytest
@@ -34,7 +33,7 @@ from tests.support.simulation import (
     merge_sections,
     simulate_batch,
 )
-from tests.support.timing_cases import generate_case
+from tests.support.timing_cases import generate_dephasing_case
 
 SHOT_COUNT = 200_000
 WAITING_TEXT = "RX 2 3 4\nI[barrier] 0 1 2 3 4\nCX 0 1\nI[barrier] 0 1 2 3 4\nMX 2 3 4"
@@ -81,19 +80,11 @@ def test_repeater_and_far_end_dephase_by_their_own_hops():
         assert_rate(bits[:, column], probability)
 
 
-def _generate_dephased_case(seed):
-    case, generator = generate_case(seed), random.Random(seed)
-    qpu = {"attempt_dephasing": generator.choice([0.001, 0.02])}
-    qpu["override"] = [{"qpus": [1], "attempt_dephasing": generator.choice([0, 0.005])}]
-    sections = merge_sections(case.sections, {"qpu": qpu}) | {"budget": {}}
-    return dataclasses.replace(case, sections=sections)
-
-
 def test_every_site_agrees_with_the_event_simulator():
     features = set()
     for seed in range(50):
         try:
-            evaluation, _ = _generate_dephased_case(seed).evaluate()
+            evaluation, _ = generate_dephasing_case(seed).evaluate()
         except (RefusalError, InvalidInputError):
             continue
         if not evaluation.attempt_sites:
@@ -119,7 +110,7 @@ def test_every_site_agrees_with_the_event_simulator():
         features |= events
     assert features >= {
         *("yield", "preemption", "prefetch", "direct expiry by cutoff", "swap", "segment expiry"),
-        *("purification", "failed round"),
+        *("purification", "failed round", "direct wait for an exclusive request"),
     }
 
 
@@ -199,42 +190,39 @@ def test_no_pair_is_used_below_min_pair_fidelity(topology):
     assert measure_min_fidelity({}) < 0.96 <= measure_min_fidelity({"min_pair_fidelity": 0.96})
 
 
-@pytest.mark.xfail(reason="attempts beside a purification are refused", raises=RefusalError)
-def test_pair_that_awaits_purification_feels_the_attempts_of_other_links():
-    # One analyzer makes the pairs of link [0, 1] at 1 and 2 ms. A Z error on the first fails the
-    # round, and repeats it. The only attempt of link [0, 2] ends between them, or much later.
+@pytest.mark.parametrize("attempt_time", ["1.5 ms", "1 s"])
+@pytest.mark.parametrize("order", [[0, 1], [1, 0]])
+def test_pair_that_awaits_purification_feels_no_attempt_of_another_link(order, attempt_time):
+    # One analyzer makes the pairs of link [0, 1] in turn. A Z error on the first fails the round.
+    # An attempt of link [0, 2] between the two would raise its probability from 0.2 to 0.32.
     plan = {"placement": [0, 1, 0, 2], "purification": [{"qpus": [0, 1], "rounds": 1}]}
-    plan |= {"version": 2, "schedule": {"prefetch_depth": 0, "timers": []}}
+    plan |= {"version": 2, "schedule": {"prefetch_depth": 0, "timers": [], "order": order}}
+    override = [{"qpus": [0, 2], "attempt_time": attempt_time}]
+    sections = {
+        "network": {"qpu_count": 3, "switch": [{"qpus": [0, 1]}]},
+        "link": {"success_probability": 1, "override": override},
+        "qpu": {"override": [{"qpus": [0], "attempt_dephasing": 0.2}]},
+    }
+    compiled = compile_plan_file("CX 0 1 2 3\nM 0 1 2 3", plan, TWO_QPUS, sections)
+    batch = simulate_batch(compiled, SHOT_COUNT)
+    # The links take turns. A round takes two attempts and a protocol time, as does a remote gate.
+    rounds, deviation = 1 / 0.8, (0.2 / SHOT_COUNT) ** 0.5 / 0.8
+    expected_ms = rounds * 2.7 + {"1.5 ms": 1.5, "1 s": 1000}[attempt_time] + 0.7
+    duration_ms = batch.to_seconds(batch.get_mean("duration")) * 1000
+    assert duration_ms == pytest.approx(expected_ms, abs=5 * 2.7 * deviation)
 
-    def count_pairs(attempt_time):
-        override = [{"qpus": [0, 2], "attempt_time": attempt_time}]
-        sections = {
-            "network": {"qpu_count": 3, "switch": [{"qpus": [0, 1]}]},
-            "link": {"success_probability": 1, "override": override},
-            "qpu": {"override": [{"qpus": [0], "attempt_dephasing": 0.2}]},
-        }
-        compiled = compile_plan_file("CX 0 1 2 3\nM 0 1 2 3", plan, TWO_QPUS, sections)
-        return compiled.summary["ebits_per_shot"]
 
-    # The first round fails with 0.32 instead of 0.2, and the rest then takes 2.5 pairs.
-    assert count_pairs("1.5 ms") - count_pairs("1 s") == pytest.approx(0.3, abs=0.1)
-
-
-@pytest.mark.parametrize(
-    "exact_layer",
-    [
-        {"link": {"max_parallel_attempts": 1}},
-        {"network": {"comm_qubits": 2}},
-        {"link": {"purification_rounds": 0}},
-    ],
-)
-def test_purification_is_refused_only_beside_other_attempts(exact_layer):
-    text, plan = "CX 0 1 2 3\nM 0 1 2 3", {"version": 2, "placement": [0, 1, 0, 1]}
-    sections = {"link": {"purification_rounds": 1}, "qpu": {"attempt_dephasing": 0.01}}
-    with pytest.raises(RefusalError, match=r"QPU 0 has attempt_dephasing = 0\.01 and can attempt"):
-        compile_plan_file(text, plan, TWO_QPUS, sections)
-    compiled = compile_plan_file(text, plan, TWO_QPUS, sections, exact_layer)
-    assert compiled.summary["remote_gate_count"] == 2
+@pytest.mark.parametrize("topology", ["all_to_all", "line"])
+@pytest.mark.parametrize("rounds", [1, "auto"])
+def test_planner_combines_purification_with_dephasing(topology, rounds):
+    text = str(stim.Circuit.generated("surface_code:rotated_memory_x", distance=3, rounds=2))
+    sections = {
+        "network": {"qpu_count": 3, "data_qubits": 6, "topology": topology, "comm_qubits": 6},
+        "link": {"purification_rounds": rounds, "fidelity": 0.9, "success_probability": 0.5},
+        "qpu": {"attempt_dephasing": 1e-5},
+        "plan": {"effort": 0.1},
+    }
+    assert simulate_batch(compile_text(text, sections), 4096).mean_pair_fidelity > 0.9
 
 
 def test_advertised_cpu_time_grows_with_the_errors():

@@ -8,33 +8,23 @@ import dataclasses
 import pytest
 
 from qpunet.simulation.circuit import model
-from tests.physics.compare_timing import compare_generated_case
+from tests.physics.compare_timing import CASE_KINDS, compare_generated_case
 from tests.support.engine_times import describe_policy
 from tests.support.event_simulator.draws import Draws
 from tests.support.event_simulator.simulation import Simulation
 from tests.support.simulation import compile_plan_file
-from tests.support.timing_cases import generate_case, generate_switch_case
-from tests.support.timing_features import EXPECTED_FEATURES, EXPECTED_SWITCH_FEATURES
 
-CIRCUIT_COUNT, SWITCH_CIRCUIT_COUNT = 800, 400
 MICROSECOND = 10**6
 
 
-@pytest.mark.parametrize(
-    ("generate", "count", "expected", "option"),
-    [
-        (generate_case, CIRCUIT_COUNT, EXPECTED_FEATURES, ""),
-        (generate_switch_case, SWITCH_CIRCUIT_COUNT, EXPECTED_SWITCH_FEATURES, "--switches"),
-    ],
-    ids=["links", "switches"],
-)
-def test_engine_and_simulator_agree_on_every_feature(generate, count, expected, option):
-    features = set()
+@pytest.mark.parametrize(("kind", "count"), [("links", 800), ("switches", 400), ("dephasing", 120)])
+def test_engine_and_simulator_agree_on_every_feature(kind, count):
+    (generate, expected), features = CASE_KINDS[kind], set()
     for seed in range(count):
         try:
             features |= compare_generated_case(generate(seed))
         except Exception as error:
-            error.add_note(f"python -m tests.physics.compare_timing --reduce {seed} {option}")
+            error.add_note(f"python -m tests.physics.compare_timing --reduce {seed} --cases {kind}")
             raise
     assert not expected - features
 

@@ -99,14 +99,23 @@ def test_refusal_of_a_route_names_its_small_switch():
         compile_gates([(0, 2)], [{"reconfiguration_time": "50 ms"}], sections)
 
 
-@pytest.mark.xfail(reason="a recall assumes that another link was served", raises=AssertionError)
 def test_expired_pair_needs_no_reconfiguration_if_its_analyzer_served_no_other_link():
-    # The second pair is heralded at 6 ms and expires at 9 ms. Its next attempt could end at 10 ms.
+    # The second pair is heralded at 6 ms and expires at 9 ms. Its next attempt ends at 10 ms.
     schedule = {"order": [0, 1], "prefetch_timers": [{"request": 1}]}
     schedule["timers"] = [{"request": 1, "delay": "10.5 ms"}]
     switches, sections = [{"reconfiguration_time": "2 ms"}], {"link": {"cutoff": "3 ms"}}
     compiled = compile_gates([(0, 1), (2, 3)], switches, sections, schedule=schedule)
     assert measure_milliseconds(compiled) == pytest.approx(10.5)
+
+
+@pytest.mark.parametrize(("last_link", "expected"), [((2, 3), 10.5 + 1), ((0, 1), 10.5 + 2 + 1)])
+def test_request_after_a_recall_reconfigures_only_for_another_link(last_link, expected):
+    # The second pair recalls the analyzer from 7 to 10.5 ms, and the third request starts at 8 ms.
+    schedule = {"order": [0, 1, 2], "prefetch_timers": [{"request": 1}]}
+    schedule["timers"] = [{"request": 1, "delay": "10.5 ms"}, {"request": 2, "delay": "8 ms"}]
+    switches, sections = [{"reconfiguration_time": "2 ms"}], {"link": {"cutoff": "3 ms"}}
+    compiled = compile_gates([(0, 1), (2, 3), last_link], switches, sections, schedule=schedule)
+    assert measure_milliseconds(compiled) == pytest.approx(expected)
 
 
 def test_link_has_the_values_of_its_override_and_then_of_its_first_switch():

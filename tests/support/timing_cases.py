@@ -26,13 +26,14 @@ class TimingCase:
 
     With a `plan` section the planner chooses the routing, and otherwise `seed` does. `seed` also
     chooses the list that replaces the `order` "random". A `schedule` with a `preparation_limit`
-    becomes a plan file with random timers.
+    becomes a plan file with random timers. `purification` has rows (QPU, QPU, rounds).
     """
 
     seed: int
     lines: list
     sections: dict
     schedule: dict
+    purification: list = dataclasses.field(default_factory=list)
 
     @property
     def plan_kind(self):
@@ -48,6 +49,7 @@ class TimingCase:
         if self.plan_kind == "planner's routing":
             return compile_text(text, self.sections).plan.evaluation, 0
         hardware = Hardware.from_configuration(build_configuration(text, self.sections))
+        hardware = hardware.with_purification(self.purification)
         circuit, generator = parse_circuit(text), random.Random(self.seed)
         placement = (circuit.qubit_labels % hardware.qpu_count).tolist()
         circuit = sort_products(circuit, np.array(placement, np.int32))
@@ -247,3 +249,19 @@ def generate_switch_case(seed):
     if "plan" not in case.sections and generator.random() < 0.6:
         case.schedule["analyzer_share"] = generator.choice([1, 1, 2, 3])
     return case
+
+
+def generate_dephasing_case(seed):
+    """Return a case with `attempt_dephasing`, in which a random set of links is purified."""
+    generator = random.Random(f"dephasing {seed}")
+    case = generator.choice([generate_case, generate_case, generate_switch_case])(seed)
+    network, link, qpu = (case.sections[name] for name in ("network", "link", "qpu"))
+    qpu["attempt_dephasing"] = generator.choice([0.001, 0.02])
+    qpu["override"] = [{"qpus": [1], "attempt_dephasing": generator.choice([0, 0.005])}]
+    # The event simulator lacks the bound on attempts that `min_pair_fidelity` assumes.
+    case.sections.pop("budget", None)
+    if link["purification_rounds"] or case.plan_kind not in ("random routing", "random order"):
+        return case
+    network["comm_qubits"] = generator.randint(2, 4) + 2 * (network["topology"] != "all_to_all")
+    qpus = generator.sample(range(network["qpu_count"] - 1), min(network["qpu_count"] - 1, 2))
+    return dataclasses.replace(case, purification=[(qpu, qpu + 1, 1) for qpu in qpus])

@@ -30,7 +30,11 @@ EXPECTED_SWITCH_FEATURES = {
     *("late direct pair", "late routed pair", "expiry of a late pair"),
     *("attempt cut short by the deadline", "borrow", "yield", "preemption", "prefetch"),
     *("swap", "segment expiry", "purification", "routed expiry by cutoff", "instant attempts"),
-    *("planner's routing", "random order", "random timers"),
+    *("planner's routing", "random order", "random timers", "second recall of an analyzer"),
+}
+EXPECTED_DEPHASING_FEATURES = {
+    *("wait for an exclusive request", "direct wait for an exclusive request"),
+    *("exclusive repeater", "purification", "failed round", "borrow", "prefetch", "preemption"),
 }
 
 

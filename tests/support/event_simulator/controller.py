@@ -57,14 +57,16 @@ class Controller:
             # No request waits for a later one, so one pass in order settles an instant.
             claims, demands = collections.Counter(), collections.Counter()
             next_time = math.inf
-            self._switches.start_pass()
+            self._switches.start_pass(self._now)
             for state in active:
                 self._advance_request(state, claims, demands)
                 if state.request.pair not in self.herald_times:
                     next_time = min(next_time, state.generation.next_time)
             while self._wake_times and self._wake_times[0] <= self._now:
                 heapq.heappop(self._wake_times)
-            self._now = min([next_time, *self._wake_times[:1]])
+            self._now = min(
+                [next_time, self._switches.find_next_time(self._now), *self._wake_times[:1]]
+            )
             if self._now == math.inf:
                 break
         assert len(self.herald_times) == len(self._states), "a request never finishes"
@@ -126,9 +128,14 @@ class Controller:
         request, generation, now = state.request, state.generation, self._now
         used_counts = claims if request.is_direct else demands
         has_slots = all(
-            used_counts[qpu] + count <= (self._policy.attempt_counts[qpu] or math.inf)
+            used_counts[qpu] == 0
+            if count == math.inf
+            else used_counts[qpu] + count < (self._policy.attempt_counts[qpu] or math.inf) + 1
             for qpu, count in request.attempt_counts.items()
         )
+        is_excluded = any(used_counts[qpu] == math.inf for qpu in request.attempt_counts)
+        self.log.count("wait for an exclusive request", is_excluded)
+        self.log.count("direct wait for an exclusive request", is_excluded and request.is_direct)
         has_qubits = not state.yield_time <= now < state.own_time
         was_attempting = request.is_direct and generation.attempt_start is not None
         self.log.count("preemption", was_attempting and not has_slots)

@@ -15,19 +15,20 @@ def compute_dephasing(simulation, controller, protocols):
     network, log, end_times = simulation.network, controller.log, controller.list_row_end_times()
     operations, qpus = protocols.circuit.operations.tolist(), protocols.qubit_qpus.tolist()
     routes = {request.pair: request.route for request in simulation.requests}
+    undelivered_pairs = controller.late_pairs - {x.pair for x in simulation.requests if x.is_direct}
     durations = {}
     for operation in simulation.graph.operations:
         for member in (operation, *itertools.chain(*operation.preparations)):
             durations |= dict.fromkeys(member.rows, member.duration)
 
     def compute_coherence(qpu, start_time, stop_time):
-        count = sum(start_time < end <= stop_time for end in log.attempt_ends[qpu])
+        count = log.count_attempts(qpu, start_time, stop_time)
         return (1 - 2 * network.attempt_dephasing[qpu]) ** count
 
     coherences, last_times = collections.defaultdict(lambda: 1.0), {}
     for row, time in sorted(end_times.items()):
         kind, _, _, flags, a, b, pair = operations[row]
-        if kind == model.PAIR:
+        if kind == model.PAIR and pair not in undelivered_pairs:
             arrivals = [log.arrival_times[pair, hop] for hop in range(len(routes[pair]) - 1)]
             intervals = zip(routes[pair], [time, *arrivals], [*arrivals, time], strict=True)
             coherences[row + 1, b] *= math.prod(

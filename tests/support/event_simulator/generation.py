@@ -75,11 +75,18 @@ class DirectGeneration(_Generation):
                     self.is_late = not is_successful
                     self._store_pair(self._hop.errors, now, now)
             if self.herald_time is not None:
-                if self.can_consume(now) and (is_ready or now < self._usable_time):
-                    self.next_time = self._usable_time
+                if self.can_consume(now) and is_ready:
+                    return
+                recall_time = self._switches.report_storage(self._request, now, self._usable_time)
+                if self._switches.reservations[self._request]:
+                    self._log.is_marginal |= self._min_usable_time != self._max_usable_time and (
+                        recall_time - now <= self._usable_time - self._min_usable_time
+                        or recall_time == math.inf
+                    )
+                if now < self._usable_time:
+                    self.next_time = min(self._usable_time, recall_time)
                     return
                 self._discard_pair()
-                self._switches.report_expiry(self._request, now)
             analyzer_time = self._switches.advance(self._request, now, is_started=True)
             if not can_attempt or analyzer_time > now:
                 if self.attempt_start is not None:

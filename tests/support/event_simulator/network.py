@@ -38,6 +38,11 @@ class Network:
         self.comm_qubits = hardware.comm_qubits.tolist()
         self.protocol_errors = hardware.qpu_table["protocol_error"].tolist()
         self.attempt_dephasing = hardware.qpu_table["attempt_dephasing"].tolist()
+        self.exclusive_qpus = {
+            qpu
+            for qpu, round_counts in enumerate(hardware.purification_rounds.tolist())
+            if self.attempt_dephasing[qpu] and any(round_counts)
+        }
         self.max_parallel_attempts = link.max_parallel_attempts or math.inf
         self.cutoff = to_picoseconds(link.cutoff)
         self.memory_t1, self.memory_t2 = link.memory_t1 * 1e12, link.memory_t2 * 1e12

@@ -22,9 +22,10 @@ def add_storage(errors, duration, network):
     return multiply_errors(errors, (1 - 2 * x - z, x, x, z))
 
 
-def add_attempts(errors, attempt_count, hop, network):
-    coherence = math.prod(1 - 2 * network.attempt_dephasing[qpu] for qpu in hop.qpus)
-    z = (1 - coherence**attempt_count) / 2
+def add_attempts(errors, attempt_counts, hop, network):
+    """Add the dephasing of `attempt_counts` attempts at the two ends of `hop`."""
+    ends = zip(hop.qpus, attempt_counts, strict=True)
+    z = (1 - math.prod((1 - 2 * network.attempt_dephasing[qpu]) ** n for qpu, n in ends)) / 2
     return multiply_errors(errors, (1 - z, 0, 0, z))
 
 

@@ -29,7 +29,7 @@ class Request:
 
     Attributes:
         ready_pairs: the pairs whose consumption fixes the time at which it is ready.
-        qubit_counts, attempt_counts: what it needs, by QPU.
+        qubit_counts, attempt_counts: what it needs, by QPU. An infinite count is all slots.
         holdings: those of the source's half and the destination's half come first.
     """
 
@@ -56,6 +56,8 @@ class Request:
             attempt_counts.update(dict.fromkeys(hop.qpus, hop.parallel_count))
         limit = network.max_parallel_attempts
         self.attempt_counts = {qpu: min(count, limit) for qpu, count in attempt_counts.items()}
+        self.exclusive_qpus = set() if self.is_direct else network.exclusive_qpus & set(route)
+        self.attempt_counts |= dict.fromkeys(self.exclusive_qpus, math.inf)
 
         self.holdings = []
         for qpu, operations in zip(self.ends, graph.half_operations[self.pair], strict=True):

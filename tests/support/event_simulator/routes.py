@@ -32,7 +32,6 @@ class RouteRun:
         self._now, self._due_time, self._segments = start_time, 0, []
         # By hop index. A process yields the time of its next step, and returns its pair's errors.
         self._processes, self._step_times, self._queue = {}, {}, []
-        self._attempt_ends = [[] for _ in self._hops]
         protocol_time = network.protocol_time
         self._min_times = [
             2**hop.round_count // hop.parallel_count * hop.attempt_time
@@ -44,7 +43,11 @@ class RouteRun:
             unit = math.gcd(unit, protocol_time)
         turn_switches = [hop.switch for hop in self._hops if hop.first_turn is not None]
         unit = math.gcd(unit, *(network.reconfiguration_times[x] for x in turn_switches))
-        self._is_queued = network.max_parallel_attempts == 1 or bool(turn_switches)
+        self._exclusive_repeaters = request.exclusive_qpus - set(request.ends)
+        log.count("exclusive repeater", self._exclusive_repeaters)
+        self._is_queued = network.max_parallel_attempts == 1 or bool(
+            turn_switches or self._exclusive_repeaters
+        )
         self._lifetime = _round_down(network.cutoff, unit if all(self._min_times) else 0)
         self._start_hops(range(len(self._hops)))
 
@@ -103,7 +106,10 @@ class RouteRun:
 
     def _is_conflicting(self, index, other):
         first_turn = self._hops[index].first_turn
-        is_adjacent = self._network.max_parallel_attempts == 1 and abs(index - other) == 1
+        repeater = self._hops[max(index, other)].qpus[0]
+        is_adjacent = abs(index - other) == 1 and (
+            self._network.max_parallel_attempts == 1 or repeater in self._exclusive_repeaters
+        )
         return is_adjacent or (
             first_turn is not None and first_turn == self._hops[other].first_turn
         )
@@ -161,7 +167,6 @@ class RouteRun:
                 hop, len(attempting), start_time, self._now, self._analyzers[index]
             )
             self._log.complete_attempts(hop, len(attempting), self._now)
-            self._attempt_ends[index] += [self._now] * len(attempting)
             attempting = [source for source in attempting if not source.complete_attempt()]
             if len(attempting) < hop.parallel_count and arrival_time is None:
                 arrival_time = self._now
@@ -191,12 +196,13 @@ class RouteRun:
                     self._log.count("expiry before purification", stored_errors is not None)
                     stored_pairs[level] = errors, self._now
                     break
-                attempt_count = sum(end > storage_time for end in self._attempt_ends[index])
-                stored_errors = pair_errors.add_attempts(stored_errors, attempt_count, hop, network)
+                counts = [self._log.count_attempts(x, storage_time, self._now) for x in hop.qpus]
+                stored_errors = pair_errors.add_attempts(stored_errors, counts, hop, network)
                 probability, errors = pair_errors.purify_pairs(
                     self._add_storage(stored_errors, storage_time), errors, *protocol_errors
                 )
                 yield self._now + network.protocol_time
+                self._log.record_round(hop, storage_time, self._now, counts)
                 threshold = self._draws.complete_round(self._pair, index)
                 self._log.is_marginal |= abs(probability - threshold) < pair_errors.ROUNDING_MARGIN
                 self._log.count("purification" if probability > threshold else "failed round")

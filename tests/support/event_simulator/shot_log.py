@@ -15,12 +15,21 @@ class ShotLog:
     def __init__(self):
         self.event_counts, self.is_marginal = collections.Counter(), False
         self._analyzer_uses = collections.defaultdict(list)
+        self._rounds = []
         self._changes = collections.defaultdict(collections.Counter)
         self.attempt_ends, self.arrival_times = collections.defaultdict(list), {}
 
     def complete_attempts(self, hop, count, end_time):
         for qpu in hop.qpus:
             self.attempt_ends[qpu] += [end_time] * count
+
+    def count_attempts(self, qpu, start_time, stop_time):
+        return sum(start_time < end <= stop_time for end in self.attempt_ends[qpu])
+
+    def record_round(self, hop, storage_time, end_time, attempt_counts):
+        """Note the attempts at each end of `hop` that a round of purification accounted for."""
+        for qpu, count in zip(hop.qpus, attempt_counts, strict=True):
+            self._rounds.append((qpu, storage_time, end_time, count))
 
     def count(self, event, has_occurred=True):
         if has_occurred:
@@ -57,6 +66,11 @@ class ShotLog:
             for time, change in sorted(changes.items()):
                 count += change
                 assert count <= limit, f"{index} uses {count} at {time} ps, but {name} = {limit}"
+        for qpu, start_time, end_time, count in self._rounds:
+            is_exact = self.count_attempts(qpu, start_time, end_time) == count
+            assert is_exact or not network.attempt_dephasing[qpu], (
+                f"a round of {qpu} missed attempts"
+            )
         for analyzer, uses in self._analyzer_uses.items():
             free_time, link = 0, None
             for start_time, end_time, qpus in sorted(uses):

@@ -5,10 +5,25 @@ import math
 
 
 class Analyzer:
-    """`users` are its `Reservation`s in order. It is free from `free_time`, infinite if unknown."""
+    """`users` are its `Reservation`s in order. It is free from `free_time`, infinite if unknown.
 
-    def __init__(self, switch):
+    `link` is that of its last reservation. It serves `configured_link` from `configured_time` on.
+    """
+
+    def __init__(self, switch, reconfiguration_time):
         self.switch, self.users, self.free_time, self.link = switch, [], 0, None
+        self._reconfiguration_time = reconfiguration_time
+        self.configured_link, self.configured_time = None, 0
+
+    def configure_link(self, link, now, log):
+        """Return from when `link` may attempt."""
+        is_needed = link != self.configured_link
+        log.count(
+            "reconfiguration" if is_needed else "configured analyzer", self._reconfiguration_time
+        )
+        if is_needed:
+            self.configured_link, self.configured_time = link, now + self._reconfiguration_time
+        return max(now, self.configured_time)
 
 
 class Reservation:
@@ -16,27 +31,32 @@ class Reservation:
 
     Attributes:
         attempt_time: from when the request may attempt, or infinite if that is not known.
-        expiry_time: of the request's first pair.
+        recall_time, expiry_time: of the request's first pair, once it recalls the analyzer.
     """
 
     def __init__(self, switch, link, share, is_shared, is_direct):
         self.switch, self.link, self.share, self.is_shared = switch, link, share, is_shared
         self.is_direct = is_direct
-        self.analyzer = self.candidates = self.previous_link = self.herald_time = None
-        self.attempt_time = self.expiry_time = math.inf
-        self.is_consumed = self.is_recalled = False
+        self.analyzer = self.candidates = self.herald_time = None
+        self.attempt_time = self.recall_time = self.expiry_time = math.inf
+        self.is_consumed = self.is_interrupted = False
 
     def list_earlier_users(self):
         return self.analyzer.users[: self.analyzer.users.index(self)]
 
     def is_analyzer_recalled(self):
-        """A recall ends with the first herald after it."""
-        recall_time = math.inf
-        for user in self.list_earlier_users():
-            if user.herald_time > recall_time or not user.is_direct:
-                recall_time = math.inf
-            recall_time = min(recall_time, user.expiry_time)
-        return recall_time < math.inf
+        """Return whether an earlier request has recalled it since the analyzer's last herald."""
+        users = self.list_earlier_users()
+        herald_time = self.herald_time
+        if herald_time is None:
+            herald_time = users[-1].herald_time if users else 0
+        return any(herald_time <= user.recall_time < math.inf for user in users)
+
+    def have_earlier_users_ended(self, now):
+        return all(
+            user.is_consumed and (user.recall_time == math.inf or user.attempt_time <= now)
+            for user in self.list_earlier_users()
+        )
 
 
 class Switches:
@@ -45,7 +65,7 @@ class Switches:
     def __init__(self, requests, network, policy, log):
         self._network, self._log = network, log
         self._analyzers = [
-            [Analyzer(switch) for _ in range(count)]
+            [Analyzer(switch, network.reconfiguration_times[switch]) for _ in range(count)]
             for switch, count in enumerate(policy.analyzer_counts)
         ]
         self.reservations = {request: [] for request in requests}
@@ -69,10 +89,23 @@ class Switches:
             * (sum(shares[switch].values()) > len(self._analyzers[switch]))
             for switch in shares
         }
-        self._blocked_switches = set()
+        self._blocked_switches, self._recalls = set(), []
 
-    def start_pass(self):
+    def start_pass(self, now):
         self._blocked_switches.clear()
+        self._advance_recalls(now)
+
+    def find_next_time(self, now):
+        """Return when the next recall has its analyzer configured."""
+        times = (reservation.attempt_time for reservation in self._recalls)
+        return min((time for time in times if time > now), default=math.inf)
+
+    def _advance_recalls(self, now):
+        """Serve the recalls of each analyzer in order, even those whose pairs are consumed."""
+        for user in sorted(self._recalls, key=lambda user: user.analyzer.users.index(user)):
+            if user.attempt_time == math.inf and user.have_earlier_users_ended(now):
+                self._configure_analyzer(user, now)
+                user.attempt_time = max(user.attempt_time, user.expiry_time)
 
     def _reserve_analyzer(self, reservation, siblings, now):
         """Apply rule 1. A request that waits for any analyzer gets one before all later ones."""
@@ -93,17 +126,15 @@ class Switches:
                 self._log.count("wait for the link's own analyzer")
             return
         analyzer = reservation.analyzer = min(free, key=lambda analyzer: analyzer.free_time)
-        reservation.previous_link, analyzer.free_time = analyzer.link, math.inf
+        analyzer.free_time = math.inf
         analyzer.link = None if reservation.is_shared else reservation.link
         analyzer.users.append(reservation)
 
-    def _configure_analyzer(self, reservation, now, is_recalled):
-        is_needed = reservation.previous_link != reservation.link
-        delay = self._network.reconfiguration_times[reservation.switch]
-        self._log.count("reconfiguration" if is_needed else "configured analyzer", delay > 0)
-        if is_recalled:
-            delay, is_needed = self._recall_times[reservation.switch], True
-        reservation.attempt_time = now + delay * is_needed
+    def _configure_analyzer(self, reservation, now):
+        analyzer = reservation.analyzer
+        reservation.attempt_time = analyzer.configure_link(reservation.link, now, self._log)
+        if reservation.is_shared:
+            analyzer.configured_link = None
 
     def advance(self, request, now, is_started):
         """Return from when `request` may attempt, which is infinite if that is not yet known."""
@@ -116,23 +147,21 @@ class Switches:
             elif is_started and request.is_direct:
                 self._advance_direct_request(reservation, now)
             elif is_started and reservation.attempt_time == math.inf:
-                users = reservation.list_earlier_users()
-                if not self._network.can_expire or all(user.is_consumed for user in users):
-                    self._configure_analyzer(reservation, now, reservation.is_analyzer_recalled())
+                is_held = self._network.can_expire and not reservation.have_earlier_users_ended(now)
+                if not is_held:
+                    self._configure_analyzer(reservation, now)
         return max((reservation.attempt_time for reservation in reservations), default=now)
 
     def _advance_direct_request(self, reservation, now):
-        """Apply rules 2 and 3."""
-        if reservation.herald_time is None and not reservation.is_recalled:
-            if reservation.is_analyzer_recalled():
-                self._log.count("request interrupted by a recall")
-                reservation.is_recalled, reservation.attempt_time = True, math.inf
-            elif reservation.attempt_time == math.inf:
-                self._configure_analyzer(reservation, now, False)
-        if reservation.is_recalled and reservation.attempt_time == math.inf:
-            users = reservation.list_earlier_users()
-            if all(user.is_consumed for user in users):
-                self._configure_analyzer(reservation, now, True)
+        """Apply rules 2 and 3 before the first herald."""
+        if reservation.herald_time is not None:
+            return
+        if not reservation.is_interrupted and reservation.is_analyzer_recalled():
+            self._log.count("request interrupted by a recall")
+            reservation.is_interrupted, reservation.attempt_time = True, math.inf
+        is_available = not reservation.is_interrupted or reservation.have_earlier_users_ended(now)
+        if reservation.attempt_time == math.inf and is_available:
+            self._configure_analyzer(reservation, now)
 
     def list_analyzers(self, request, hop):
         return [
@@ -150,16 +179,27 @@ class Switches:
             ):
                 reservation.herald_time = reservation.analyzer.free_time = time
 
-    def report_expiry(self, request, now):
-        """Recall the analyzer of a direct request."""
+    def report_storage(self, request, now, expiry_time):
+        """Recall the analyzer of a direct request if that is due. Return when it will be."""
         for reservation in self.reservations[request]:
-            if reservation.expiry_time == math.inf:
-                self._log.count("recall")
-                reservation.expiry_time, reservation.attempt_time = now, math.inf
-                reservation.is_recalled = True
+            if reservation.recall_time < math.inf:
+                break
+            if (due_time := expiry_time - self._recall_times[reservation.switch]) > now:
+                return due_time
+            self._log.count("recall")
+            reservation.recall_time, reservation.expiry_time = now, expiry_time
+            reservation.attempt_time = math.inf
+            self._recalls.append(reservation)
+            if reservation.is_analyzer_recalled():
+                self._log.count("second recall of an analyzer")
+            else:
+                reservation.analyzer.configure_link(reservation.link, now, self._log)
+            self._advance_recalls(now)
+        return math.inf
 
     def report_consumption(self, request, now):
         for reservation in self.reservations[request]:
             if reservation.herald_time is None:
                 reservation.herald_time = reservation.analyzer.free_time = now
             reservation.is_consumed = True
+        self._advance_recalls(now)

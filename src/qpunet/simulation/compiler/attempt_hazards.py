@@ -13,7 +13,6 @@ from qpunet.simulation.engine.fault_format import QPU_DEPHASING
 from qpunet.simulation.engine.streams import compute_geometric_scales
 from qpunet.simulation.engine.timeline_format import HOP_DEPHASING
 from qpunet.support.arrays import Array
-from qpunet.support.errors import RefusalError
 
 _MAX_HAZARD = 32.0
 """Dephases completely, to float32 precision."""
@@ -43,36 +42,18 @@ def bound_direct_hazard(hardware: Hardware, tick_s: float) -> tuple[float, float
     return a, b
 
 
-def check_purified_hops(routes: Routes, hardware: Hardware) -> None:
-    """Refuse a plan in which other attempts can dephase a pair that awaits a purification round.
-
-    That error changes the round's outcome, and so the times, which no later request may affect.
-    """
-    if hardware.link.max_parallel_attempts == 1:
-        return
-    ends = routes.qpus[np.add.outer(routes.hop_entries, [0, 1])]
-    rounds, hop_counts = routes.hop_rounds[:, None], np.bincount(ends.ravel())
-    is_shared = (hop_counts[ends] > 1) & (hardware.comm_qubits[ends] > rounds + 1)
-    probabilities = hardware.qpu_table["attempt_dephasing"]
-    if len(qpus := ends[is_shared & (rounds > 0) & (probabilities[ends] > 0)]):
-        raise RefusalError(
-            f"QPU {qpus[0]} has attempt_dephasing = {probabilities[qpus[0]]:g} and can attempt for "
-            "other pairs while it purifies one, which is not simulated; set "
-            "link.max_parallel_attempts = 1, or link.purification_rounds = 0"
-        )
-
-
 def build_hop_dephasing(routes: Routes, hardware: Hardware, tick_s: float) -> Array:
     """Return the `HOP_DEPHASING` rows for those of `build_hops`, or none if no time needs them."""
     qpus = compute_qpu_dephasing(hardware, tick_s)[routes.qpus]
     hops, requests = np.zeros(len(routes.hop_requests), HOP_DEPHASING), routes.hop_requests
     end_hazards = qpus["hazard"][routes.hop_entries] + qpus["hazard"][routes.hop_entries + 1]
     hops["hazard"] = end_hazards * (routes.hop_rounds > 0)
+    hops["is_serial"] = routes.is_exclusive[routes.hop_entries] & (routes.hop_positions > 0)
     if hardware.min_pair_fidelity and len(hops):
         # Each QPU stores a half for one interval. A stored segment has two halves.
         hops["max_burst"] = np.add.reduceat(qpus["max_burst"], routes.offsets[:-1])[requests]
         hops["max_rate"] = 2 * np.maximum.reduceat(qpus["max_rate"], routes.offsets[:-1])[requests]
     hops = hops[~routes.is_direct[requests]]
-    if not (hops["hazard"].any() or hops["max_burst"].any()):
+    if not any(hops[name].any() for name in ("hazard", "max_burst", "is_serial")):
         return hops[:0]
     return np.append(np.zeros(len(routes.links), HOP_DEPHASING), hops)

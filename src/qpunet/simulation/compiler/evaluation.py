@@ -7,7 +7,6 @@ import numpy as np
 
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.model import Circuit
-from qpunet.simulation.compiler.attempt_hazards import check_purified_hops
 from qpunet.simulation.compiler.attempt_sites import AttemptSites, find_attempt_sites
 from qpunet.simulation.compiler.erasure_sites import (
     ErasureSites,
@@ -227,7 +226,6 @@ def evaluate_routing(
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
     routes = measure_routes(protocols, hardware)
-    check_purified_hops(routes, hardware)
     problem = schedule_circuit(protocols, routes, hardware, options, cache_directory, pool)
     herald_clocks = np.empty(len(problem.request_pairs), np.int64)
     herald_clocks[problem.request_pairs] = np.where(

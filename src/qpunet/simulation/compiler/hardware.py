@@ -369,6 +369,16 @@ class Hardware:
         return np.asarray(self.purification_rounds.max(axis=1).astype(np.int64) + 1)
 
     @cached_property
+    def is_exclusive(self) -> Array:
+        """By QPU, whether a swapped or purified request stops all other attempts there.
+
+        Those would dephase a pair that awaits a purification round, and so change the round's
+        outcome and the times, which no later request may affect.
+        """
+        is_dephased = self.qpu_table["attempt_dephasing"] > 0
+        return np.asarray(is_dephased & self.purification_rounds.any(axis=1))
+
+    @cached_property
     def graph(self) -> LinkGraph:
         """The links whose ends have enough communication qubits."""
         times, errors = self._hop_estimates

@@ -22,6 +22,7 @@ class Routes(NamedTuple):
         requests: by entry.
         slot_counts: by entry, the communication qubits that the request needs there.
         attempt_counts: by entry, the pairs that it attempts there at once.
+        is_exclusive: by entry, whether it stops all other attempts there.
         links: shape (link_count, 2): the links in use, ascending, with the lower QPU first.
         hop_links: each hop's row in `links`.
         hop_requests: each hop's request.
@@ -43,6 +44,7 @@ class Routes(NamedTuple):
     requests: Array
     slot_counts: Array
     attempt_counts: Array
+    is_exclusive: Array
     links: Array
     hop_links: Array
     hop_requests: Array
@@ -70,6 +72,10 @@ class Routes(NamedTuple):
         """The analyzers that each hop takes from its switch."""
         takes_own = (self.hop_leaders < 0) | (self.hop_leaders == self.hop_positions)
         return np.asarray(self.hop_attempt_counts * (takes_own & (self.hop_switches >= 0)))
+
+    def find_exclusive_qpus(self, qpu_count: int) -> Array:
+        """Return by QPU whether a request stops all other attempts there."""
+        return np.bincount(self.qpus, self.is_exclusive, qpu_count) > 0
 
     def list_resources(self, analyzer_counts: Array, qpu_count: int) -> tuple[Array, Array]:
         """Return as offsets and entries what serves each request in the policy's order.
@@ -127,12 +133,15 @@ def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) 
     means, deviations = compute_attempt_moments(hardware.link_table)
     np.maximum.at(pair_times, hop_requests, means[classes] * (1 << rounds))
     np.maximum.at(pair_deviations, hop_requests, deviations[classes] * (1 << rounds))
+    is_direct = (lengths == 2) & (entry_counts[0, offsets[:-1]] == 1)
+    is_exclusive = hardware.is_exclusive[qpus] & ~is_direct[requests]
     return Routes(
         offsets,
         qpus,
         requests,
         entry_counts[0],
         np.minimum(entry_counts[1], limit),
+        is_exclusive,
         np.stack(np.divmod(codes, hardware.qpu_count), axis=1),
         hop_links,
         hop_requests,
@@ -142,7 +151,7 @@ def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) 
         hop_attempt_counts,
         switches,
         leaders,
-        (lengths == 2) & (entry_counts[0, offsets[:-1]] == 1),
+        is_direct,
         pair_times,
         pair_deviations,
     )

@@ -385,6 +385,9 @@ def _check_reservations(evaluation: Evaluation, release_requests: Array) -> None
         requests,
     )
     _reject_any(pool_sizes > hardware.comm_qubits, "the pool of QPU {} exceeds network.comm_qubits")
+    is_unordered = hardware.is_exclusive[qpus] & ~evaluation.routes.is_direct[requests]
+    is_unordered &= pool_sizes[qpus] == 0
+    _reject_any(is_unordered, "exclusive QPU {} has no pool to order its requests", qpus)
 
 
 def verify_plan(evaluation: Evaluation) -> None:

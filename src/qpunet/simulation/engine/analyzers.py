@@ -1,11 +1,12 @@
 """Hands out the analyzers of a switch in program order, in every lane.
 
-The rules are in "Switches" of docs/physical-model.md. An analyzer is four registers:
+The rules are in "Switches" of docs/physical-model.md. An analyzer is five registers:
 
 - when its latest request frees it;
-- the link for which it is configured, plus 1;
+- the link of that request, plus 1;
 - the largest time minus that of its recall, so that 0 is no recall;
-- the latest consumption of its requests, at which a recall ends.
+- the link of the latest request that recalls it, plus 1;
+- when its requests are consumed and their recalls have ended.
 
 A pool has the first register of all of its analyzers, then the second, and so on.
 Lanes take different analyzers. A request therefore works on a copy, which is followed by one more
@@ -25,12 +26,13 @@ from qpunet.simulation.kernels.simd import (
     load,
     load_like,
     load_registers,
+    pack_mask,
     select,
     store,
 )
 from qpunet.support.arrays import Array, Row
 
-_FREE, _LINK, _RECALL, _CONSUMED, _OFFSET = range(0, ANALYZER_COPY_SIZE, LANE_COUNT)
+_FREE, _LINK, _RECALL, _RECALL_LINK, _CONSUMED, _OFFSET = range(0, ANALYZER_COPY_SIZE, LANE_COUNT)
 _MAX_SCANNED_COUNT = REGISTER_LANES // 2
 """Up to this many analyzers, vectors over all of them are faster than an access for each lane."""
 
@@ -118,6 +120,8 @@ def take_analyzer(registers: Array, hop: Row, index: int) -> None:
     if hop.can_recall:
         _read_field(registers, hop, index, _RECALL)
         _read_field(registers, hop, index, _CONSUMED)
+        if hop.recall_time:
+            _read_field(registers, hop, index, _RECALL_LINK)
 
 
 @int64_kernel
@@ -131,6 +135,8 @@ def _write_back(registers: Array, hop: Row, index: int, link: int) -> None:
     if hop.can_recall:
         _write_field(registers, hop, index, _RECALL)
         _write_field(registers, hop, index, _CONSUMED)
+        if hop.recall_time:
+            _write_field(registers, hop, index, _RECALL_LINK)
 
 
 @inline_int64_kernel
@@ -142,9 +148,17 @@ def wait_for_configuration(registers: Array, hop: Row, index: int, start: Vector
 
 
 @inline_kernel
-def find_resumption(registers: Array, hop: Row, time: Vector) -> Vector:
-    """Return when a direct request's attempts go on, if its analyzer is recalled at `time`."""
-    return max(time, load(_get_copy(registers, hop, 0), _CONSUMED)) + hop.recall_time
+def _wait_for_recalls(copy: Pointer, hop: Row, time: Vector) -> Vector:
+    """Return when the analyzer has the hop's link after the recalls of earlier requests."""
+    is_changed = (load(copy, _RECALL) > 0) & ~(load(copy, _RECALL_LINK) == hop.link + 1)
+    time = max(time, load(copy, _CONSUMED))
+    return select(is_changed, time + hop.recall_time, time)
+
+
+@inline_kernel
+def find_resumption(registers: Array, hop: Row, expiry: Vector) -> Vector:
+    """Return when a direct request attempts again after its first `expiry`; see `update_recall`."""
+    return max(expiry, load(_get_copy(registers, hop, 0), _CONSUMED))
 
 
 @inline_kernel
@@ -158,18 +172,34 @@ def find_attempt_windows(
         return time, recall, time
     # An attempt may end at the recall, but not start at it.
     recall -= load(copy, _RECALL) + int(hop.attempt_ticks == 0)
-    return time, recall, find_resumption(registers, hop, max(start, load(copy, _FREE)))
+    resumption = _wait_for_recalls(copy, hop, max(start, load(copy, _FREE)))
+    return select(load(copy, _RECALL) > 0, min(time, resumption), time), recall, resumption
 
 
 @inline_kernel
-def update_recall(
-    registers: Array, hop: Row, herald: Vector, is_expired: Vector, consumption: Vector
-) -> None:
-    """End a recall that precedes a direct request's first `herald`, and add that of its expiry."""
+def update_recall(registers: Array, hop: Row, herald: Vector, ready: Vector) -> None:
+    """End a recall that precedes a direct request's first `herald`, and add that of its pair.
+
+    Whether a later request changes the link is not known in program order. A stored pair therefore
+    recalls its analyzer early enough for it to be configured at the expiry.
+    """
     copy, max_time = _get_copy(registers, hop, 0), get_max_time(registers, herald)
     recall = select(herald > max_time - load(copy, _RECALL), 0, load(copy, _RECALL))
-    store(copy, _RECALL, max(recall, select(is_expired, max_time - herald - hop.cutoff, 0)))
-    store(copy, _CONSUMED, max(load(copy, _CONSUMED), consumption))
+    store(copy, _RECALL, recall)
+    delay = max(hop.cutoff - hop.recall_time, 0)
+    # An age that exceeds the cutoff only by rounding causes no expiry.
+    is_recalled = ready - herald > delay + hop.purification_time
+    if pack_mask(is_recalled):
+        end = max(herald + hop.cutoff, _wait_for_recalls(copy, hop, herald))
+        store(copy, _CONSUMED, select(is_recalled, end, load(copy, _CONSUMED)))
+        store(copy, _RECALL, max(recall, select(is_recalled, max_time - herald - delay, 0)))
+        store(copy, _RECALL_LINK, select(is_recalled, hop.link + 1, load(copy, _RECALL_LINK)))
+
+
+@inline_kernel
+def record_consumption(registers: Array, hop: Row, time: Vector) -> None:
+    copy = _get_copy(registers, hop, 0)
+    store(copy, _CONSUMED, max(load(copy, _CONSUMED), time))
 
 
 @inline_kernel
@@ -200,13 +230,14 @@ def take_route_analyzers(registers: Array, hops: Array, start: Vector) -> Vector
     for hop in hops:
         for index in range(_count_analyzers(hop)):
             take_analyzer(registers, hop, index)
-            copy, own_start = _get_copy(registers, hop, index), start
+            copy = _get_copy(registers, hop, index)
             if hop.can_recall:
                 own_start = max(start, load(copy, _CONSUMED))
-                time = max(
-                    time, own_start + select(load(copy, _RECALL) > 0, hop.recall_time, start * 0)
-                )
-            time = max(time, wait_for_configuration(registers, hop, index, own_start))
+                recall_end = _wait_for_recalls(copy, hop, max(start, load(copy, _FREE)))
+                configured = wait_for_configuration(registers, hop, index, own_start)
+                time = max(time, select(load(copy, _RECALL) > 0, recall_end, configured))
+            else:
+                time = max(time, wait_for_configuration(registers, hop, index, start))
             # The request's other hops cannot take it.
             store(copy, _FREE, get_max_time(registers, start))
             _write_back(registers, hop, index, 0)

@@ -269,6 +269,15 @@ def _get_dephasing(route: Route, hop: int) -> Row:
     return to_pointer(state.hop_dephasing_address, HOP_DEPHASING)[state.hop_start + hop]
 
 
+@inline_int64_kernel
+def _is_serial(route: Route, hop: int) -> bool:
+    """Return whether the hop and the previous one cannot attempt at once."""
+    state = route.state[0]
+    if state.hop_dephasing_address and _get_dephasing(route, hop).is_serial:
+        return True
+    return bool(state.has_serial_hops)
+
+
 @inline_kernel
 def _dephase_pair(pair: PairErrors, hazard: Vector) -> PairErrors:
     return combine_errors(pair, (hazard * 0, compute_decay(hazard) * 0.5, hazard * 0))
@@ -427,10 +436,10 @@ def _wait_for_turn(route: Route, hop: int, mask: Vector, time: Vector) -> Vector
 @inline_int64_kernel
 def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> None:
     """Fill the hop's slot with a new pair, for which it asks at `time`."""
-    if route.state[0].has_serial_hops:
-        for neighbour in range(max(hop - 1, 0), min(hop + 2, len(route.hops))):
-            time = max(time, _load_integer(route, neighbour, _BUSY_UNTIL))
     if route.state[0].is_queued:
+        for neighbour in range(max(hop - 1, 0), min(hop + 2, len(route.hops))):
+            if neighbour == hop or _is_serial(route, max(hop, neighbour)):
+                time = max(time, _load_integer(route, neighbour, _BUSY_UNTIL))
         _store_integer(route, hop, _START_COUNT, mask, _load_integer(route, hop, _START_COUNT) + 1)
     if route.hops[hop].shared_hop:
         time = _wait_for_turn(route, hop, mask, time)
@@ -628,10 +637,10 @@ def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, Pa
     """
     mask, state = start >= 0, route.state[0]
     state.late_mask = 0
-    state.lifetime, state.is_queued = _compute_lifetime(route.hops), state.has_serial_hops
+    state.lifetime, state.is_queued = _compute_lifetime(route.hops), 0
     swap_time = state.protocol_time * (len(route.hops) > 1)
     for hop in range(len(route.hops)):
-        state.is_queued |= route.hops[hop].shared_hop > 0
+        state.is_queued |= route.hops[hop].shared_hop > 0 or _is_serial(route, hop)
         _store_integer(route, hop, _TURN, mask, hop)
         _store_integer(route, hop, _PAIR_DRAWS, mask, 0)
         _store_integer(route, hop, _ROUND_DRAWS, mask, 0)

@@ -11,6 +11,7 @@ from qpunet.simulation.engine.analyzers import (
     find_attempt_windows,
     free_analyzer,
     free_route_analyzers,
+    record_consumption,
     take_analyzer,
     take_route_analyzers,
     update_recall,
@@ -245,6 +246,13 @@ def _get_claim_rows(request: Row, kind: int) -> slice:
 
 
 @inline_kernel
+def _record_attempt_claims(registers: Array, claims: Array, start: Vector, end: Vector) -> None:
+    for claim in claims:
+        if claim.hold_time >= 0:
+            record_claims(registers, (claim,), start, end)
+
+
+@inline_kernel
 def _herald_direct_pair(
     timeline: Timeline,
     workspace: Workspace,
@@ -273,15 +281,17 @@ def _herald_direct_pair(
         begin = max(begin, select(stop == end, own_time, resumption))
         stop, recall = select(stop == end, max_time, stop), select(stop == end, recall, max_time)
         first_herald = select(is_active, time, first_herald)
+    if hop.can_recall:
+        update_recall(registers, hop, first_herald, ready)
     herald = _store_direct_pair(workspace, claims, hop, stream, (ready, first_herald))
-    record_claims(registers, claims, start, first_herald)
+    _record_attempt_claims(registers, claims, start, first_herald)
     # An age that exceeds the cutoff only by rounding moves the herald without an expiry.
     is_expired = herald - first_herald > hop.purification_time
     if pack_mask(is_expired):
         expiry, end = select(is_expired, first_herald + hop.cutoff, 0), max(herald, ready)
-        record_claims(registers, claims, expiry, select(is_expired, end, 0))
+        _record_attempt_claims(registers, claims, expiry, select(is_expired, end, 0))
     if hop.can_recall:
-        update_recall(registers, hop, first_herald, is_expired, max(herald, ready))
+        record_consumption(registers, hop, max(herald, ready))
     if hop.analyzer_count:
         free_analyzer(registers, hop, first_herald)
     return start, first_herald - to_ticks(hop, attempts, registers.dtype), herald

@@ -71,9 +71,10 @@ CLAIM = np.dtype(
 )
 """One of the `size` slots of the pool at `address`; see `engine.pools`. `rank` counts the slots
 that are kept for now, and the request's earlier claims of this pool. `borrow_rank` is `rank` if it
-may borrow, and otherwise `rank + depth`. A `hold_time` of -1 keeps the slot until a release."""
+may borrow, and otherwise `rank + depth`. A `hold_time` of -1 keeps a communication qubit until a
+release. With it, a request needs an idle attempt slot, but does not take it."""
 
-ANALYZER_SIZE, ANALYZER_COPY_SIZE = 4 * LANE_COUNT, 5 * LANE_COUNT
+ANALYZER_SIZE, ANALYZER_COPY_SIZE = 5 * LANE_COUNT, 6 * LANE_COUNT
 """The elements of an analyzer, and of a request's copy of one; see `engine.analyzers`."""
 
 _OPTIONAL_HOP_FIELDS = (
@@ -88,8 +89,9 @@ _OPTIONAL_HOP_FIELDS = (
 `attempt_limit` attempts instead, of which `cut_attempt` is the fractional part.
 
 The hop takes its analyzers from the `analyzer_count` at `analyzer_address`, and copies them to
-`copy_address`. `recall_time` is the reconfiguration after a recall. Hops that take turns on one
-analyzer have as `shared_hop` the position in the route of the one that takes it, plus 1."""
+`copy_address`. `recall_time` is the reconfiguration time, or 0 if no analyzer changes its link.
+Hops that take turns on one analyzer have as `shared_hop` the position in the route of the one that
+takes it, plus 1."""
 
 HOP = np.dtype(
     [
@@ -117,11 +119,13 @@ The three kinds of errors are 0 unless they affect times. A purified hop has a f
 `PairErrors` and the `protocol_error` at each end. With a `min_pair_fidelity`, the first hop of a
 route has the `errors` of the request's `PAIR` as `route_errors`."""
 
-HOP_DEPHASING = np.dtype([(name, "f4") for name in ("hazard", "max_burst", "max_rate")])
+HOP_DEPHASING = np.dtype(
+    [(name, "f4") for name in ("hazard", "max_burst", "max_rate")] + [("is_serial", "i4")]
+)
 """`qpu.attempt_dephasing` of a `HOP`, as far as it affects times. `hazard` is that of one of its
 attempts on both halves of a pair that waits for a purification round. With a `min_pair_fidelity`,
 a route whose pairs were stored for t ticks in total has a hazard of at most its first hop's
-`max_burst + max_rate * t`."""
+`max_burst + max_rate * t`. With `is_serial`, the hop and the previous one take turns."""
 
 DECAY_CLASS = np.dtype([("relaxation", "f4"), ("dephasing", "f4"), ("error_rate", "f4")])
 """1 / T1, 1 / T2 and the rate of all Pauli flips, per tick."""

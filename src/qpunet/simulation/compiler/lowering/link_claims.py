@@ -17,21 +17,31 @@ from qpunet.simulation.engine.timeline_format import (
 )
 from qpunet.support.arrays import Array
 
+_POOL_KINDS = np.array([*range(POOL_KIND_COUNT), ATTEMPT_POOL, ROUTE_POOL])
+_EXCLUSIVE_ATTEMPTS, _EXCLUSIVE_ROUTES = POOL_KIND_COUNT, POOL_KIND_COUNT + 1
+"""An exclusive QPU has two more pools of one slot, which make a readers-writer lock. Direct
+requests yield the first without taking it. Repeated requests wait for the second."""
+
 
 def allocate_pools(policy: Policy, routes: Routes) -> tuple[Array, int]:
-    """Return a `CLAIM` row by kind and QPU, and the address that follows the pools.
+    """Return a `CLAIM` row by entry of `_POOL_KINDS` and QPU, and the address after the pools.
 
     A pool that no request can exhaust has size 0.
     """
     comm_counts, attempt_counts = policy.slot_counts
-    pools = np.zeros((POOL_KIND_COUNT, len(comm_counts)), CLAIM)
+    pools = np.zeros((len(_POOL_KINDS), len(comm_counts)), CLAIM)
     sizes, depths = pools["size"], pools["depth"]
     sizes[COMM_POOL], depths[COMM_POOL] = comm_counts, policy.borrow_depth
     # Each unfinished request has at most two intervals in an attempt pool: see `serve_request`.
     interval_counts = (comm_counts + policy.borrow_depth) * (2 if policy.prefetch_depth else 1)
     sizes[ATTEMPT_POOL], depths[ATTEMPT_POOL] = attempt_counts, interval_counts - attempt_counts
     sizes[ROUTE_POOL, routes.qpus[~routes.is_direct[routes.requests]]] = 1
-    sizes[ROUTE_POOL] *= attempt_counts
+    is_exclusive = routes.find_exclusive_qpus(len(comm_counts)) & (comm_counts > 0)
+    sizes[ROUTE_POOL] *= attempt_counts * ~is_exclusive
+    sizes[_EXCLUSIVE_ROUTES] = is_exclusive
+    sizes[_EXCLUSIVE_ATTEMPTS, routes.qpus[routes.is_direct[routes.requests]]] = 1
+    sizes[_EXCLUSIVE_ATTEMPTS] *= is_exclusive
+    depths[_EXCLUSIVE_ATTEMPTS] = comm_counts + policy.borrow_depth - 1
     # A request prefetches only on its own qubits, so their number limits the depth too.
     request_counts = np.bincount(routes.qpus, minlength=len(comm_counts))
     is_limited = policy.prefetch_depth < np.where(comm_counts, comm_counts, request_counts)
@@ -66,7 +76,7 @@ def build_claims(
     Returns:
         The `CLAIM` rows in order, the request of each, and the requests' `claim_stops`.
     """
-    counts = np.ones((POOL_KIND_COUNT, len(routes.qpus)), np.int64)
+    counts = np.ones((len(pools), len(routes.qpus)), np.int64)
     counts[COMM_POOL], counts[[ATTEMPT_POOL, ROUTE_POOL]] = (
         routes.slot_counts,
         routes.attempt_counts,
@@ -79,7 +89,9 @@ def build_claims(
     claims["rank"] = ranks + _count_kept_slots(routes, hold_times < 0, steps)[entries] * is_comm
     is_held_long = is_comm & (claims["hold_time"] != notice)
     claims["borrow_rank"] = claims["rank"] + claims["depth"] * is_held_long
-    keys = routes.requests[entries] * POOL_KIND_COUNT + kinds
+    is_reader = (kinds == _EXCLUSIVE_ATTEMPTS) & ~routes.is_exclusive[entries]
+    claims["hold_time"][is_reader] = -1
+    keys = routes.requests[entries] * POOL_KIND_COUNT + _POOL_KINDS[kinds]
     order, shape = np.argsort(keys, kind="stable"), (len(routes.is_direct), POOL_KIND_COUNT)
     stops = np.bincount(keys, minlength=np.prod(shape)).reshape(shape).cumsum(axis=1)
     return claims[order], routes.requests[entries[order]], stops

@@ -146,9 +146,9 @@ def choose_sum_unit(problem: TimingProblem) -> int:
     np.maximum.at(slowest, problem.routes.requests, problem.hold_times.astype(float))
     # A purification round that overflowed the clock would escape the pilot's check.
     round_times = problem.routes.hop_rounds * float(get_protocol_time(problem.hardware))
-    # A request reconfigures its analyzer at its start, and after a recall.
+    # A request reconfigures its analyzer at its start, and before and after a recall.
     switch_times = np.append(problem.hardware.switch_table["reconfiguration_time"], 0) * PICOSECONDS
-    hop_times = round_times + 2 * switch_times[problem.routes.hop_switches]
+    hop_times = round_times + 3 * switch_times[problem.routes.hop_switches]
     slowest += np.bincount(problem.routes.hop_requests, hop_times, len(slowest))
     means, unit = problem.routes.pair_times * PICOSECONDS, problem.resolution
     bound = _bound_duration(problem, slowest + means * _MAX_EXPONENTIAL)

@@ -328,9 +328,12 @@ def _create_pools(
     switches: Array = _NO_SWITCHES,
 ) -> _Pools:
     """Return free slots. The attempt slots of QPU q are pool `qpu_count + q`. Switches follow."""
-    counts = np.stack([routes.slot_counts, routes.attempt_counts]) * (
-        slot_counts[:, routes.qpus] > 0
-    )
+    # An exclusive request takes all attempt slots, of which a QPU without a limit has one a qubit.
+    is_unlimited = routes.find_exclusive_qpus(slot_counts.shape[1]) & (slot_counts[1] == 0)
+    slot_counts = np.stack([slot_counts[0], np.where(is_unlimited, *slot_counts)])
+    sizes = slot_counts[:, routes.qpus]
+    attempt_counts = np.where(routes.is_exclusive, sizes[1], routes.attempt_counts)
+    counts = np.stack([routes.slot_counts, attempt_counts]) * (sizes > 0)
     entries, is_attempt = np.nonzero(counts.T)
     hold_times = list_hold_times(graph.requests, routes)[entries] * (1 - is_attempt)
     claims = np.zeros(len(entries), _CLAIM)

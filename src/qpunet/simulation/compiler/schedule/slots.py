@@ -93,6 +93,7 @@ def size_pools(
     lacks_attempts = (demands[1] > attempt_limit) & (attempt_limit < comm_counts)
     # The engine bounds the history of an attempt pool by the communication qubits.
     lacks_qubits = (demands[0] > hardware.comm_qubits) | (demands[1] > attempt_limit)
+    lacks_qubits |= routes.find_exclusive_qpus(qpu_count)
     sizes = [comm_counts * lacks_qubits, np.where(lacks_attempts, attempt_limit, 0)]
     return np.array(sizes).astype(np.int64)
 
