@@ -5,6 +5,7 @@ import operator
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
+from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -239,8 +240,9 @@ def _postpone_fresh_tasks(trial: _Trial, choices: _Choices, pool: ThreadPool) ->
     """Add the timers of the postponement after which the qubits wait least."""
     builder, means = trial.builder, trial.means
     graph, request_tasks = builder.graph, builder.graph.requests["task"]
-
-    postponements = timers.list_postponements(graph, means, builder.hardware.qpu_count)
+    selected, qpu_count = trial.policy.variant.postponement, builder.hardware.qpu_count
+    count = None if selected < 0 else selected + 1
+    postponements = list(islice(timers.list_postponements(graph, means, qpu_count), count))
 
     def create_candidate(index: int) -> _Trial:
         postponement = postponements[index]
@@ -251,7 +253,7 @@ def _postpone_fresh_tasks(trial: _Trial, choices: _Choices, pool: ThreadPool) ->
         candidate = trial.with_postponement(postponement, order)
         return _add_prefetching(candidate, choices) if delays.any() else candidate
 
-    indices = _list_indices(trial.policy.variant.postponement, len(postponements))
+    indices = _list_indices(selected, len(postponements))
     return _select_least_wait("postponement", indices, create_candidate, pool)
 
 

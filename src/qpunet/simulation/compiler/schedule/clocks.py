@@ -16,6 +16,7 @@ import numpy as np
 from qpunet.simulation.compiler.schedule.policy import NO_TIMER, Policy
 from qpunet.simulation.compiler.schedule.tasks import TaskGraph, get_dependency_rows
 from qpunet.simulation.kernels.jit import inline_int64_kernel, kernel, leaf_kernel
+from qpunet.simulation.kernels.simd import prefetch
 from qpunet.simulation.kernels.sorting import sort_by_key
 from qpunet.support.arrays import Array
 
@@ -30,6 +31,7 @@ INPUT = np.dtype([("offset", "i8"), ("clock", "i4"), ("has_state", "?")], align=
 _STATE = np.dtype([(name, "i8") for name in ("clock_count", "input_count", "horizon")])
 _NEVER = 1 << 62
 _MAX_SCANNED_INPUT_COUNT = 16
+_PREFETCH_DISTANCE = 8
 
 
 class Schedule(NamedTuple):
@@ -208,7 +210,17 @@ def _assign_clocks(
     notice: int,
 ) -> None:
     times, (released_pairs, release_offsets) = builder.schedule.task_times, releases
-    for task in sequence:
+    for index, task in enumerate(sequence):
+        # `sequence` jumps between QPUs, so the processor cannot predict these rows.
+        distant = sequence[min(index + 2 * _PREFETCH_DISTANCE, len(sequence) - 1)]
+        upcoming = sequence[min(index + _PREFETCH_DISTANCE, len(sequence) - 1)]
+        prefetch(graph.tasks, distant)
+        prefetch(graph.dependency_offsets, distant)
+        prefetch(times, distant)
+        prefetch(timers, distant)
+        prefetch(release_offsets, distant)
+        prefetch(graph.dependencies, graph.dependency_offsets[upcoming])
+        prefetch(graph.dependencies, graph.dependency_offsets[upcoming] + 2)
         row, time = graph.tasks[task], times[task]
         _add_task_inputs(builder, graph, timers, task)
         if row.pair >= 0:

@@ -29,7 +29,7 @@ from qpunet.simulation.engine.pools import replace_earliest
 from qpunet.simulation.engine.streams import draw_words, to_coarse_exponential
 from qpunet.simulation.engine.timeline_format import LANE_COUNT
 from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel, kernel
-from qpunet.simulation.kernels.simd import Vector, convert, load, store, sum_lanes
+from qpunet.simulation.kernels.simd import Vector, convert, load, prefetch, store, sum_lanes
 from qpunet.simulation.kernels.sorting import sort_by_key
 from qpunet.support.arrays import Array, Row
 
@@ -40,6 +40,13 @@ _CLAIM = np.dtype(
 """The slots that a request takes from a pool, and its row of `ranked_pairs`. A negative `hold_time`
 keeps one of them. Only a claim of analyzers has a `link` and a `reconfiguration_time`."""
 _FREE_TIME_TYPE = np.float32
+_TASK_STATE = np.dtype(
+    [(name, "i4") for name in ("first_arc", "first_release", "missing_count", "row", "pair")]
+)
+"""All that the simulation reads of a task, in one cache line. `missing_count` of its predecessors
+have not ended. It has a `row` of times from the end of the first until it has run, or else -1."""
+_ARC = np.dtype([("after", "i4"), ("offset", _FREE_TIME_TYPE)])
+"""A dependency of task `after`, in seconds."""
 _NO_SWITCHES = np.zeros(0, SWITCH)
 _DEFERRAL_SHARE, _MAX_DEFERRAL_FACTOR = 0.75, 4
 """A deferral is this share of a request's lag, and at most this many times the time of the queue.
@@ -216,7 +223,7 @@ def _release_slot(pools: _Pools, pair: int, times: Array, duration: float) -> in
 @kernel
 def _simulate_requests(
     graph: TaskGraph,
-    successors: tuple[Array, Array, Array, Array],
+    successors: tuple[Array, Array, Array],
     pools: _Pools,
     requests: tuple[Array, Array, Array, Array],
     seconds_per_picosecond: float,
@@ -224,17 +231,14 @@ def _simulate_requests(
     """Return the pairs in the order in which their requests start.
 
     Args:
-        successors: from `sort_by_key`: the dependencies by `before`, and the pairs by
-            `release_task` plus 1.
+        successors: from `_list_successors`.
         requests: by pair, its priority (the lowest first), an index that is equal only for equal
             routes, and the mean and standard deviation of its time in picoseconds.
     """
-    successor_rows, successor_offsets, released_pairs, release_offsets = successors
+    states, arcs, released_pairs = successors
     (priorities, route_indices, means, deviations), scale = requests, seconds_per_picosecond
-    missing_counts = graph.dependency_offsets[1:] - graph.dependency_offsets[:-1]
-    finished: list[Any] = [np.int64(task) for task in np.flatnonzero(missing_counts == 0)]
-    # A task has a row of `times` from the end of its first predecessor until it has run.
-    rows, times = np.full(len(graph.tasks), -1), np.zeros((0, LANE_COUNT), _FREE_TIME_TYPE)
+    finished: list[Any] = [np.int64(x) for x in np.flatnonzero(states["missing_count"][:-1] == 0)]
+    times = np.zeros((0, LANE_COUNT), _FREE_TIME_TYPE)
     free_rows, order, count = finished[:0], np.empty(len(priorities), np.int64), 0
     # Heaps. An event is (time, whether the request is queued, priority, pair). A route's queue has
     # (priority, pair), and a pool's `blocked` heap has pairs.
@@ -247,32 +251,34 @@ def _simulate_requests(
     while finished or events or changed_pools:
         if finished:
             task = finished.pop()
-            first, stop = successor_offsets[task], successor_offsets[task + 1]
-            if len(free_rows) <= stop - first:
-                added = np.zeros((len(times) + stop - first + 1, LANE_COUNT), _FREE_TIME_TYPE)
+            state, following = states[task], states[task + 1]
+            arc_count = following.first_arc - state.first_arc
+            if len(free_rows) <= arc_count:
+                added = np.zeros((len(times) + arc_count + 1, LANE_COUNT), _FREE_TIME_TYPE)
                 free_rows.extend(range(len(times), len(times) + len(added)))
                 times = np.concatenate((times, added))
-            if rows[task] < 0:
-                rows[task] = free_rows.pop()
-            own, pair = times[rows[task]], np.int64(graph.tasks[task].pair)
+            if state.row < 0:
+                state.row = free_rows.pop()
+            start_times, pair = load(times, state.row * LANE_COUNT), np.int64(state.pair)
             if pair >= 0 and task != started_task:
-                time = sum_lanes(load(own, 0)) / LANE_COUNT + _announce_request(pools, pair)
+                time = sum_lanes(start_times) / LANE_COUNT + _announce_request(pools, pair)
                 heapq.heappush(events, (time, False, priorities[pair], pair))
                 continue
-            for index in successor_rows[first:stop]:
-                row = graph.dependencies[index]
-                if rows[row.after] < 0:
-                    rows[row.after] = free_rows.pop()
-                address, end = rows[row.after] * LANE_COUNT, load(own, 0) + row.offset * scale
-                store(times, address, max(load(times, address), end))
-                missing_counts[row.after] -= 1
-                if missing_counts[row.after] == 0:
-                    finished.append(np.int64(row.after))
-            for keeper in released_pairs[release_offsets[task + 1] : release_offsets[task + 2]]:
-                duration = graph.tasks[task].duration * scale
-                changed_pools.append(_release_slot(pools, keeper, own, duration))
-            store(own, 0, 0.0)
-            free_rows.append(rows[task])
+            for index in range(state.first_arc, following.first_arc):
+                arc = arcs[index]
+                after, end = states[arc.after], start_times + arc.offset
+                prefetch(arcs, after.first_arc)
+                if after.row < 0:
+                    after.row = free_rows.pop()
+                store(times, after.row * LANE_COUNT, max(load(times, after.row * LANE_COUNT), end))
+                after.missing_count -= 1
+                if after.missing_count == 0:
+                    finished.append(np.int64(arc.after))
+            for index in range(state.first_release, following.first_release):
+                own, duration = times[state.row], graph.tasks[task].duration * scale
+                changed_pools.append(_release_slot(pools, released_pairs[index], own, duration))
+            store(times, state.row * LANE_COUNT, 0.0)
+            free_rows.append(np.int64(state.row))
         elif changed_pools:
             pool = changed_pools.pop()
             if pool >= 0 and blocked[pool]:
@@ -294,7 +300,7 @@ def _simulate_requests(
                 continue
             else:
                 started_task = np.int64(graph.requests[pair].task)
-                own = times[rows[started_task]]
+                own = times[states[started_task].row]
                 _start_request(pools, pair, own, means[pair] * scale, deviations[pair] * scale)
                 order[count], count = pair, count + 1
                 finished.append(started_task)
@@ -383,13 +389,30 @@ def _index_routes(routes: Routes) -> Array:
     return np.unique(links, axis=0, return_inverse=True)[1].ravel()
 
 
+@kernel
+def _list_successors(graph: TaskGraph, scale: float) -> tuple[Array, Array, Array]:
+    """Return a `_TASK_STATE` for each task and one more, the `_ARC` rows and the released pairs."""
+    task_count, offsets = len(graph.tasks), graph.dependency_offsets
+    rows, arc_offsets = sort_by_key(graph.dependencies["before"].copy(), task_count)
+    release_keys = (graph.requests["release_task"] + 1).astype(np.int32)
+    pairs, release_offsets = sort_by_key(release_keys, task_count + 1)
+    states: Array = np.empty(task_count + 1, _TASK_STATE)
+    arcs: Array = np.empty(len(rows), _ARC)
+    for task, state in enumerate(states):
+        state.first_arc, state.first_release = arc_offsets[task], release_offsets[task + 1]
+        if task < task_count:
+            state.missing_count = offsets[task + 1] - offsets[task]
+            state.row, state.pair = -1, graph.tasks[task].pair
+    for index, arc in enumerate(arcs):
+        row = graph.dependencies[rows[index]]
+        arc.after, arc.offset = row.after, row.offset * scale
+    return states, arcs, pairs
+
+
 def _order_requests(
     graph: TaskGraph, routes: Routes, pools: _Pools, ranks: Array, scale: float
 ) -> Array:
-    successors = (
-        *sort_by_key(graph.dependencies["before"].copy(), len(graph.tasks)),
-        *sort_by_key(graph.requests["release_task"] + 1, len(graph.tasks) + 1),
-    )
+    successors = _list_successors(graph, scale)
     times = (routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS)
     requests = (ranks, _index_routes(routes), *times)
     return _simulate_requests(graph, successors, pools, requests, scale)

@@ -5,6 +5,7 @@ instead goes back from the moment of need, along the requests that this moment w
 average. It counts from the consumption of one of them.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -216,8 +217,10 @@ def _compute_postponement(
     return Postponement(delays, is_first & (delays > 0), limiting_clocks)
 
 
-def list_postponements(graph: TaskGraph, means: MeanTimes, qpu_count: int) -> list[Postponement]:
-    """Return a postponement of local tasks, and those of further tasks that gain more than noise.
+def list_postponements(
+    graph: TaskGraph, means: MeanTimes, qpu_count: int
+) -> Iterator[Postponement]:
+    """Yield a postponement of local tasks, and those of further tasks that gain more than noise.
 
     The first delays no request. The second also postpones fresh requests, and the third begins the
     states that would otherwise wait for much longer than any queue.
@@ -228,18 +231,16 @@ def list_postponements(graph: TaskGraph, means: MeanTimes, qpu_count: int) -> li
         return _compute_postponement(graph, means, is_movable, is_first, qpu_count)
 
     fresh, requests = find_fresh_tasks(graph), graph.requests["task"]
-    results = [compute(fresh.is_fresh & (graph.tasks["pair"] < 0), fresh.is_used)]
+    yield compute(fresh.is_fresh & (graph.tasks["pair"] < 0), fresh.is_used)
     remote = compute(*fresh)
     pair_times = means.clocks["pair_time"][means.schedule.task_times["clock"][requests]]
-    results += [remote] * bool((remote.delays[requests] > pair_times).any())
+    if (remote.delays[requests] > pair_times).any():
+        yield remote
     unmeasured = find_unmeasured_tasks(graph)
     longest_wait = (means.clocks["time"] - means.clocks["ready_time"]).max()
     gains = compute(*unmeasured).delays - remote.delays
     if (is_early := graph.tasks["begins_state"] & (gains > 2 * longest_wait)).any():
-        results.append(
-            compute(unmeasured.is_fresh, remote.is_first | is_early & unmeasured.is_used)
-        )
-    return results
+        yield compute(unmeasured.is_fresh, remote.is_first | is_early & unmeasured.is_used)
 
 
 def postpone_ancillas(graph: TaskGraph, means: MeanTimes, qpu_count: int) -> Postponement:
