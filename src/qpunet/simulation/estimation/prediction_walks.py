@@ -53,6 +53,9 @@ def compute_linear_weight(probability: Any) -> Any:
 
 
 _load_pair, _broadcast_pair, _get_pair_lanes = create_constructors(2)
+_load_quad, _broadcast_quad, _get_quad_lanes = create_constructors(4)
+_PADDING_ROW_COUNT = 4
+"""Two rows of zeros before a node's history and two after it, which vector loads reach."""
 
 
 @inline_kernel
@@ -61,6 +64,10 @@ def _swap_if_odd(pair: Vector, state: int) -> Vector:
         swapped = _broadcast_pair(get_lane(pair, 1))
         return select(_get_pair_lanes(np.int64) == 0, swapped, get_lane(pair, 0))
     return pair
+
+
+def _allocate_history(node_count: int, max_length: int) -> Array:
+    return np.zeros((node_count, max_length + _PADDING_ROW_COUNT, 2))
 
 
 @leaf_kernel
@@ -79,7 +86,7 @@ def _extend_walks(
         messages: zeros of shape (edge_count, 4), for the walks that end with each edge, by
             direction and parity.
         sums: zeros of shape (2, state_count), for the walks that end in each state.
-        history: empty, or of shape (node_count, max_length, 2) to receive `sums` at each length.
+        history: empty, or zeros from `_allocate_history`. Row l + 2 gets `sums` at length l.
     """
     sums[0, 2 * source], total = 1.0, 0.0
     floor = 0.0  # Without a negative weight, a negative difference is a rounding error.
@@ -91,7 +98,8 @@ def _extend_walks(
         for state in range(len(extended)):
             previous[state], extended[state] = min(previous[state], _MAX_SUM), 0.0
         for node in range(len(history)):
-            store(history, 2 * (node * max_length + length - 1), _load_pair(previous, 2 * node))
+            offset = 2 * (node * history.shape[1] + length + 1)
+            store(history, offset, _load_pair(previous, 2 * node))
         for edge in range(len(weights)):
             # A vector holds both parities.
             first, state = states[edge, 0], states[edge, 1]
@@ -113,39 +121,51 @@ def _extend_walks(
     return total
 
 
+@inline_kernel
+def _load_two_lengths(rows: Array, offset: int, state: int) -> Vector:
+    """Load both parities of two lengths. For an odd `state` they are swapped."""
+    if state & 1:
+        is_even = _get_quad_lanes(np.int64) & 1 == 0
+        return select(is_even, _load_quad(rows, offset + 1), _load_quad(rows, offset - 1))
+    return _load_quad(rows, offset)
+
+
 @leaf_kernel
 def _join_walks(
-    states: Array, weights: Array, source: int, history: Array, walks: Array, gradient: Array
+    states: Array, weights: Array, source: int, history: Array, tails: Array, gradient: Array
 ) -> None:
     """Join the walks to the two ends of each edge, up to the longest total length that counts.
 
+    As series in the length z, let F and S be the walks to the ends. Those that did not arrive along
+    the edge are (F - bzS) / (1 - bfz^2) and (S - fzF) / (1 - bfz^2), where f and b are its weight
+    in each direction. Both divisions are applied to the first, two lengths at a time.
+
     Args:
         history: from `_extend_walks`.
-        walks: scratch of shape (max_length, 4), for the walks that may continue along one edge:
-            those of each length at its first end, and those up to that length at its second.
+        tails: zeros of the same shape, for the walks of the other parity that are short enough to
+            join those of each row of `history`.
     """
-    ends, max_length = (source, np.int64(BOUNDARY)), len(walks)
+    ends, row_count = (source, np.int64(BOUNDARY)), history.shape[1]
+    max_length = row_count - _PADDING_ROW_COUNT
+    for node in range(len(history)):
+        offset, cumulative = 2 * node * row_count, _broadcast_pair(0.0)
+        for row in range(2, max_length + 2):
+            cumulative += _load_pair(history, offset + 2 * row)
+            store(tails, offset + 2 * (max_length + 3 - row), _swap_if_odd(cumulative, 1))
     for edge, weight in enumerate(weights):
         first, state = states[edge, 0], states[edge, 1]
         second = state & ~1
         # No walk returns from a node at which walks end.
         forward, backward = weight * (second >> 1 not in ends), weight * (first >> 1 not in ends)
-        at_first = at_second = cumulative = _broadcast_pair(0.0)
-        for length in range(max_length):
-            first_sums = _load_pair(history, first * max_length + 2 * length)
-            second_sums = _swap_if_odd(_load_pair(history, second * max_length + 2 * length), state)
-            at_first, at_second = (
-                first_sums - backward * at_second,
-                second_sums - forward * at_first,
-            )
-            cumulative += at_second
-            store(walks, 4 * length, at_first)
-            store(walks, 4 * length + 2, cumulative)
-        total = 0.0
-        for length in range(max_length):
-            at_first = _load_pair(walks, 4 * (max_length - 1 - length))
-            total += sum_lanes(at_first * _swap_if_odd(_load_pair(walks, 4 * length + 2), 1))
-        gradient[edge] = max(total, 0.0)
+        once = twice = total = _broadcast_quad(0.0)
+        for offset in range(4, 2 * max_length + 4, 4):
+            at_first, at_second = first * row_count + offset, second * row_count + offset
+            head = _load_two_lengths(history, at_second - 2, state) * backward
+            once = _load_quad(history, at_first) - head + once * (forward * backward)
+            twice = once + twice * (forward * backward)
+            tail = _load_two_lengths(tails, at_second, state)
+            total += twice * (tail - _load_quad(tails, at_first + 2) * forward)
+        gradient[edge] = max(sum_lanes(total), 0.0)
 
 
 class LogicalClass(NamedTuple):
@@ -177,7 +197,8 @@ class LogicalClass(NamedTuple):
         max_length = self.length_factor * self.distance + 2
         used = np.flatnonzero(weights)
         states = self.states.take(used, axis=0)
-        history = np.empty((0 if gradient is None else self.state_count // 2, max_length, 2))
+        history = _allocate_history(0 if gradient is None else self.state_count // 2, max_length)
+        tails = np.zeros(history.shape)
         for source, multiplicity in self.sources.items():
             sums, messages = np.zeros((2, self.state_count)), np.zeros((len(used), 4))
             both_directions = _extend_walks(
@@ -186,15 +207,14 @@ class LogicalClass(NamedTuple):
             total += both_directions * multiplicity / 2
             if gradient is not None:
                 derivatives = np.zeros(len(weights))
-                walks = np.zeros((max_length, 4))
-                _join_walks(self.states, weights, source, history, walks, derivatives)
+                _join_walks(self.states, weights, source, history, tails, derivatives)
                 gradient[self.edges] += derivatives * multiplicity
         return total
 
     def sum_walks_from(self, source: int, weights: Array) -> Array:
         """Return shape (node_count, 2): the sums of the walks from `source`, by end and parity."""
         max_length = self.length_factor * self.distance + 2
-        history = np.empty((self.state_count // 2, max_length, 2))
+        history = _allocate_history(self.state_count // 2, max_length)
         sums, messages = np.zeros((2, self.state_count)), np.zeros((len(self.edges), 4))
         _extend_walks(self.states, weights[self.edges], source, max_length, messages, sums, history)
         return np.asarray(history.sum(axis=1))
