@@ -91,7 +91,7 @@ def find_heralds(circuit: Circuit) -> Array:
 
 
 def remove_redundant_detectors(
-    circuit: Circuit, *, keeps_global_sums: bool = False
+    circuit: Circuit, *, keeps_global_sums: bool = False, parts: ErrorModel | None = None
 ) -> tuple[Circuit, ErrorModel]:
     """Return `circuit` without its redundant detectors, and its decomposed error model.
 
@@ -102,8 +102,9 @@ def remove_redundant_detectors(
     Args:
         keeps_global_sums: whether to keep a detector of ordinary size that sums many others, like
             the last checks of a bicycle code. Belief propagation converges faster with them.
+        parts: the decomposed error model of `circuit`, if the caller has it.
     """
-    parts = build_error_model(circuit, should_decompose=True)
+    parts = parts or build_error_model(circuit, should_decompose=True)
     has_hyperedges = parts.has_hyperedges()
     if has_hyperedges or _has_closed_component(parts):
         is_redundant = _find_redundant_detectors(circuit, keeps_global_sums)

@@ -75,6 +75,7 @@ def build_decoder_model(
     input_text: str | bytes | None = None,
     options: DecoderOptions = _DEFAULT_OPTIONS,
     check_matchable: Callable[[Circuit], bool] = is_matchable,
+    get_parts: Callable[[], ErrorModel] | None = None,
 ) -> dict[str, Array]:
     """Return a distributed circuit's decoder model, which is stored until its last batch.
 
@@ -86,6 +87,7 @@ def build_decoder_model(
             would mispredict single faults of the code itself.
         input_text: its text. A correlated matcher accepts every cut of one that Stim decomposes.
         check_matchable: returns `is_matchable` of `input_circuit`, possibly from a cache.
+        get_parts: returns the decomposed error model of `circuit`, likewise.
 
     Raises:
         RefusalError: the circuit has no error model, or the decoder cannot represent it.
@@ -105,7 +107,7 @@ def build_decoder_model(
             raise create_refusal(decoder_name, error) from error
     else:
         decoder_name, arrays = _build_native_arrays(
-            decoder_name, circuit, input_circuit, input_text, options, check_matchable
+            decoder_name, circuit, input_circuit, input_text, options, check_matchable, get_parts
         )
     target_count = len(circuit.detectors) + len(circuit.observables)
     arrays.setdefault("target_flips", np.zeros(target_count, np.uint8))
@@ -154,9 +156,11 @@ def _build_native_arrays(
     input_text: str | bytes | None,
     options: DecoderOptions,
     check_matchable: Callable[[Circuit], bool],
+    get_parts: Callable[[], ErrorModel] | None,
 ) -> tuple[str, dict[str, Array]]:
     """Return the decoder that `decoder_name` resolves to, and its arrays."""
-    reduced_circuit, parts = remove_redundant_detectors(circuit)
+    parts = get_parts() if get_parts else None
+    reduced_circuit, parts = remove_redundant_detectors(circuit, parts=parts)
     is_herald = _find_all_heralds(reduced_circuit, input_circuit or circuit)
     analysis = _Analysis(circuit, reduced_circuit, parts, is_herald)
     if (name := decoder_name) == "auto":

@@ -10,6 +10,7 @@ from qpunet.simulation.circuit.model import HERALD, NOISE1, NOISE2, PROTOCOL, Ci
 from qpunet.simulation.error_model.decomposition import split_hyperedges
 from qpunet.simulation.error_model.detector_model import (
     ErrorModel,
+    build_error_model,
     merge_fault_sites,
     propagate_deterministic,
     select_possible_faults,
@@ -249,13 +250,23 @@ def predict_errors(
     get_distances: Callable[[Circuit], Mapping[int, int]] = measure_distances,
     *,
     uses_heralds: bool = True,
+    get_parts: Callable[[], ErrorModel] | None = None,
 ) -> Prediction:
-    """Return the prediction for a cut of `uncut`. See `build_prediction_model`."""
+    """Return the prediction for a cut of `uncut`. See `build_prediction_model`.
+
+    Args:
+        get_parts: returns the decomposed error model of `distributed`, possibly from a cache.
+    """
     if not len(uncut.observables) or (uncut.operations["kind"] == HERALD).any():
         return Prediction()
     try:
-        sensitivities = propagate_deterministic(distributed)
-        model = build_prediction_model(distributed, sensitivities, uses_heralds=uses_heralds)
+        if (distributed.operations["kind"] == HERALD).any():
+            sensitivities = propagate_deterministic(distributed)
+            model = build_prediction_model(distributed, sensitivities, uses_heralds=uses_heralds)
+        else:
+            model = (
+                get_parts() if get_parts else build_error_model(distributed, should_decompose=True)
+            )
         if not is_graphlike(model.count_detectors()):
             return Prediction()
         distances = get_distances(uncut)

@@ -47,6 +47,7 @@ from qpunet.simulation.decoding.models import (
     get_decoder_name,
 )
 from qpunet.simulation.decoding.readout import build_readout, resolve_postselection
+from qpunet.simulation.error_model.detector_model import ErrorModel, build_error_model
 from qpunet.simulation.estimation.prediction import Prediction, measure_distances, predict_errors
 from qpunet.simulation.planner.plan_files.reader import read_plan_file
 from qpunet.simulation.planner.plan_files.writer import write_plan_file
@@ -166,6 +167,7 @@ class CompiledConfiguration:
             input_text=self.circuit_text,
             options=self.configuration.decoder_options,
             check_matchable=self._check_matchable,
+            get_parts=lambda: self._error_model,
         )
 
     def build_decoder_model(self) -> bytes:
@@ -221,7 +223,12 @@ class CompiledConfiguration:
             self.circuit,
             self._get_distances,
             uses_heralds=self.configuration.decoder not in DECODERS_WITHOUT_HERALDS,
+            get_parts=lambda: self._error_model,
         )
+
+    @locked_property
+    def _error_model(self) -> ErrorModel:
+        return build_error_model(self.plan.evaluation.distributed.circuit, should_decompose=True)
 
     def _check_matchable(self, circuit: Circuit) -> bool:
         return bool(call_cached(self.call_cache_directory, _store_matchability, circuit)["value"])
