@@ -1,6 +1,8 @@
 """Every partition strategy respects capacity and balance, and uses the network's shape."""
 
 import math
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -46,6 +48,31 @@ def test_annealing_finds_the_clusters_of_a_dense_hypergraph(seed):
     start = np.arange(18, dtype=np.int32) // 6
     placement = anneal_partition(edges, start, np.full(3, 6), 500_000)
     assert sorted(map(set, placement.reshape(6, 3).T), key=min) == [{0}, {1}, {2}]
+
+
+QUICK_CUT_SCRIPT = """
+import sys
+import numpy as np
+from qpunet.simulation.planner.placement import partitions
+
+partitions.initialize_partitioner(int(sys.argv[1]))
+grid = np.arange(1600).reshape(40, 40)
+pairs = np.vstack([np.column_stack([x[1:].ravel(), x[:-1].ravel()]) for x in (grid, grid.T)])
+squares = {(x, x + 1, x + 40, x + 41): 1 for x in grid[:-1, :-1].ravel().tolist()}
+for edges in (partitions.build_gate_edges(pairs.ravel()), squares):
+    print(*partitions.partition_hypergraph(edges, np.full(4, 420), 1600, True, is_quick=True))
+"""
+
+
+def test_quick_cuts_are_short_and_equal_on_any_number_of_threads():
+    """A process sets the partitioner's threads only once. Quadrants cut 80 edges of the grid."""
+    single, threaded = (
+        subprocess.check_output([sys.executable, "-c", QUICK_CUT_SCRIPT, count], text=True)
+        for count in ("1", "4")
+    )
+    assert single == threaded
+    for placement in np.array(single.split(), int).reshape(2, 40, 40):
+        assert sum(np.count_nonzero(np.diff(placement, axis=axis)) for axis in (0, 1)) < 1.5 * 80
 
 
 def test_graph_cut_leaves_free_slots_on_every_qpu_for_moved_qubits():

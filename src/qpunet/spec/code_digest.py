@@ -40,7 +40,8 @@ def hash_source_code(sources: tuple[str, ...] = RESULT_SOURCES) -> str:
     """Return the digest of the packages and modules `sources`."""
     digest, root = hashlib.sha256(), Path(__file__).parent.parent
     for source in map(root.joinpath, sources):
-        for path in sorted(source.rglob("*.py")) if source.is_dir() else [source]:
+        paths = [*source.rglob("*.py"), *source.rglob("*.ini")] if source.is_dir() else [source]
+        for path in sorted(paths):
             digest.update(path.read_bytes())
     return digest.hexdigest()
 

@@ -53,6 +53,8 @@ _BALANCED_PREFIX = "balanced "
 _MULTILEVEL_PARTITIONS = ("graph", "hypergraph")
 _LINE_AXES = {"columns": 0, "rows": 1}
 _CUT_WORK_PER_QUBIT = 6_000
+_MIN_QUICK_QUBIT_COUNT = 1_000
+"""From here, Mt-KaHyPar's preset takes too long for a cut that is only a start of `auto`."""
 _GUEST_SLOT_COUNT = 6
 """With more free data slots than this, a QPU's guests hardly wait for one."""
 _WINDOW_COUNTS = (4, 16, 64)
@@ -143,6 +145,8 @@ class Placer:
         self.first_partition = list_generators(configuration)[0].partition
         self._cut_locks: dict[str, threading.Lock] = {}
         self._shape = (self._load_limits, qubit_count, not math.isinf(imbalance))
+        is_large = qubit_count >= _MIN_QUICK_QUBIT_COUNT
+        self._is_quick = is_large and configuration.plan.partition == "auto"
 
     def get_placement(self, partition: str) -> Array:
         """Return the placement of a static partition.
@@ -205,7 +209,7 @@ class Placer:
         arguments = (problem.interactions, problem.layers, placement, self._load_limits)
         return Phases(
             **self._cache.get_arrays(
-                (PHASES, placement, counts, *self._shape),
+                (PHASES, placement, counts, *self._shape, self._is_quick),
                 lambda: find_phases(*arguments, self._cut_gates, counts)._asdict(),
             )
         )
@@ -262,7 +266,7 @@ class Placer:
             if name in _MULTILEVEL_PARTITIONS:
                 blocks = get_cut(
                     f"multilevel {name}",
-                    lambda: partitions.partition_hypergraph(edges, *shape),
+                    lambda: partitions.partition_hypergraph(edges, *shape, self._is_quick),
                 )
                 limits = shape[0]
                 if partition.startswith(_EVEN_PREFIX):
@@ -279,7 +283,7 @@ class Placer:
         def get_cut(key: str, build_cut: Callable[[], Array]) -> Array:
             with self._cut_locks.setdefault(key, threading.Lock()):
                 arrays = self._cache.get_arrays(
-                    (key, *shape, slot_qpus), lambda: {"blocks": build_cut()}
+                    (key, *shape, slot_qpus, self._is_quick), lambda: {"blocks": build_cut()}
                 )
             return arrays["blocks"]
 
@@ -299,5 +303,5 @@ class Placer:
 
     def _cut_gates(self, pin_qubits: Array) -> Array:
         return partitions.partition_hypergraph(
-            partitions.build_gate_edges(pin_qubits), *self._shape
+            partitions.build_gate_edges(pin_qubits), *self._shape, self._is_quick
         )

@@ -3,6 +3,7 @@
 import itertools
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from pathlib import Path
 from typing import Any
 
 import cachetools
@@ -20,6 +21,7 @@ from qpunet.support.errors import InvalidInputError, RefusalError
 Hyperedges = Mapping[tuple[int, ...], int]
 """The weight of each set of qubits."""
 
+_QUICK_SETTINGS = Path(__file__).with_name("quick_partitioner.ini")
 _MAX_THREAD_COUNT = 8
 _BASE_PIN_COUNT, _PINS_PER_QUBIT = 16_000, 8
 """The most pins that a partitioner gets. The heaviest edges come first, then a random sample."""
@@ -155,14 +157,21 @@ def anneal_partition(
 
 
 def partition_hypergraph(
-    edges: Hyperedges, load_limits: Array, qubit_count: int, is_spread: bool
+    edges: Hyperedges, load_limits: Array, qubit_count: int, is_spread: bool, is_quick: bool = False
 ) -> Array:
-    """Minimise the connectivity of `edges` with Mt-KaHyPar's deterministic preset."""
+    """Minimise the connectivity of `edges` with Mt-KaHyPar's deterministic preset.
+
+    Args:
+        is_quick: whether to use `_QUICK_SETTINGS` instead.
+    """
     qpus = _select_qpus(load_limits, qubit_count, is_spread)
     if not edges or len(qpus) < 2:
         return partition_contiguously(load_limits, qubit_count, is_spread)
     partitioner = initialize_partitioner(1)
-    context = partitioner.context_from_preset(mtkahypar.PresetType.DETERMINISTIC)
+    if is_quick:
+        context = partitioner.context_from_file(str(_QUICK_SETTINGS))
+    else:
+        context = partitioner.context_from_preset(mtkahypar.PresetType.DETERMINISTIC)
     # The data structure for graphs is 30% faster, and there the two objectives are equal.
     is_graph = max(map(len, edges)) == 2
     objective = mtkahypar.Objective.CUT if is_graph else mtkahypar.Objective.KM1
