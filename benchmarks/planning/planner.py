@@ -145,6 +145,21 @@ def judge_fidelity(outcome: Outcome) -> Verdict:
     return Verdict(not any(rates[b].exceeds_multiple(rates[a], 1) for a, b in steps), cells, {})
 
 
+def judge_threshold(outcome: Outcome) -> Verdict:
+    """At each fidelity, no distance has over 1.5x the geometric mean of its two neighbours."""
+    return Verdict(True, {name: item.rate for name, item in outcome.variants.items()}, {})
+
+
+def _compute_neighbor_ratio(outcomes: list[Outcome]) -> float:
+    """Return the highest ratio of a variant's rate to its mean in the two adjacent cases."""
+    rows = [[item.rate.value for item in x.variants.values()] for x in sorted(outcomes)]
+    return max(
+        rate / statistics.geometric_mean((before, after))
+        for triple in zip(rows, rows[1:], rows[2:], strict=False)
+        for before, rate, after in zip(*triple, strict=True)
+    )
+
+
 def judge_phased(outcome: Outcome) -> Verdict:
     """At most 1.5x the pairs of moving whole patches, and never more than the static cut."""
     ebits = {name: round(variant.ebits) for name, variant in outcome.variants.items()}
@@ -180,6 +195,7 @@ class Benchmark(NamedTuple):
     has_rates: bool = True
     min_mean_gains: tuple[tuple[str, float], ...] = ()
     max_rate_ratio: float | None = None
+    max_neighbor_ratio: float | None = None
 
 
 BENCHMARKS = {
@@ -204,6 +220,9 @@ BENCHMARKS = {
     ),
     "purification": Benchmark(planner_cases.list_purification_cases, judge_purification),
     "fidelity": Benchmark(planner_cases.list_fidelity_cases, judge_fidelity),
+    "threshold": Benchmark(
+        planner_cases.list_threshold_cases, judge_threshold, max_neighbor_ratio=1.5
+    ),
     "phased": Benchmark(planner_cases.list_phased_cases, judge_phased, has_rates=False),
     "ebits": Benchmark(planner_cases.list_ebits_cases, judge_ebits, has_rates=False),
     "speed": Benchmark(planner_cases.list_speed_cases, judge_speed, has_rates=False),
@@ -274,6 +293,10 @@ def report_outcomes(benchmark: Benchmark, outcomes: list[Outcome]) -> bool:
         rates = [outcome.variants[DEFAULT].rate.value for outcome in outcomes]
         missed_count += (is_missed := max(rates) > benchmark.max_rate_ratio * min(rates))
         print(f"highest rate over lowest: {max(rates) / min(rates):.2f}{' MISSED' * is_missed}")
+    if benchmark.max_neighbor_ratio and len(outcomes) > 2:
+        ratio = _compute_neighbor_ratio(outcomes)
+        missed_count += (is_missed := ratio > benchmark.max_neighbor_ratio)
+        print(f"highest rate over its neighbours' mean: {ratio:.2f}{' MISSED' * is_missed}")
     for name in dict.fromkeys(name for verdict in verdicts for name in verdict.gains):
         mean = statistics.geometric_mean(v.gains[name] for v in verdicts if name in v.gains)
         is_missed = mean < dict(benchmark.min_mean_gains).get(name, 0)

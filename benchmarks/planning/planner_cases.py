@@ -211,6 +211,15 @@ def list_fidelity_cases(options: argparse.Namespace) -> Iterator[Case]:
         yield case._replace(variants={f"{f:.4f}": {"link": {"fidelity": f}} for f in fidelities})
 
 
+def list_threshold_cases(_: argparse.Namespace) -> Iterator[Case]:
+    """Yield the distances of a threshold study of the seam between two roomy QPUs."""
+    variants = {f"{f / 100}": {"link": {"fidelity": f / 100}} for f in range(76, 100, 4)}
+    sections = _build_sections(2, 1, math.inf, data_qubits=200, comm_qubits=32)
+    sections["link"] |= {"success_probability": 1, "attempt_time": "10 us", "memory_t2": math.inf}
+    for distance in (5, 7, 9, 11):
+        yield Case(f"d={distance}", _list_memories(distance, distance), sections, variants)
+
+
 def list_phased_cases(options: argparse.Namespace) -> Iterator[Case]:
     variants = {
         DEFAULT: {},

@@ -111,6 +111,19 @@ def test_automatic_purification_keeps_the_finalists_of_0_and_1_rounds():
     assert list_objectives(0) | list_objectives(1) <= list_objectives("auto")
 
 
+def test_noisy_links_keep_the_finalists_of_each_remote_gate():
+    """On full QPUs, a router that may copy would replace the moves of `state`."""
+    text = generate_circuit_text("surface_code:rotated_memory_x", 5, 4, 0.001)
+    sections = {"network": {"qpu_count": 2, "data_qubits": 26}, "link": {"fidelity": 0.8}}
+
+    def list_objectives(remote_gate):
+        plan = {"remote_gate": remote_gate, "effort": 0.2, "prefetch_depth": 0}
+        rows = compile_text(text, sections, {"plan": plan}).plan.alternatives
+        return [row["objective"] for row in rows]
+
+    assert {min(list_objectives(x)) for x in ("gate", "state")} <= set(list_objectives("auto"))
+
+
 @pytest.mark.parametrize(("effort", "expected"), [(0.5, [0.5]), (1, [1]), (10, [1, 3, 3, 3])])
 def test_runs_share_the_effort(effort, expected):
     assert split_effort(effort) == expected

@@ -64,6 +64,7 @@ class Candidate:
     Attributes:
         is_reserve: whether it is a finalist only for a race, or if no other one is feasible.
         options: for a finalist that is piloted only once, those of its trial. None tries all.
+        may_copy: as in `RoutingPolicy`. It is false in a search for `plan.remote_gate = "state"`.
     """
 
     generator: Generator
@@ -73,12 +74,13 @@ class Candidate:
     timing: Timing = dataclasses.field(default_factory=Timing)
     is_reserve: bool = False
     options: ScheduleOptions | None = None
+    may_copy: bool = True
 
     def compute_digest(self) -> bytes:
         """Return a hash that ignores the origin and the choices of local gates."""
         placement, qpus, choices = self.solution
         arrays = (placement, qpus, choices * (qpus[::2] != qpus[1::2]), self.purification)
-        return xxhash.xxh3_128_digest(b"".join(array.tobytes() for array in arrays))
+        return xxhash.xxh3_128_digest(b"".join(array.tobytes() for array in arrays), self.may_copy)
 
 
 @dataclass(frozen=True, eq=False)
@@ -200,6 +202,7 @@ class CandidateBuilder:
             generator,
             create_solution(interactions, phases, placement, generator.mode),
             purification,
+            may_copy=self._options.remote_gate != "state",
         )
 
     def refine_candidate(self, candidate: Candidate, refinement: Refinement) -> Candidate:
@@ -316,9 +319,7 @@ class CandidateBuilder:
         """
         options, network = self._options, self._get_links(candidate.purification).network
         sharing = SAME_GROUP if options.packing == "none" else SAME_SEGMENT
-        policy = RoutingPolicy(
-            options.remote_gate != "state", sharing, options.objective == "ebits"
-        )
+        policy = RoutingPolicy(candidate.may_copy, sharing, options.objective == "ebits")
         routing = route_assignment(interactions, assignment, network, policy)
         return dataclasses.replace(routing, purification=candidate.purification)
 

@@ -113,8 +113,12 @@ class PairFaultModel:
 
     def select_walks(self, hardware: Hardware) -> WalkModel:
         """Return the model that ranks plans best on the noisiest link of `hardware`."""
-        is_noisy = (hardware.link_table["fidelity"] < NOISY_FIDELITY).any()
-        return NOISY_WALKS if self.has_graph and is_noisy else DEFAULT_WALKS
+        return NOISY_WALKS if self.has_graph and has_noisy_links(hardware) else DEFAULT_WALKS
+
+
+def has_noisy_links(hardware: Hardware) -> bool:
+    """Return whether a link's fidelity is below `NOISY_FIDELITY`."""
+    return bool((hardware.link_table["fidelity"] < NOISY_FIDELITY).any())
 
 
 @inline_kernel

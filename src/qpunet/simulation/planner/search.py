@@ -140,7 +140,7 @@ class Search:
         Args:
             is_static: whether the last refinement cannot have added waits for data slots.
         """
-        distinct = _remove_duplicates(candidates)
+        distinct = remove_duplicates(candidates)
         pending = [item for item in distinct if item not in self.trials]
         pending = self._remove_equivalents(sorted(pending, key=self._estimate_objective))
         leaders = {MODES[item.generator.mode][0]: item for item in reversed(pending)}
@@ -190,7 +190,7 @@ class Search:
         The first that can run is piloted, which calibrates the estimates. So are those of state
         teleportation, whose estimates count returns that the router may not need.
         """
-        candidates = _remove_duplicates(
+        candidates = remove_duplicates(
             self._pool.map_items(self.builder.start_candidate, generators)
         )
         candidates = self._sort_by_estimate(candidates)
@@ -347,7 +347,8 @@ def _alternate_modes(ranked: list[Candidate]) -> list[Candidate]:
     return [ranked[index] for index in order]
 
 
-def _remove_duplicates(candidates: list[Candidate]) -> list[Candidate]:
+def remove_duplicates(candidates: list[Candidate]) -> list[Candidate]:
+    """Return the first of the candidates with each digest."""
     distinct: dict[bytes, Candidate] = {}
     for candidate in candidates:
         distinct.setdefault(candidate.compute_digest(), candidate)
@@ -402,4 +403,4 @@ def search_candidates(
     runs = pool.map_items(find_finalists, tasks)
     refusals = {key: text for start in starts.values() for key, text in start.refusals.items()}
     finalists = sorted(itertools.chain(*runs), key=lambda item: item.is_reserve)
-    return _remove_duplicates(finalists), refusals
+    return remove_duplicates(finalists), refusals

@@ -23,7 +23,9 @@ Ranking = tuple[list[Candidate], list[Document]]
 def encode_ranking(ranking: Ranking) -> dict[str, Array]:
     """Return `ranking` as an array bundle."""
     candidates, rows = ranking
-    origins = [(x.generator, x.refinement_count, x.is_reserve, x.options) for x in candidates]
+    origins = [
+        (x.generator, x.refinement_count, x.is_reserve, x.options, x.may_copy) for x in candidates
+    ]
     return {
         "document": np.frombuffer(
             json.dumps([msgspec.to_builtins(origins), rows]).encode(), np.uint8
@@ -38,7 +40,7 @@ def encode_ranking(ranking: Ranking) -> dict[str, Array]:
 def decode_ranking(arrays: dict[str, Array]) -> Ranking:
     """Invert `encode_ranking`."""
     (origins, rows), candidates = json.loads(arrays["document"].tobytes()), []
-    for index, (generator, count, is_reserve, options) in enumerate(origins):
+    for index, (generator, count, is_reserve, options, may_copy) in enumerate(origins):
         *solution, purification = (arrays[f"{index}.{column}"] for column in range(4))
         candidates.append(
             Candidate(
@@ -49,6 +51,7 @@ def decode_ranking(arrays: dict[str, Array]) -> Ranking:
                 Timing(),
                 is_reserve,
                 msgspec.convert(options, ScheduleOptions | None),
+                may_copy,
             )
         )
     return candidates, rows

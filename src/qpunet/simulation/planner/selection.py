@@ -15,6 +15,7 @@ from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.routing_actions import ACTION, Routing
 from qpunet.simulation.compiler.schedule import ScheduleOptions, list_prefetch_options
 from qpunet.simulation.planner.candidates import CandidateBuilder, Trial
+from qpunet.simulation.planner.faults import has_noisy_links
 from qpunet.simulation.planner.generators import MODES, Generator
 from qpunet.simulation.planner.interactions import extract_interactions
 from qpunet.simulation.planner.network import find_connected_qpus
@@ -22,7 +23,7 @@ from qpunet.simulation.planner.planning_circuit import PlanningCircuit, build_pl
 from qpunet.simulation.planner.qubit_order import renumber_qubits, restore_routing
 from qpunet.simulation.planner.race import list_search_fidelities, race_finalists
 from qpunet.simulation.planner.refinement.problem import Problem
-from qpunet.simulation.planner.search import Search, search_candidates
+from qpunet.simulation.planner.search import Search, remove_duplicates, search_candidates
 from qpunet.simulation.planner.search_results import (
     Ranking,
     SearchResults,
@@ -36,6 +37,7 @@ from qpunet.support.arrays import Array, pack_arrays
 from qpunet.support.errors import RefusalError
 from qpunet.support.threads import ThreadPool
 
+_PROTOCOLS = ("gate", "state")
 _MIN_THREADED_OPERATION_COUNT = 20_000
 """In a smaller planning circuit, kernel calls are so short that threads mostly wait for the GIL."""
 
@@ -167,17 +169,33 @@ class Planner:
     def _find_finalists(self, builder: CandidateBuilder) -> Ranking:
         """Automatic purification includes the finalists of 0 rounds, so it cannot lose to them."""
         if builder.configuration.link.purification_rounds != "auto":
-            return self._search_finalists(builder)
+            return self._search_protocols(builder)
         unpurified = update_section(builder.configuration, "link", purification_rounds=0)
         builders = [CandidateBuilder(builder.problem, unpurified, builder.cache), builder]
         (finalists, rows), purified = self._select_pool(builder).map_items(
-            self._search_finalists, builders
+            self._search_protocols, builders
         )
         finalists = [
             replace(x, generator=x.generator._replace(purification_rounds=0)) for x in finalists
         ]
         rows = [row | {"purification_rounds": 0} for row in rows]
         return finalists + purified[0], rows + purified[1]
+
+    def _search_protocols(self, builder: CandidateBuilder) -> Ranking:
+        """With noisy links, a race also gets the finalists of each single `remote_gate`.
+
+        There the objective misjudges the protocols against each other, and searches scatter most.
+        """
+        configuration, problem = builder.configuration, builder.problem
+        builders, is_auto = [builder], configuration.plan.remote_gate == "auto"
+        if is_auto and has_noisy_links(builder.hardware) and problem.can_sample:
+            variants = (update_section(configuration, "plan", remote_gate=x) for x in _PROTOCOLS)
+            builders += [CandidateBuilder(problem, item, builder.cache) for item in variants]
+        (finalists, rows), *others = self._select_pool(builder).map_items(
+            self._search_finalists, builders
+        )
+        finalists += [item for ranking in others for item in ranking[0] if not item.is_reserve]
+        return remove_duplicates(finalists), rows
 
     def _search_finalists(self, builder: CandidateBuilder) -> Ranking:
         configuration = builder.configuration
