@@ -21,8 +21,9 @@ from faults.liveness import LivenessError, wait_until
 from faults.network import FAKETIME_LIBRARY, Network
 from faults.session import open_http_client
 from qpunet.control.replication.protocol.etcd_layout import get_client_url
+from qpunet.control.replication.protocol.readiness import ReadinessCause
 from qpunet.operations.client_file import ClientSettings, read_client_file
-from qpunet.operations.machine import LOADING_KERNELS, DataDirectory
+from qpunet.operations.machine import DataDirectory
 from qpunet.support.network.identity import load_identity
 
 _PORT = 7420
@@ -283,13 +284,15 @@ class Deployment:
         pids = {row["pid"] for row in self.get_status()["processes"]}
         return [process for process in host.list_processes() if process.pid not in pids]
 
-    def wait_until_ready(self, allowed_reasons: Container[str | None] = (None,)) -> None:
-        """Return once every host is ready, or is unready for one of `allowed_reasons`."""
+    def wait_until_ready(self, allowed_causes: Container[ReadinessCause] = ()) -> None:
+        """Return once every host is ready, or is unready for one of `allowed_causes`."""
         health: dict[str, Any] = {}
 
         def poll_health() -> bool:
             health.update((host.name, self.get_document(host, "/health")) for host in self.hosts)
-            return all(reply.get("reason", "") in allowed_reasons for reply in health.values())
+            return all(
+                x.get("is_ready") or x.get("cause") in allowed_causes for x in health.values()
+            )
 
         try:
             wait_until(poll_health, "not every host is ready")
@@ -298,7 +301,7 @@ class Deployment:
 
     def wait_until_caught_up(self) -> None:
         """Return once no host counts as failed, although some may not run batches yet."""
-        self.wait_until_ready((None, LOADING_KERNELS))
+        self.wait_until_ready([ReadinessCause.LOADING_KERNELS])
 
     def _add_machine(self, *options: str) -> Machine:
         directory = self.directory / f"machine-{len(self.machines)}"

@@ -40,9 +40,9 @@ BUGS = {
         HostState.start_incarnation, "is_admitted = False", "is_admitted = True"
     ),
     "admission-below-head": Bug(Leader._confirm_admission, "head.position", "state.position"),
-    "bare-majority-cold-start": Bug(Poll.find_failure_reason, "not is_forced", "False"),
+    "bare-majority-cold-start": Bug(Poll.find_issue, "not is_forced", "False"),
     "cold-start-without-late-host": Bug(
-        Poll.find_failure_reason, "intact_count + lost_count - majority_size + 1", "0"
+        Poll.find_issue, "intact_count + lost_count - majority_size + 1", "0"
     ),
     "old-disk-passes-as-current": Bug(
         HostState.check_disk, "self.replica.head.position >= previous.head_position", "True"
@@ -71,9 +71,7 @@ BUGS = {
     "snapshot-before-blobs": Bug(
         LogWriter._install_snapshot, "record.position.index > page.durable_index", "False"
     ),
-    "old-disk-completes-quorum": Bug(
-        Poll.find_failure_reason, "r.membership_index <= head_index", "True"
-    ),
+    "old-disk-completes-quorum": Bug(Poll.find_issue, "r.membership_index <= head_index", "True"),
     "pending-from-earlier-term": Bug(
         Leader._can_acknowledge, "report.incarnation in self._admissions", "True"
     ),

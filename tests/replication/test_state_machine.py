@@ -187,18 +187,27 @@ def create_poll(machine, replica, *host_fields):
 
 
 @pytest.mark.parametrize(
-    ("host_fields", "expected"),
+    ("host_fields", "cause", "advice"),
     [
-        ([{"admission": "admitted"}], "at least 2 are required; start or reconnect the others"),
-        ([{}, {"is_intact": False}], "at least 2 are required; start or reconnect the others"),
-        ([{}, {"is_intact": False}, {"is_intact": False}], "`qpunet cluster restore`"),
-        ([{}, {}], "`qpunet cluster recover`"),
-        ([{"has_initial_ledger": True}, {"is_intact": False}], "waits for host-1, host-2"),
-        ([{"has_initial_ledger": True}] * 2, "never ran, run `qpunet cluster recover`"),
+        ([{"admission": "admitted"}], "no_leader", "2 are required; start or reconnect the others"),
+        ([{}, {"is_intact": False}], "no_leader", "2 are required; start or reconnect the others"),
+        ([{}, {"is_intact": False}, {"is_intact": False}], "no_leader", "`qpunet cluster restore`"),
+        ([{}, {}], "recovery_required", "`qpunet cluster recover`"),
+        (
+            [{"has_initial_ledger": True}, {"is_intact": False}],
+            "missing_hosts",
+            "waits for host-1, host-2",
+        ),
+        (
+            [{"has_initial_ledger": True}] * 2,
+            "missing_hosts",
+            "never ran, run `qpunet cluster recover`",
+        ),
     ],
 )
-def test_advice_fits_what_is_known(machine, replica, host_fields, expected):
-    assert create_poll(machine, replica, *host_fields).find_failure_reason(False).endswith(expected)
+def test_advice_fits_what_is_known(machine, replica, host_fields, cause, advice):
+    issue = create_poll(machine, replica, *host_fields).find_issue(False)
+    assert (issue.cause, issue.reason.endswith(advice)) == (cause, True)
 
 
 def run_elections(machine, replica, get_report, duration_s):
@@ -229,7 +238,7 @@ def run_elections(machine, replica, get_report, duration_s):
 
 def check_old_disk_completes_no_quorum(machine, replica):
     """The third host knows of a membership change beyond every reachable log."""
-    assert create_poll(machine, replica, {}, {}, {"membership_index": 9}).find_failure_reason(False)
+    assert create_poll(machine, replica, {}, {}, {"membership_index": 9}).find_issue(False)
 
 
 def check_leader_resigns_beside_pending_hosts(machine, replica):

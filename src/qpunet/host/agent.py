@@ -16,8 +16,8 @@ from qpunet.compute.worker.runtime import ComputeRuntime
 from qpunet.control.forecasts.forecaster import Forecaster
 from qpunet.control.ledger.entries import AddUser, RevokeUser
 from qpunet.control.ledger.model import hash_token
-from qpunet.control.replication.etcd.binary import DEGRADED
 from qpunet.control.replication.host import LedgerHost
+from qpunet.control.replication.protocol.readiness import ReadinessCause, ReadinessIssue, is_serving
 from qpunet.control.scheduler.dispatcher import Dispatcher
 from qpunet.control.scheduler.gateway import Gateway
 from qpunet.control.scheduler.protocol import Empty
@@ -25,7 +25,7 @@ from qpunet.host.process_history import ProcessEvent, ProcessHistory
 from qpunet.host.worker_endpoint import WorkerEndpoint, WorkerStatus
 from qpunet.operations.administrator_files import ADMINISTRATOR_NAME, read_token
 from qpunet.operations.heartbeat import send_heartbeats
-from qpunet.operations.machine import LOADING_KERNELS, DataDirectory
+from qpunet.operations.machine import DataDirectory
 from qpunet.operations.temporary_keys import has_temporary_keys
 from qpunet.support.errors import QpunetError, UnavailableError
 from qpunet.support.network.identity import load_identity
@@ -37,12 +37,12 @@ _PEER_TIMEOUT_S = 1.0
 
 
 class AgentStatus(msgspec.Struct, frozen=True):
-    """What an agent tells its peers about itself. `reason` is None once it is ready."""
+    """What an agent tells its peers about itself. `issue` is None once it is ready."""
 
     host: str
     machine: str
     endpoint: str
-    reason: str | None
+    issue: ReadinessIssue | None
     lease_count: int
     processes: list[NodeProcess]
     events: list[ProcessEvent] = []
@@ -156,15 +156,17 @@ class Agent:
         settings = self._directory.read_settings() or self.settings
         return tuple(map(settings.get_endpoint, settings.ports))
 
-    def get_unready_reason(self) -> str | None:
+    def get_readiness_issue(self) -> ReadinessIssue | None:
         """Return why this host cannot run a sweep yet or is degraded, or None."""
         if not (status := self.host.get_status()).is_ready:
-            return status.reason or "the ledger is starting"
+            return status.issue
         if not self.runtime.is_ready:
-            return LOADING_KERNELS
+            reason = "loading kernels; the first start on a machine compiles them"
+            return ReadinessIssue(ReadinessCause.LOADING_KERNELS, reason)
         if self._new_token_hash and not self.host.state.users.get(self._new_token_hash):
-            return "the administrator's new token is not in the ledger yet"
-        return status.reason
+            reason = "the administrator's new token is not in the ledger yet"
+            return ReadinessIssue(ReadinessCause.STARTING, reason)
+        return status.issue
 
     def get_status(self) -> AgentStatus:
         """Return this host's status. The death of any process that it lists becomes an event."""
@@ -173,7 +175,7 @@ class Agent:
             self.host.name,
             self.settings.machine_id,
             self.settings.get_endpoint(self.host.name),
-            self.get_unready_reason(),
+            self.get_readiness_issue(),
             self.runtime.executor.lease_count,
             processes,
             list(self._history.events),
@@ -181,8 +183,8 @@ class Agent:
         )
 
     def _list_processes(self) -> list[NodeProcess]:
-        name, reason, etcd_pid = self.host.name, self.get_unready_reason(), self.host.etcd_pid
-        state = "starting" if reason and not reason.startswith(DEGRADED) else "running"
+        name, etcd_pid = self.host.name, self.host.etcd_pid
+        state = "running" if is_serving(self.get_readiness_issue()) else "starting"
         processes = [NodeProcess(f"{name}/agent", "agent", name, os.getpid(), state)]
         if etcd_pid is not None:
             processes.append(NodeProcess(f"{name}/etcd", "etcd", name, etcd_pid, "running"))

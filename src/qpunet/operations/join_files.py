@@ -10,7 +10,6 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
-from qpunet.control.replication.protocol.membership import DUPLICATE_NAME, REMOVED, SINGLE_HOST
 from qpunet.operations.machine import RESERVED_NAMES
 from qpunet.support.errors import InvalidInputError
 from qpunet.support.network.identity import PORTS_PER_HOST, JoinFile, read_document
@@ -103,8 +102,3 @@ def read_join_file(path: Path) -> JoinFile:
             f"`qpunet cluster join-file --authority {path}`"
         )
     return read_document(path, JoinFile)
-
-
-def is_join_refusal(message: str) -> bool:
-    """Return whether `message` says that a new host cannot join without an operator."""
-    return any(refusal in message for refusal in (DUPLICATE_NAME, REMOVED, SINGLE_HOST))

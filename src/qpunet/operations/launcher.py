@@ -20,15 +20,14 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from qpunet.compute.gangs.node_options import NodeCounts
-from qpunet.control.replication.etcd.binary import DEGRADED, ETCD_FAILURE, find_etcd
-from qpunet.control.replication.protocol.membership import UNDECLARED_SOLE_VOTER
-from qpunet.control.replication.protocol.poll import MISSING_HOSTS
+from qpunet.control.replication.etcd.binary import find_etcd
+from qpunet.control.replication.protocol.readiness import ReadinessCause, ReadinessIssue, is_serving
 from qpunet.operations import provisioning, removal
 from qpunet.operations.administrator_files import ensure_status_token, update_client_file
 from qpunet.operations.client_file import ClientSettings
-from qpunet.operations.join_files import HostAddress, is_join_refusal
+from qpunet.operations.exit_causes import JoinRefusedError
+from qpunet.operations.join_files import HostAddress
 from qpunet.operations.machine import (
-    LOADING_KERNELS,
     DataDirectory,
     MachineOptions,
     MachineSettings,
@@ -50,8 +49,6 @@ _MISSING_HOSTS_TIMEOUT_S = 3
 """The last host to join must not take a poll that another one missed for its absence."""
 
 _WARNING_DELAY_S = 10
-_NO_ANSWER = "it does not answer"
-_REVOKED = "its certificate is revoked"
 
 _logger = logging.getLogger(__name__)
 _usages: dict[Path, list[contextlib.ExitStack]] = {}
@@ -142,17 +139,16 @@ def start_local_cluster(
                 reservations.close()
         prepare_client()
         try:
-            unready_reason = _wait_until_ready(directory, settings, client)
-        except QpunetError as error:
-            if is_join_refusal(str(error)):
-                directory.stop_watchdog()  # It is stopping, and the next command needs its ports.
+            issue = _wait_until_ready(directory, settings, client)
+        except JoinRefusedError:
+            directory.stop_watchdog()  # It is stopping, and the next command needs its ports.
             raise
         if detach:  # Hosts that are not ready keep running, for other hosts or for an operator.
             directory.users_file.unlink(missing_ok=True)
-        if unready_reason and MISSING_HOSTS in unready_reason:
-            raise MissingHostsError(unready_reason, client)
-        if unready_reason:
-            raise QpunetError(unready_reason)
+        if issue and issue.cause is ReadinessCause.MISSING_HOSTS:
+            raise MissingHostsError(issue.reason, client)
+        if issue:
+            raise QpunetError(issue.reason)
         if not detach:
             _usages.setdefault(directory.path, []).append(usage.pop_all())
     return client
@@ -303,6 +299,7 @@ def _prepare_directory(
         ensure_status_token(directory)
     for name in settings.ports:
         directory.get_error_file(name).unlink(missing_ok=True)
+        directory.get_refusal_file(name).unlink(missing_ok=True)
     return settings, update_client_file(directory, settings)
 
 
@@ -344,9 +341,9 @@ def _spawn_watchdog(directory: DataDirectory, reservations: PortReservations) ->
         time.sleep(_POLL_INTERVAL_S)
 
 
-def _get_unready_reason(
+def _fetch_issue(
     settings: MachineSettings, name: str, context: ssl.SSLContext | None
-) -> str | None:
+) -> ReadinessIssue | None:
     address, port = settings.address, settings.ports[name]
     connection = (
         http.client.HTTPSConnection(address, port, timeout=5, context=context)
@@ -358,70 +355,79 @@ def _get_unready_reason(
             connection.request("GET", "/health")
             health = json.loads(connection.getresponse().read())
     except (OSError, ValueError, http.client.HTTPException) as error:
-        return f"{_NO_ANSWER} on port {port}: {error}"
+        reason = f"it does not answer on port {port}: {error}"
+        return ReadinessIssue(ReadinessCause.NO_ANSWER, reason)
     match health:
-        case {"machine": settings.machine_id, "reason": str() | None as reason}:
-            return reason
-    return f"another program answers on port {port}"
+        case {"machine": settings.machine_id, "reason": None}:
+            return None
+        case {"machine": settings.machine_id, "reason": str(reason)}:
+            # A running host of a release before 0.5 states no cause.
+            return ReadinessIssue(ReadinessCause(health.get("cause", "starting")), reason)
+    return ReadinessIssue(ReadinessCause.STARTING, f"another program answers on port {port}")
 
 
-def _get_unready_reasons(
-    settings: MachineSettings, context: ssl.SSLContext | None
-) -> dict[str, str]:
-    reasons = {name: _get_unready_reason(settings, name, context) for name in settings.ports}
-    return {name: reason for name, reason in reasons.items() if reason}
+def _fetch_issues(
+    directory: DataDirectory, settings: MachineSettings, context: ssl.SSLContext | None
+) -> dict[str, ReadinessIssue]:
+    """A last host that `cluster leave` has begun to remove counts as degraded."""
+    issues = {name: x for name in settings.ports if (x := _fetch_issue(settings, name, context))}
+    *others, name = settings.ports
+    if not others or name not in issues:
+        return issues
+    if (cause := issues[name].cause) in (ReadinessCause.REVOKED, ReadinessCause.JOIN_REVOKED):
+        reason = "it was removed; `qpunet cluster leave` deletes it"
+    elif cause in (ReadinessCause.NO_ANSWER, ReadinessCause.LOADING_KERNELS):
+        return issues
+    elif name == removal.find_unconfirmed_removal(directory):
+        reason = "`qpunet cluster leave` was interrupted; repeat it"
+    else:
+        return issues
+    return issues | {name: ReadinessIssue(ReadinessCause.DEGRADED, f"degraded: {reason}")}
 
 
 def _wait_until_ready(
     directory: DataDirectory, settings: MachineSettings, client: ClientSettings
-) -> str | None:
+) -> ReadinessIssue | None:
     """Return why the hosts wait for other hosts or for an operator, or None once they serve."""
     certificate = client.ca_certificate
     context = ssl.create_default_context(cadata=certificate) if certificate else None
     started_at = phase_started_at = time.monotonic()
     last_timeout, has_warned = 0.0, False
-    while reasons := _get_unready_reasons(settings, context):
+    while issues := _fetch_issues(directory, settings, context):
         directory.raise_recent_failure()
         if directory.get_watchdog_pid() is None:
             raise QpunetError(f"the cluster in {directory.path} was stopped while it started")
-        *others, last_name = settings.ports
-        last_reason = reasons.get(last_name, "") if others else ""
-        if _REVOKED in last_reason:
-            reasons[last_name] = f"{DEGRADED}: it was removed; `qpunet cluster leave` deletes it"
-        elif (
-            last_reason
-            and not last_reason.startswith((_NO_ANSWER, LOADING_KERNELS))
-            and last_name == removal.find_unconfirmed_removal(directory)
-        ):
-            reasons[last_name] = f"{DEGRADED}: `qpunet cluster leave` was interrupted; repeat it"
-        if not (waiting := {n: r for n, r in reasons.items() if not r.startswith(DEGRADED)}):
-            _logger.warning("%s is %s", *reasons.popitem())
+        if not (causes := {name: x.cause for name, x in issues.items() if not is_serving(x)}):
+            name, issue = issues.popitem()
+            _logger.warning("%s is %s", name, issue.reason)
             break
         now = time.monotonic()
-        timeout, name = _choose_timeout(waiting, settings.is_standalone)
+        timeout, name = _choose_timeout(causes, settings.is_standalone)
+        cause, reason = issues[name]
         if timeout != last_timeout:
             last_timeout, phase_started_at, has_warned = timeout, now, False
         if now > phase_started_at + timeout:
-            return f"{name} is not ready: {reasons[name]}; see {directory.get_log_file(name)}"
+            log_file = directory.get_log_file(name)
+            return ReadinessIssue(cause, f"{name} is not ready: {reason}; see {log_file}")
         if now > phase_started_at + _WARNING_DELAY_S and not has_warned:
-            _logger.warning("Waiting for %s: %s", name, reasons[name])
+            _logger.warning("Waiting for %s: %s", name, reason)
             has_warned = True
         time.sleep(_POLL_INTERVAL_S * len(settings.ports) + (now - started_at) / 200)
     return None
 
 
-def _choose_timeout(reasons: dict[str, str], is_standalone: bool) -> tuple[float, str]:
-    """Return for how long hosts may stay unready for `reasons`, and the host to report then."""
-    others = {name: reason for name, reason in reasons.items() if reason != LOADING_KERNELS}
+def _choose_timeout(causes: dict[str, ReadinessCause], is_standalone: bool) -> tuple[float, str]:
+    """Return for how long hosts may stay unready for `causes`, and the host to report then."""
+    others = {name: x for name, x in causes.items() if x is not ReadinessCause.LOADING_KERNELS}
     if not others:
-        return _KERNEL_TIMEOUT_S, next(iter(reasons))
-    for name, reason in others.items():
-        if reason.startswith(MISSING_HOSTS) and not is_standalone:
+        return _KERNEL_TIMEOUT_S, next(iter(causes))
+    for name, cause in others.items():
+        if cause is ReadinessCause.MISSING_HOSTS and not is_standalone:
             return _MISSING_HOSTS_TIMEOUT_S, name
-        if UNDECLARED_SOLE_VOTER in reason:
+        if cause is ReadinessCause.UNDECLARED_SOLE_VOTER:
             return _OPERATOR_TIMEOUT_S, name
-    if is_standalone and not any(reason.startswith(_NO_ANSWER) for reason in others.values()):
-        for name, reason in others.items():
-            if "cluster recover" in reason or ETCD_FAILURE in reason:
+    if is_standalone and ReadinessCause.NO_ANSWER not in others.values():
+        for name, cause in others.items():
+            if cause in (ReadinessCause.RECOVERY_REQUIRED, ReadinessCause.ETCD_FAILURE):
                 return _OPERATOR_TIMEOUT_S, name
     return _READY_TIMEOUT_S, next(iter(others))

@@ -15,14 +15,12 @@ import msgspec
 import psutil
 
 from qpunet.operations.client_file import CLIENT_FILE_NAME
+from qpunet.operations.exit_causes import JoinRefusedError
 from qpunet.support.durable_files import sync_path, write_durably
 from qpunet.support.errors import QpunetError
 from qpunet.support.file_locks import FileLock
 
 LOOPBACK_ADDRESS = "127.0.0.1"
-LOADING_KERNELS = "loading kernels; the first start on a machine compiles them"
-"""The one reason for which an agent is not ready that may last minutes and needs no operator."""
-
 RESERVED_NAMES = ("identity", "cache", "logs", "sockets", "founding-ledger")
 """The entries of a data directory that have the form of a host's name."""
 
@@ -146,6 +144,10 @@ class DataDirectory:
         """Return the log of a host's processes, or of the watchdog."""
         return self.path / "logs" / f"{process_name}.log"
 
+    def get_refusal_file(self, host_name: str) -> Path:
+        """Return the file whose existence marks `get_error_file` as a refusal to join."""
+        return self.get_error_file(host_name).with_suffix(".refused")
+
     def get_error_file(self, host_name: str) -> Path:
         """Return the file in which the watchdog leaves the cause of an agent's recent failure."""
         return self.path / "logs" / f"{host_name}.error"
@@ -166,7 +168,10 @@ class DataDirectory:
         """Raise `QpunetError` with the cause if an agent has failed recently."""
         for name in settings.ports if (settings := self.read_settings()) else ():
             if cause := self.read_failure(name):
-                raise QpunetError(f"{name} failed: {cause}; see {self.get_log_file(name)}")
+                error_type = (
+                    JoinRefusedError if self.get_refusal_file(name).exists() else QpunetError
+                )
+                raise error_type(f"{name} failed: {cause}; see {self.get_log_file(name)}")
 
     def read_settings(self) -> MachineSettings | None:
         """Return the stored settings, or None if the directory is new."""

@@ -170,6 +170,8 @@ class Watchdog:
         if cause:
             _logger.error("an agent failed", extra={"host": name, "cause": cause})
             self._failure_times[name] = time.monotonic()
+            if exit_code == JOIN_REFUSED_EXIT_CODE:
+                self._directory.get_refusal_file(name).touch()
             write_durably(self._directory.get_error_file(name), cause.encode())
 
     def _expire_failures(self) -> None:

@@ -31,7 +31,6 @@ from qpunet.control.ledger.state import LedgerState
 from qpunet.control.ledger.user_storage import UserStorage, measure_user_storage
 from qpunet.control.replication.driver import Driver, Subscriber
 from qpunet.control.replication.enrollment import Enrollment
-from qpunet.control.replication.etcd.binary import DEGRADED
 from qpunet.control.replication.file_transfer import TIMEOUT_PER_BLOB_S
 from qpunet.control.replication.leader_monitor import monitor_leader
 from qpunet.control.replication.protocol import events, messages, peer_confirmation
@@ -43,6 +42,7 @@ from qpunet.control.replication.protocol.messages import (
     AppendResponse,
     MemberChange,
 )
+from qpunet.control.replication.protocol.readiness import ReadinessCause, ReadinessIssue, is_serving
 from qpunet.control.replication.revocation import Revocations
 from qpunet.control.replication.storage import DiskReserve, StorageSettings
 from qpunet.control.replication.storage_maintenance import StorageMaintenance
@@ -60,15 +60,22 @@ _ENTRY_DECODER = msgspec.json.Decoder(Entry)
 
 
 class HostStatus(msgspec.Struct, frozen=True):
-    """A host's view of the ledger. `reason` says why it is not ready, or why it is degraded."""
+    """A host's view of the ledger. `issue` says why it is not ready, or why it is degraded."""
 
     name: str
-    is_ready: bool
-    reason: str | None
+    issue: ReadinessIssue | None
     position: Position
     leader_name: str | None
     has_space: bool
     etcd_pid: int | None
+
+    @property
+    def is_ready(self) -> bool:
+        return is_serving(self.issue)
+
+    @property
+    def reason(self) -> str | None:
+        return self.issue.reason if self.issue else None
 
 
 class LedgerHost:
@@ -187,40 +194,49 @@ class LedgerHost:
 
     def get_status(self) -> HostStatus:
         """Return this host's view, without asking any other host."""
-        driver = self._driver
-        reason = None
+        issue = self._find_issue()
+        if issue is None and (failure := self._driver.etcd.get_report().failure):
+            issue = ReadinessIssue(ReadinessCause.DEGRADED, f"degraded: {failure}")
+        return HostStatus(
+            name=self.name,
+            issue=issue,
+            position=self.state.position,
+            leader_name=self.leader_name,
+            has_space=self._driver.disk.has_space,
+            etcd_pid=self.etcd_pid,
+        )
+
+    def _find_issue(self) -> ReadinessIssue | None:
+        driver, host, cause = self._driver, self._host_state, ReadinessCause.STARTING
+        issue = self._election.issue
         if self.is_disk_hung:
-            reason = STALLED_DISK
-        elif self._host_state.epoch_failure:
-            reason = f"no epoch can start: {self._host_state.epoch_failure}"
-            if driver.leader is None and self._election.failure_reason not in reason:
-                reason += f"; {self._election.failure_reason}"
+            cause, reason = ReadinessCause.DISK_FAILURE, STALLED_DISK
+        elif host.epoch_failure:
+            cause, reason = ReadinessCause.NO_LEADER, f"no epoch can start: {host.epoch_failure}"
+            if driver.leader is None and issue.reason != host.epoch_failure:
+                cause, reason = issue.cause, f"{reason}; {issue.reason}"
+            if cause is ReadinessCause.NO_LEADER and driver.etcd.get_report().failure:
+                cause = ReadinessCause.ETCD_FAILURE
         elif driver.leader is None:
-            reason = self._election.failure_reason
-        elif self._host_state.promised_epoch > self.term.epoch:
-            reason = f"epoch {self._host_state.promised_epoch} is starting"
+            return issue
+        elif host.promised_epoch > self.term.epoch:
+            reason = f"epoch {host.promised_epoch} is starting"
         elif not driver.disk.is_writable:
-            reason = UNWRITABLE_DISK
+            cause, reason = ReadinessCause.DISK_FAILURE, UNWRITABLE_DISK
         elif driver.unreachable_term == self.term:
+            cause = ReadinessCause.NO_LEADER
             reason = f"the host hears from leader {self.leader_name}, but cannot call it"
         elif (
-            self._host_state.admission != "admitted"
+            host.admission != "admitted"
             or self.state.position < self.term
-            or self._host_state.is_stuck(time.monotonic())
+            or host.is_stuck(time.monotonic())
         ):
             reason = f"the host is catching up with leader {self.leader_name}"
         elif not (self.name in self.state.members and self.state.members[self.name].is_voter):
             reason = "the host is joining the cluster"
-        etcd_failure = driver.etcd.get_report().failure
-        return HostStatus(
-            name=self.name,
-            is_ready=reason is None,
-            reason=reason or (etcd_failure and f"{DEGRADED}: {etcd_failure}"),
-            position=self.state.position,
-            leader_name=self.leader_name,
-            has_space=driver.disk.has_space,
-            etcd_pid=self.etcd_pid,
-        )
+        else:
+            return None
+        return ReadinessIssue(cause, reason)
 
     async def wait_until_ready(self) -> None:
         """Wait until this host is a caught-up voter with a leader."""
@@ -288,9 +304,7 @@ class LedgerHost:
         driver = self._driver
         leader = driver.leader
         if leader is None:
-            raise UnavailableError(
-                f"host {self.name} has no leader: {self._election.failure_reason}"
-            )
+            raise UnavailableError(f"host {self.name} has no leader: {self._election.issue.reason}")
         call = asyncio.ensure_future(driver.rpc.call(leader, method, request, timeout))
         try:
             while not call.done() and driver.leader == leader:

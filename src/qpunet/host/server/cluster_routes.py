@@ -9,8 +9,8 @@ import msgspec
 import prometheus_client
 from fastapi import APIRouter, Request, Response, status
 
-from qpunet.control.replication.etcd.binary import DEGRADED
 from qpunet.control.replication.protocol.messages import LIST_CONTACTS, Contact
+from qpunet.control.replication.protocol.readiness import ReadinessIssue, is_serving
 from qpunet.control.scheduler.status import SchedulerStatus
 from qpunet.host.agent import Agent, AgentStatus
 from qpunet.host.process_history import MAX_EVENT_COUNT
@@ -29,14 +29,14 @@ _REMOVAL_ADVICE_DELAY_S = 30.0
 router = APIRouter(tags=["cluster"])
 
 
-def _is_serving(reason: str | None) -> bool:
-    return reason is None or reason.startswith(DEGRADED)
-
-
 def _describe_failure(agent: Agent, name: str) -> str | None:
     """Return why the agent of a host of this machine has just failed, if it has."""
     cause = DataDirectory(agent.identity.data_directory).read_failure(name)
     return cause and f"it restarts after a failure: {cause}"
+
+
+def _describe_issue(agent: Agent, name: str, issue: ReadinessIssue | None) -> str | None:
+    return (_describe_failure(agent, name) or issue.reason) if issue else None
 
 
 async def _summarize_silent_hosts(
@@ -65,17 +65,17 @@ async def _summarize_silent_hosts(
 def _summarize_host(agent: Agent, name: str, found: AgentStatus) -> models.HostSummary:
     is_leader = name == agent.host.leader_name
     member = agent.host.state.members.get(name)
-    if not _is_serving(found.reason) or member is None or not member.is_voter:
+    if not is_serving(found.issue) or member is None or not member.is_voter:
         state = "starting"
     elif member.is_draining:
         state = "draining"
     else:
-        state = DEGRADED if found.reason else "running"
+        state = "degraded" if found.issue else "running"
     return models.HostSummary(
         host=name,
         state=state,
         is_leader=is_leader,
-        reason=found.reason and (_describe_failure(agent, name) or found.reason),
+        reason=_describe_issue(agent, name, found.issue),
         endpoint=found.endpoint,
         machine=found.machine,
         worker_count=len(found.workers),
@@ -148,10 +148,10 @@ async def get_cluster_status(
     workers = [worker for found in host_statuses for worker in found.workers]
     events = sorted((e for found in host_statuses for e in found.events), key=lambda e: e.time)
     silent = await _summarize_silent_hosts(agent, names - statuses.keys(), started_at)
-    reason = statuses[agent.host.name].reason
+    issue = statuses[agent.host.name].issue
     return models.ClusterStatus(
-        is_ready=_is_serving(reason),
-        reason=None if _is_serving(reason) else reason,
+        is_ready=is_serving(issue),
+        reason=issue.reason if issue and not is_serving(issue) else None,
         hosts=[silent.get(name) or _summarize_host(agent, name, statuses[name]) for name in names],
         processes=msgspec.to_builtins(processes),
         workers=workers if detail else [],
@@ -167,10 +167,11 @@ async def get_cluster_status(
 )
 async def get_health(agent: AgentDependency) -> Response:
     """Reply 200 if this host can serve and run sweeps, else 503. It needs no token."""
-    reason = agent.get_unready_reason()
+    issue = agent.get_readiness_issue()
     health = models.HealthReply(
-        is_ready=reason is None,
-        reason=reason and (_describe_failure(agent, agent.host.name) or reason),
+        is_ready=issue is None,
+        cause=issue.cause if issue else None,
+        reason=_describe_issue(agent, agent.host.name, issue),
         host=agent.host.name,
         machine=agent.settings.machine_id,
     )

@@ -30,7 +30,7 @@ class Metrics(Collector):
     def collect(self) -> Iterator[Metric]:
         host, status = self._agent.host, self._agent.get_status()
         for name, description, value in [
-            ("ready", "Whether this host can serve and run sweeps.", status.reason is None),
+            ("ready", "Whether this host can serve and run sweeps.", status.issue is None),
             ("leader", "Whether this host leads.", host.is_leader),
             ("ledger_index", "The last applied ledger index.", host.state.position.index),
             ("hosts", "Members of the cluster.", len(host.state.members)),

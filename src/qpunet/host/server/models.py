@@ -5,6 +5,7 @@ from typing import Annotated
 from pydantic import BaseModel, Field, StrictBool
 
 from qpunet.control.ledger.model import ConfigurationState
+from qpunet.control.replication.protocol.readiness import ReadinessCause
 from qpunet.host.worker_endpoint import WorkerStatus
 from qpunet.spec.submission import Priority
 from qpunet.spec.validation import FrozenModel, Label
@@ -266,6 +267,7 @@ class HealthReply(BaseModel):
     """One host's readiness. `machine` identifies the data directory that it runs from."""
 
     is_ready: bool
+    cause: ReadinessCause | None
     reason: str | None
     host: str
     machine: str

@@ -25,9 +25,7 @@ _VERSION_TIMEOUT_S = 60
 _MAX_ERROR_LENGTH = 300
 
 ETCD_VARIABLE = "QPUNET_ETCD"
-ETCD_FAILURE = "etcd cannot run"
-DEGRADED = "degraded"
-"""Starts the reason of a host that serves, but whose etcd member cannot run."""
+
 
 ETCD_ENVIRONMENT = {"GOMAXPROCS": "2", "ETCD_UNSUPPORTED_ARCH": "arm64"}
 """The environment is not inherited: ETCD_* and proxy variables alter etcd."""

@@ -23,7 +23,6 @@ from yarl import URL
 
 from qpunet.control.replication.etcd.binary import (
     ETCD_ENVIRONMENT,
-    ETCD_FAILURE,
     find_etcd,
     find_etcd_error,
     read_etcd_version,
@@ -168,7 +167,7 @@ class EtcdMember:
 
     def _record_failure(self, cause: str) -> str:
         self._failure_times.append(time.monotonic())
-        self._failure = f"{ETCD_FAILURE} on host {self._identity.name}: {cause}"
+        self._failure = f"etcd cannot run on host {self._identity.name}: {cause}"
         _logger.warning("%s", self._failure)
         return self._failure
 

@@ -28,6 +28,11 @@ from qpunet.control.replication.protocol.messages import (
 )
 from qpunet.control.replication.protocol.poll import Poll, poll_hosts
 from qpunet.control.replication.protocol.procedures import ProcedureGroup
+from qpunet.control.replication.protocol.readiness import (
+    ElectionError,
+    ReadinessCause,
+    ReadinessIssue,
+)
 from qpunet.control.replication.protocol.term import Term
 from qpunet.support.errors import UnavailableError
 from qpunet.support.network.members import Member
@@ -61,13 +66,13 @@ class Election:
     Attributes:
         leader: the term that this host leads.
         membership: the membership changes of that term.
-        failure_reason: why the last attempt made no leader.
+        issue: why the last attempt made no leader.
     """
 
     def __init__(self, host: HostState, writer: LogWriter) -> None:
         self.leader: Leader | None = None
         self.membership: Membership | None = None
-        self.failure_reason = "no leader has been elected yet"
+        self.issue = ReadinessIssue(ReadinessCause.STARTING, "no leader has been elected yet")
         self._host = host
         self._writer = writer
         self._replica = host.replica
@@ -82,8 +87,8 @@ class Election:
 
     async def force_recovery(self) -> None:
         """Accept a bare majority of intact hosts for the next new epoch."""
-        if failure_reason := (await poll_hosts(self._host)).find_failure_reason(is_forced=True):
-            raise UnavailableError(f"cannot recover: {failure_reason}")
+        if issue := (await poll_hosts(self._host)).find_issue(is_forced=True):
+            raise UnavailableError(f"cannot recover: {issue.reason}")
         self._forced_deadline = self._runner.now + _RECOVERY_WINDOW_S
 
     @property
@@ -97,7 +102,7 @@ class Election:
         self._leaderless_time = self._failed_etcd_epoch = None
         self._failure_count = 0
         self._poll_time = self._runner.now
-        self.failure_reason = "the leader does not answer"
+        self.issue = ReadinessIssue(ReadinessCause.NO_LEADER, "the leader does not answer")
         self._epoch_failure = self._host.epoch_failure
         if self._host.admission == "admitted":
             self._forced_deadline = 0.0
@@ -108,6 +113,12 @@ class Election:
         if self._failure_count >= _MAX_FAILURE_COUNT:
             self._host.demotion_deadline = self._runner.now + _DEMOTION_S
             self._backoff_deadline = self._runner.now + _DEMOTION_DELAY_S
+
+    def _record_issue(self, error: UnavailableError) -> None:
+        cause = error.cause if isinstance(error, ElectionError) else ReadinessCause.NO_LEADER
+        if (issue := ReadinessIssue(cause, str(error))) != self.issue:
+            _logger.info("no leader: %s", error)
+        self.issue = issue
 
     async def run_elections(self) -> None:
         """Take part in elections until cancelled."""
@@ -127,9 +138,7 @@ class Election:
                 if self._leaderless_time or not await self._defers_to_predecessor(predecessors):
                     await self._stand_for_election()
             except UnavailableError as error:
-                if str(error) != self.failure_reason:
-                    _logger.info("no leader: %s", error)
-                self.failure_reason = str(error)
+                self._record_issue(error)
                 await self._runner.sleep(_RETRY_DELAY_PER_HOST_S * len(voters))
             except Exception as error:
                 self._runner.emit(instructions.ReportDefect(error))
@@ -156,10 +165,13 @@ class Election:
         """Raise unless a majority lacks a leader, so that a cut-off host deposes nobody."""
         if self._host.health.is_revoked:
             reason = "this host is not a voting member of the cluster: its certificate is revoked"
-            raise UnavailableError(reason if self._replica.is_intact else f"{reason}; {REMOVED}")
+            if self._replica.is_intact:
+                raise ElectionError(ReadinessCause.REVOKED, reason)
+            raise ElectionError(ReadinessCause.JOIN_REVOKED, f"{reason}; {REMOVED}")
         if not (self._replica.is_intact and poll.reports[self._name].is_intact):
-            reason = "the replica is empty, and no leader has called this host yet"
-            raise UnavailableError(self._host.health.join_refusal or reason)
+            if refusal := self._host.health.join_refusal:
+                raise ElectionError(ReadinessCause.JOIN_REFUSED, refusal)
+            raise UnavailableError("the replica is empty, and no leader has called this host yet")
         if (index := poll.best.head.position.index) < self._host.settings.membership_index:
             raise UnavailableError(
                 f"the disk is rolled back: the reachable ledgers end at index {index}, but the "
@@ -170,14 +182,14 @@ class Election:
         if self._name not in (voter.name for voter in list_voters(poll.members)):
             raise UnavailableError("this host is not a voting member of the cluster")
         if len(list_voters(poll.members)) == 1 and not self._host.settings.may_lead_alone:
-            raise UnavailableError(UNDECLARED_SOLE_VOTER)
+            raise ElectionError(ReadinessCause.UNDECLARED_SOLE_VOTER, UNDECLARED_SOLE_VOTER)
         if not self._host.health.is_writable:
-            raise UnavailableError(UNWRITABLE_DISK)
+            raise ElectionError(ReadinessCause.DISK_FAILURE, UNWRITABLE_DISK)
         self._host.require_usable_disk(poll.reports)
         if self._runner.now < self._abstention_deadline:
             raise UnavailableError("the other hosts cannot call this one")
-        if failure_reason := poll.find_failure_reason(self._is_forced):
-            raise UnavailableError(failure_reason)
+        if issue := poll.find_issue(self._is_forced):
+            raise ElectionError(*issue)
         names = (
             n for n, report in poll.reports.items() if report.leader_name in (None, self._name)
         )

@@ -56,7 +56,7 @@ class EpochCoordinator:
             reports = {name: r.report for name, r in responses.items() if r.report}
             is_sufficient = self._host.member.name in reports and not Poll(
                 reports, self._members
-            ).find_failure_reason(is_forced)
+            ).find_issue(is_forced)
             if is_sufficient or len(reports) == len(responses) or self._runner.now > deadline:
                 return reports
             self._host.require_usable_disk(reports)
@@ -74,8 +74,8 @@ class EpochCoordinator:
         if self._host.member.name not in reports:
             raise UnavailableError(f"this host could not promise epoch {self.epoch}")
         promises = await create_poll(self._host, reports)
-        if reason := promises.find_failure_reason(is_forced):
-            raise UnavailableError(f"too few hosts promised epoch {self.epoch}: {reason}")
+        if issue := promises.find_issue(is_forced):
+            raise UnavailableError(f"too few hosts promised epoch {self.epoch}: {issue.reason}")
         return promises
 
     async def renew_promises(self) -> None:

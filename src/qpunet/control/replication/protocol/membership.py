@@ -16,9 +16,9 @@ from qpunet.control.replication.protocol.messages import (
     list_voters,
 )
 from qpunet.control.replication.protocol.procedures import Signal
+from qpunet.support.errors import UnavailableError
 from qpunet.support.network.members import Member
 
-DUPLICATE_NAME = "is already a member"
 REMOVED = "the host of this join file was removed, so `qpunet cluster join-file` must write another"
 SINGLE_HOST = "a cluster of one host grows only by `qpunet cluster backup` and `restore`"
 UNDECLARED_SOLE_VOTER = (
@@ -86,13 +86,15 @@ class Membership:
                     return Outcome("rejected", REMOVED)
                 if len(list_voters(self._replica.members)) < MIN_VOTER_COUNT:
                     return Outcome("rejected", SINGLE_HOST)
-                return await self._set_member(
-                    name, replace(change.member, is_voter=False), request_id
-                )
+                member = replace(change.member, is_voter=False)
+                outcome = await self._set_member(name, member, request_id)
+                if outcome.status == "rejected":  # A refused host stops, but a majority may return.
+                    raise UnavailableError(outcome.reason)
+                return outcome
             if (existing.address, existing.port) == (change.member.address, change.member.port):
                 return Outcome("duplicate")
             reason = (
-                f"host {name} {DUPLICATE_NAME}, at {existing.address} port {existing.port}; "
+                f"host {name} is already a member, at {existing.address} port {existing.port}; "
                 f"if that one is lost, run `qpunet cluster leave --host {name}` on a member"
             )
             return Outcome("rejected", reason)

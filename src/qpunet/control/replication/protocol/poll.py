@@ -13,9 +13,8 @@ from qpunet.control.replication.protocol.messages import (
     is_majority,
     list_voters,
 )
+from qpunet.control.replication.protocol.readiness import ReadinessCause, ReadinessIssue
 from qpunet.support.network.members import Member
-
-MISSING_HOSTS = "the new cluster starts once all of its hosts have joined"
 
 
 @dataclass(frozen=True)
@@ -38,7 +37,7 @@ class Poll:
         """Whether a majority has been running since it was admitted, and so forgot nothing."""
         return is_majority(self.members, self._list_names(lambda r: r.admission == "admitted"))
 
-    def find_failure_reason(self, is_forced: bool) -> str | None:
+    def find_issue(self, is_forced: bool) -> ReadinessIssue | None:
         """Return why these hosts may lack a durable record, or None if they hold them all.
 
         Any minority of the hosts without a current disk may have lost data. Together with the
@@ -66,24 +65,28 @@ class Poll:
             return self._describe_missing_ledgers(intact_count, required_count)
         intact_names = self._list_names(lambda report: report.is_intact)
         names = sorted(voter.name for voter in voters if voter.name not in intact_names)
-        reason = f"{MISSING_HOSTS}, and waits for {', '.join(names)}"
-        if intact_count < majority_size:
-            return reason
-        return f"{reason}; if those are lost and it never ran, run `qpunet cluster recover`"
+        reason = "the new cluster starts once all of its hosts have joined, and waits for "
+        reason += ", ".join(names)
+        if intact_count >= majority_size:
+            reason += "; if those are lost and it never ran, run `qpunet cluster recover`"
+        return ReadinessIssue(ReadinessCause.MISSING_HOSTS, reason)
 
-    def _describe_missing_ledgers(self, intact_count: int, required_count: int) -> str:
+    def _describe_missing_ledgers(self, intact_count: int, required_count: int) -> ReadinessIssue:
         voters, majority_size = list_voters(self.members), get_majority_size(self.members)
         reports = [self.reports[voter.name] for voter in voters if voter.name in self.reports]
         reason = f"{intact_count} of {len(voters)} hosts are reachable with an intact ledger, and "
         if intact_count >= majority_size:
-            return reason + (
+            reason += (
                 f"{required_count} are required after a restart; if the others are lost and no "
                 "disk of these hosts was rolled back, run `qpunet cluster recover`"
             )
+            return ReadinessIssue(ReadinessCause.RECOVERY_REQUIRED, reason)
         reason += f"at least {majority_size} are required; "
         if len(voters) - sum(not report.is_intact for report in reports) < majority_size:
-            return reason + "too many disks are lost, so use `qpunet cluster restore`"
-        return reason + "start or reconnect the others"
+            reason += "too many disks are lost, so use `qpunet cluster restore`"
+        else:
+            reason += "start or reconnect the others"
+        return ReadinessIssue(ReadinessCause.NO_LEADER, reason)
 
 
 async def create_poll(host: HostState, reports: dict[str, ReplicaReport]) -> Poll:
