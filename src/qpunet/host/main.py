@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import gc
 import importlib
 import logging
 import signal
@@ -11,6 +10,7 @@ from pathlib import Path
 
 import uvloop
 
+from qpunet.host.garbage_collection import collect_garbage
 from qpunet.operations.exit_causes import JOIN_REFUSED_EXIT_CODE, JoinRefusedError
 from qpunet.operations.machine import DataDirectory
 from qpunet.support.errors import QpunetError
@@ -18,9 +18,6 @@ from qpunet.support.logs import configure_logging
 from qpunet.support.processes.interpreter import exit_without_teardown, freeze_imports
 from qpunet.support.processes.linux import exit_with_parent
 from qpunet.support.processes.supervisor import start_task_server_early
-
-_GC_THRESHOLDS = 5000, 3, 500
-"""With 1,000 workers, a collection takes 2 us an object, and a full one over half a second."""
 
 _SWITCH_INTERVAL_S = 2e-4
 """While a thread computes, the event loop waits this long for the GIL after each system call."""
@@ -43,6 +40,7 @@ async def _run_agent(directory: DataDirectory, name: str) -> None:
 
     async def serve_clients() -> None:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(collect_garbage())
             if not agent.settings.is_standalone:
                 tasks.create_task(monitor_join_refusals(agent))
             await asyncio.to_thread(
@@ -65,7 +63,6 @@ def main() -> None:
     directory, name = DataDirectory(Path(sys.argv[1])), sys.argv[2]
     exit_with_parent(int(sys.argv[3]))
     configure_logging()
-    gc.set_threshold(*_GC_THRESHOLDS)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     try:
         uvloop.run(_run_agent(directory, name))
