@@ -25,6 +25,7 @@ from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.dispatcher import Dispatcher
 from qpunet.control.scheduler.gateway import Gateway
 from qpunet.control.scheduler.session import Session
+from qpunet.control.scheduler.time_slices import iterate_in_slices
 from qpunet.support.errors import RefusalError, UnavailableError
 from qpunet.support.leases.channel import SESSION_TIMEOUT_S
 from qpunet.support.leases.reports import ExecutorInfo, Report
@@ -121,18 +122,21 @@ class WorkerEndpoint:
 
     async def serve(self) -> NoReturn:
         """Send heartbeats while this host can serve. Cancellation closes every connection."""
-        ready_at = time.monotonic()
+        ready_at = started_at = time.monotonic()
         try:
             while True:
-                await asyncio.sleep(protocol.HEARTBEAT_INTERVAL_S)
+                await asyncio.sleep(started_at + protocol.HEARTBEAT_INTERVAL_S - time.monotonic())
+                started_at = time.monotonic()
                 if self._host.get_status().is_ready:
                     ready_at = time.monotonic()
                 if self._known_batch is None and self._host.state.accepts_workers(time.time()):
                     self._start_known_batch()
-                for worker in self._workers.values():
-                    if time.monotonic() > ready_at + _MAX_UNREADY_S:
+                is_unready = time.monotonic() > ready_at + _MAX_UNREADY_S
+                progress_interval_s = self._gateway.usage_interval_s / 2
+                async for worker in iterate_in_slices(list(self._workers.values())):
+                    if is_unready:
                         worker.close()
-                    worker.messages.send(())
+                    worker.messages.send(progress_interval_s)
         finally:
             await self._tasks.cancel()
 

@@ -7,7 +7,7 @@ import logging
 import random
 import ssl
 import time
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from http import HTTPStatus
@@ -20,10 +20,11 @@ import msgspec
 from qpunet.compute.nodes.sockets import configure_tcp_socket
 from qpunet.compute.worker import protocol
 from qpunet.compute.worker.worker_file import WorkerFile
+from qpunet.spec.plans import ConfigurationKey
 from qpunet.support.errors import InvalidInputError, RefusalError, UnavailableError
 from qpunet.support.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
 from qpunet.support.leases.orders import Order
-from qpunet.support.leases.reports import BatchFinished, Progress, Report
+from qpunet.support.leases.reports import BatchFinished, LeaseEnded, Progress, Report
 from qpunet.support.network.streams import MessageStream
 from qpunet.support.network.transfer import receive_file, split_chunks
 
@@ -37,12 +38,15 @@ _MAX_CONNECT_TIMEOUT_S = 16.0
 _MAX_SILENCE_S = 1.2
 """After this long without a heartbeat, a worker asks another host whether its own has failed."""
 
+_ALTERNATIVE_ATTEMPT_COUNT = 2
+"""Of each other host, before a busy leader must accept. One may time out among many new workers."""
+
 _MIN_BACKOFF_S = 0.25
 _MAX_BACKOFF_S = 4.0
 _FILE_CACHE_BYTES = 32 << 20
 _MAX_REASON_BYTES = 4096
 
-_ORDERS = msgspec.msgpack.Decoder(list[Order])
+_ORDERS = msgspec.msgpack.Decoder(list[Order] | float)
 _SESSION_REPLY = msgspec.msgpack.Decoder(protocol.SessionReply)
 _FILE_REPLY = msgspec.msgpack.Decoder(str | None)
 
@@ -62,13 +66,21 @@ class RemoteChannel:
         self._cache = cachetools.LRUCache[str, bytes](_FILE_CACHE_BYTES, getsizeof=len)
         self._reports: list[Report] = []
         self._flush_timer: asyncio.TimerHandle | None = None
-        self._flush_deadline = 0.0
+        self._flush_deadline = self._progress_sent_at = self._progress_interval_s = 0.0
+        self._progress = defaultdict[int, dict[ConfigurationKey, Progress]](dict)
+        """By lease ID, the latest unsent report of each member."""
         self._file_receiver = asyncio.create_task(self._receive_files())
         self._host_monitor = asyncio.create_task(self._monitor_host(confirm_failure))
 
     def send_reports(self, reports: Sequence[Report]) -> None:
         """A message costs the host more than a result, so results wait for the lease's end."""
-        self._reports += [x.pack() if isinstance(x, BatchFinished) else x for x in reports]
+        for report in reports:
+            if isinstance(report, Progress):
+                self._progress[report.lease_id][report.key] = report
+                continue
+            if isinstance(report, LeaseEnded):
+                self._reports += self._progress.pop(report.lease_id, {}).values()
+            self._reports.append(report.pack() if isinstance(report, BatchFinished) else report)
         if not all(isinstance(report, BatchFinished | Progress) for report in reports):
             self._flush_reports()
         elif self._flush_timer is None:
@@ -78,14 +90,18 @@ class RemoteChannel:
     def _flush_reports(self) -> None:
         if self._flush_timer:
             self._flush_timer.cancel()
+        now = asyncio.get_running_loop().time()
+        if now >= self._progress_sent_at + self._progress_interval_s:
+            self._reports[:0] = (x for members in self._progress.values() for x in members.values())
+            self._progress.clear()
+            self._progress_sent_at = now
         self._messages.send(self._reports)
-        self._reports, self._flush_timer = [], None
-        self._flush_deadline = asyncio.get_running_loop().time() + REPORT_INTERVAL_S
+        self._reports, self._flush_timer, self._flush_deadline = [], None, now + REPORT_INTERVAL_S
 
     async def receive_orders(self) -> list[Order]:
-        while not (orders := await self._messages.receive(_ORDERS)):
-            pass
-        return orders
+        while isinstance(message := await self._messages.receive(_ORDERS), float):
+            self._progress_interval_s = message
+        return message
 
     async def fetch_file(self, digest: str) -> bytes:
         if (content := self._cache.get(digest)) is None:
@@ -165,11 +181,13 @@ class HostConnector:
 
     async def open_session(self, request: protocol.OpenSession) -> RemoteChannel:
         """Return a new session. The host of the previous one is tried last."""
-        untried = set(self._endpoints)
+        attempt_counts = dict.fromkeys(self._endpoints, 0)
 
         async def connect(endpoint: str) -> RemoteChannel:
-            untried.discard(endpoint)
-            header = f"{protocol.ALTERNATIVES_HEADER}: true\r\n" if untried else ""
+            attempt_counts[endpoint] += 1
+            counts = (count for other, count in attempt_counts.items() if other != endpoint)
+            has_alternatives = any(count < _ALTERNATIVE_ATTEMPT_COUNT for count in counts)
+            header = f"{protocol.ALTERNATIVES_HEADER}: true\r\n" if has_alternatives else ""
             return await self._open_session(endpoint, request, header)
 
         return await self._try_hosts(connect)

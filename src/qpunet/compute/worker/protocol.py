@@ -1,9 +1,10 @@
 """What a worker and a host say to each other, apart from orders and reports.
 
 A worker upgrades two HTTP connections of the host's client port to `MessageStream`s. On one it
-sends `OpenSession`, gets a `SessionReply`, and then lists of reports and orders flow. An empty list
-is a heartbeat. On the other it sends `AttachFiles` and then file requests, which the host answers
-in order. A large file thus delays no order and no heartbeat.
+sends `OpenSession`, gets a `SessionReply`, and then lists of reports and orders flow. The worker's
+heartbeat is an empty list. The host's is a number: the seconds for which the worker may withhold
+`Progress`. On the other it sends `AttachFiles` and then file requests, which the host answers in
+order. A large file thus delays no order and no heartbeat.
 """
 
 from importlib.metadata import version
@@ -24,7 +25,7 @@ HEARTBEAT_INTERVAL_S = 0.5
 """Of a host's messages to a worker."""
 
 ALTERNATIVES_HEADER = "qpunet-has-alternatives"
-"""Marks the request for a session's first stream, if the worker has yet to try other hosts."""
+"""Marks the request for a session's first stream, if the worker may still get another host."""
 
 MAX_MESSAGE_BYTES = 64 << 20
 

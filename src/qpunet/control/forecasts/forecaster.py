@@ -29,7 +29,6 @@ from qpunet.control.ledger.model import ConfigurationKey, EstimateStatus
 from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.scheduler import Scheduler
-from qpunet.control.scheduler.time_slices import SLICE_S
 from qpunet.control.scheduler.user_queue import (
     SweepQueue,
     UserQueue,
@@ -45,7 +44,7 @@ _logger = logging.getLogger(__name__)
 _DUTY_CYCLE = 0.02
 """The part of a core that the updates of the costs use, and as much for the model of the queue."""
 
-_UPDATE_INTERVAL_S = 0.5
+_UPDATE_INTERVAL_S, _SLICE_S = 0.5, 0.005
 _MAX_REQUEST_S = 0.05
 """After this long, a request assumes the mean cost for a sweep that has none yet."""
 
@@ -151,8 +150,8 @@ class Forecaster:
 
     async def _pause(self, duty_cycle: float) -> None:
         """End a time slice that is used up."""
-        if (used_s := time.thread_time() - self._slice_started_at) > SLICE_S:
-            await asyncio.sleep(min(used_s, 4 * SLICE_S) * (1 / duty_cycle - 1))
+        if (used_s := time.thread_time() - self._slice_started_at) > _SLICE_S:
+            await asyncio.sleep(min(used_s, 4 * _SLICE_S) * (1 / duty_cycle - 1))
             self._slice_started_at = time.thread_time()
 
     async def update_costs(self) -> None:

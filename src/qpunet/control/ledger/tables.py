@@ -18,7 +18,7 @@ RowGroup = tuple[str, dict[str, bytes | None]]
 RowCache = BoundedCache[tuple[str, str], Any]
 """Decoded rows, by table name and key."""
 
-_GROUP_ROW_COUNT = 200
+_GROUP_ROW_COUNT = 64
 
 
 class _Contexts(threading.local):

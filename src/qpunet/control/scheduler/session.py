@@ -56,7 +56,7 @@ class Session:
         self.capabilities: set[Capability] = set()
         self.is_closed = False
         self.leases: dict[int, SessionLease] = {}
-        self.reported_at = self._refreshed_at = time.monotonic()
+        self.reported_at = time.monotonic()
         self._gateway = gateway
         self._availability = _UNAVAILABLE
         self._prepared: dict[ConfigurationKey, Prepared] = {}
@@ -86,9 +86,10 @@ class Session:
             elif lease := self.leases.get(report.lease_id):
                 lease.handle_report(report)
         # The leader checks a lease for a stall when it hears of it.
-        if self.reported_at > self._refreshed_at + max(_REFRESH_INTERVAL_S, 2 * interval_s):
-            self._refreshed_at = self.reported_at
-            self._gateway.changed_leases.update(self.leases.values())
+        due_time = self.reported_at - max(_REFRESH_INTERVAL_S, 2 * interval_s)
+        for lease in self.leases.values():
+            if lease.usage_sent_at < due_time:
+                self._gateway.changed_leases.add(lease)
 
     async def receive_orders(self) -> list[Order]:
         """See `LeaseChannel`."""

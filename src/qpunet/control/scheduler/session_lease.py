@@ -141,7 +141,7 @@ class SessionLease:
         self._costs: list[ShotCost] = []
         self._is_starting, self._is_running = True, False
         self._run_count = 0
-        self._usage_sent_at = session.reported_at
+        self.usage_sent_at = session.reported_at
         self._pending_count = 0
         """The tasks and commits that must end before the lease does."""
         self._plan_source: Plan | None = None
@@ -176,7 +176,7 @@ class SessionLease:
 
     def take_usage(self) -> LeaseUsage:
         """Return the event that brings the leader up to date."""
-        self._usage_sent_at = self.session.reported_at
+        self.usage_sent_at = self.session.reported_at
         costs, self._costs, cpu_seconds, decoded_shots = tuple(self._costs), [], 0.0, []
         for key, progress in self._progress.items():
             cpu_seconds += progress.cpu_seconds
@@ -189,7 +189,7 @@ class SessionLease:
         """Keep `report`, and tell the leader if it last heard of this lease before `due_time`."""
         if self._is_running and report.key in self.assignment.keys:
             self._progress[report.key] = report
-            if self._usage_sent_at < due_time:
+            if self.usage_sent_at < due_time:
                 self._gateway.changed_leases.add(self)
 
     def handle_report(self, report: reports.Report) -> None:

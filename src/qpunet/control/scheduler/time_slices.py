@@ -3,13 +3,23 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from typing import Any, TypeVar
 
 _Result = TypeVar("_Result")
 
-SLICE_S = 0.005
-"""A commit or a heartbeat takes several iterations on each host, and waits this long in each."""
+SLICE_S = 0.001
+"""A read, a commit or a heartbeat takes many iterations, and waits for every slice of each."""
+
+
+async def iterate_in_slices(items: Iterable[_Result]) -> AsyncIterator[_Result]:
+    """Yield `items`, for `SLICE_S` in each iteration."""
+    deadline = time.perf_counter() + SLICE_S
+    for item in items:
+        if time.perf_counter() > deadline:
+            await asyncio.sleep(0)
+            deadline = time.perf_counter() + SLICE_S
+        yield item
 
 
 class TimeSlices:
