@@ -13,6 +13,7 @@ from collections.abc import Callable, MutableSequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
+from weakref import WeakValueDictionary
 
 import cachetools
 import msgspec
@@ -167,6 +168,7 @@ class SimulatedExecutor:
         self._cache_times: OrderedDict[ConfigurationKey, float] = OrderedDict()
         self._search_results = cachetools.LRUCache[str, bytes](_CACHED_PROGRAM_COUNT)
         self._policies = cachetools.LRUCache[str | None, None](_CACHED_PROGRAM_COUNT)
+        self._build_locks = WeakValueDictionary[ConfigurationKey, asyncio.Lock]()
         self._leases: dict[int, _Lease] = {}
         self._reports: list[reports.Report] = []
 
@@ -274,9 +276,10 @@ class SimulatedExecutor:
 
     async def _prepare_programs(self, programs: orders.Programs, account: Account) -> None:
         key = programs.source.key
-        if key not in self._prepared and self._cache_times.pop(key, None) is None:
-            await self._channel.fetch_file(programs.serialized_plan_digest)
-            await self._compile_programs(programs.plan, account, self._simulation.costs.rebuild)
+        async with self._build_locks.setdefault(key, asyncio.Lock()):
+            if key not in self._prepared and self._cache_times.pop(key, None) is None:
+                await self._channel.fetch_file(programs.serialized_plan_digest)
+                await self._compile_programs(programs.plan, account, self._simulation.costs.rebuild)
         is_for_audit = account.kind == "audit" and (
             key not in self._prepared or self._prepared[key].is_for_audit
         )

@@ -11,7 +11,7 @@ from qpunet.control.scheduler.estimate_publisher import build_publication
 from qpunet.control.scheduler.protocol import Fingerprint, PlanStarted
 from qpunet.control.scheduler.windows import MAX_WINDOW_SIZE
 from tests.support.audited_cluster import RATE, AuditedCluster
-from tests.support.ledger_entries import create_plan
+from tests.support.ledger_entries import create_batch, create_plan
 
 OTHER_PLAN = Fingerprint("another plan", "prediction")
 OTHER_PREDICTION = Fingerprint("plan", "another prediction")
@@ -130,6 +130,25 @@ def test_a_faulty_host_excludes_no_correct_worker(ledger):
     assert cluster.get_counts(key) == ("completed", 1000, 0)
 
 
+@pytest.mark.xfail(reason="two equal results outvote one", strict=True, raises=AssertionError)
+def test_two_hosts_with_one_fault_exclude_no_correct_worker(ledger):
+    cluster = AuditedCluster(ledger, ["a"], host_count=3)
+    cluster.machines["host-0"].fault = cluster.machines["host-1"].fault = 1
+    cluster.submit_sweep(shots=1000)
+    cluster.run_until_idle()
+    assert not cluster.exclusions
+
+
+def test_a_wrong_batch_in_the_ledger_excludes_no_correct_worker(ledger):
+    """A reused batch, for example, that arrives while the worker's own one is held."""
+    cluster = AuditedCluster(ledger, ["a"])
+    key = commit_plan(cluster, shots=1000)
+    cluster.run_until_idle(["a"])
+    ledger.apply(create_batch(key, 3))
+    cluster.run_until_idle()
+    assert cluster.state.get_status(key).dispute and not cluster.exclusions
+
+
 @pytest.mark.parametrize("host_count", [1, 2])
 def test_workers_that_all_have_one_fault_commit_nothing(ledger, host_count):
     cluster = AuditedCluster(ledger, [], host_count)
@@ -191,11 +210,31 @@ def test_one_lease_audits_a_family(ledger):
     assert max(len(lease.keys) for lease in list_family_audits(ledger, audits_all=True)) == 6
 
 
-def test_only_the_member_with_a_random_batch_has_an_audit_of_its_own(ledger):
+def test_the_member_with_a_random_batch_shares_the_audit_of_the_latest_one(ledger):
     leases = list_family_audits(ledger, audits_all=False)
     shapes = [(len(lease.keys), len(lease.indices)) for lease in leases if 199 in lease.indices]
-    assert sorted(shapes) in ([(6, 1)], [(1, 2), (5, 1)])
+    assert shapes == [(6, 1)]
     assert sum(len(lease.keys) * len(lease.indices) for lease in leases) < 6 * 200 / 30
+
+
+@pytest.mark.parametrize("wrong_offset", [None, 0, 1])
+@pytest.mark.parametrize("first_offset", [0, 1])
+def test_a_window_waits_for_both_its_latest_and_its_random_batch(
+    ledger, first_offset, wrong_offset
+):
+    """Both leases run at once. The auditor differs on the one at `wrong_offset`."""
+    cluster = AuditedCluster(ledger, ["a"], host_count=1)
+    key = commit_plan(cluster, shots=100_000)
+    host = cluster.machines["host-0"]
+    while cluster.run_until_idle(["a"]) or len(cluster.list_leases(host.name)) != 2:
+        cluster.finish_lease(host.name)
+    committed_shots, leases = cluster.get_counts(key)[1], cluster.list_leases(host.name)
+    if wrong_offset is not None:
+        host.fault, host.is_affected = 1, lambda index: index in leases[wrong_offset].indices
+    cluster.finish_lease(host.name, first_offset)
+    assert cluster.get_counts(key)[1] == committed_shots
+    cluster.finish_lease(host.name)
+    assert (cluster.get_counts(key)[1] > committed_shots) == (wrong_offset is None)
 
 
 def test_one_worker_audits_a_configurations_plan_and_batches(ledger):

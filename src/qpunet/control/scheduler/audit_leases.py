@@ -28,7 +28,7 @@ class AuditLeases:
             # A host that only checks on the workers needs no whole family for that.
             if executor.machine.is_worker or not workers:
                 windows += self._list_siblings(window, executor, now)
-            self._add_lease(executor, windows)
+            self._add_leases(executor, windows)
             return True
         executor = (workers or candidates)[0]
         if any(lease.assignment.is_audit for lease in executor.leases.values()):
@@ -37,6 +37,7 @@ class AuditLeases:
 
     def revoke_audits(self, window: Window) -> None:
         """Take `window` out of its audits, and end those that have no other."""
+        window.partial_votes.clear()
         while window.audit_leases:
             lease, _ = window.audit_leases.popitem()
             del lease.windows[window.work.key]
@@ -51,26 +52,41 @@ class AuditLeases:
                 self._windows.changed[window] = None
 
     def _list_siblings(self, lead: Window, executor: Executor, now: float) -> list[Window]:
-        """Return the worker's other windows that need the same batches of the same timeline."""
-        work, index = lead.work, lead.rounds[0][0]
+        """Return the worker's other windows that need the same batches of the same timeline.
+
+        If several machines run the family, an auditor compiles no sibling: another one has it.
+        """
+        work, indices = lead.work, lead.list_unsampled_indices()
         if lead.plan_lease or lead.votes or work.audit_restriction or not work.timeline:
             return []
+        needs_programs = work in executor.prepared and len(work.machines) > 1
         siblings = {
             other: window
             for window in self._windows.closed_by_worker[lead.worker_id]
             if (other := window.work) is not work
             and (other.timeline, other.sweep) == (work.timeline, work.sweep)
-            and (window.rounds[0], window.capability) == (lead.rounds[0], lead.capability)
-            and other.get_shot_count(index) == work.get_shot_count(index)
+            and (window.list_unsampled_indices(), window.capability) == (indices, lead.capability)
+            and other.get_shot_count(indices[0]) == work.get_shot_count(indices[0])
             and other.is_long == work.is_long
             and not (window.votes or window.audit_leases or other.audit_restriction)
             and can_audit(executor, other, now)
+            and not (needs_programs and other not in executor.prepared)
         }
         return list(siblings.values())[: _MAX_MEMBER_COUNT - 1]
 
-    def _add_lease(self, executor: Executor, windows: list[Window]) -> None:
+    def _add_leases(self, executor: Executor, windows: list[Window]) -> None:
+        """A random batch has a lease of its own, which runs beside that of the shared timeline."""
+        self._add_lease(executor, windows, indices := windows[0].list_unsampled_indices())
+        for window in windows:
+            window.partial_votes.pop(executor, None)
+            if other_indices := tuple(x for x in window.rounds[0] if x not in indices):
+                self._add_lease(executor, [window], other_indices)
+
+    def _add_lease(
+        self, executor: Executor, windows: list[Window], indices: tuple[int, ...]
+    ) -> None:
         lead, works = windows[0], tuple(window.work for window in windows)
-        task = Task("run", works, lead.rounds[0], True)
+        task = Task("run", works, indices, True)
         if lead.plan_lease:
             task = Task("plan", works, (), True, lead.plan_lease.assignment)
         lease = self._granter.add_lease(executor, task, lead.is_urgent)

@@ -5,7 +5,7 @@ configurations that share it. It compares the programs, random streams, decoder 
 `alternatives` included. A model that Stim builds goes to the hosts once its plan has passed. Of a
 window, it repeats the latest full batch and a short last batch, or the latest run. One of a
 worker's windows at a time also has one chosen at random: always above 32 batches, and in proportion
-below.
+below. That batch has a lease of its own on the same auditor, whose vote needs both.
 
 A window closes at 64 batches, when the configuration has no batch left to start, or after 5
 minutes. Three kinds close earlier:
@@ -260,10 +260,16 @@ class AuditTable:
         return False
 
     def record_result(self, lease: ActiveLease, event: AuditFinished) -> None:
-        """Count the vote of an auditor."""
+        """Count the vote of an auditor, once it has computed the whole round."""
         window = lease.windows.get(event.key)
         if window and (window.plan_lease or event.discard_count == window.work.discard_count):
-            self._add_vote(window, lease, tuple(event.fingerprints[i] for i in window.rounds[0]))
+            results = window.partial_votes.pop(lease.executor, {}) | event.fingerprints
+            if results.keys() >= set(window.rounds[0]):
+                self._add_vote(window, lease, tuple(results[i] for i in window.rounds[0]))
+            else:
+                window.partial_votes[lease.executor] = results
+                del lease.windows[event.key], window.audit_leases[lease]
+                self.windows.changed[window] = None
 
     def record_failure(self, lease: ActiveLease, failure: MemberFailed, now: float) -> None:
         """A refusal contradicts a plan. The worker had no other failure, so that is local."""

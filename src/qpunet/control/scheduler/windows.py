@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
-from qpunet.control.scheduler.machines import ActiveLease, MachineTable
+from qpunet.control.scheduler.machines import ActiveLease, Executor, MachineTable
 from qpunet.control.scheduler.protocol import (
     PLAN_INDEX,
     Capability,
@@ -61,10 +61,11 @@ class Window:
         is_urgent: its sweep awaits a first result.
         fingerprints: by index. A plan's may still be missing.
         worker_seconds: the longest elapsed time of one of its leases, times the worker's cores.
-        rounds: once it is closed, the indices that remain to be audited. One lease runs one item.
+        rounds: once it is closed, the indices that remain to be audited. One vote covers one item.
         votes: the auditors' results for the first of `rounds`, by `Executor.identity`.
         audit_leases: the running leases for the first of `rounds`.
-        is_sampled: one of `rounds` is chosen at random.
+        partial_votes: the results of each auditor that has yet to end another of those leases.
+        sampled_index: the one in `rounds` that is chosen at random.
         is_self_audited: a process of the worker's own machine has confirmed a round.
         audited_indices: those that another machine has confirmed.
         search_digests: by `Executor.identity`, of the searches for a plan.
@@ -84,7 +85,8 @@ class Window:
     rounds: list[tuple[int, ...]] = field(default_factory=list)
     votes: dict[str, Vote] = field(default_factory=dict)
     audit_leases: dict[ActiveLease, None] = field(default_factory=dict)
-    is_sampled: bool = False
+    partial_votes: dict[Executor, dict[int, Fingerprint]] = field(default_factory=dict)
+    sampled_index: int | None = None
     is_self_audited: bool = False
     audited_indices: tuple[int, ...] = ()
     search_digests: dict[str, str] = field(default_factory=dict)
@@ -100,6 +102,10 @@ class Window:
         """Whether there are votes, and all are for the worker's own results."""
         results = {vote.fingerprints for vote in self.votes.values()}
         return bool(results and self.fingerprints) and results == {self.get_claim()}
+
+    def list_unsampled_indices(self) -> tuple[int, ...]:
+        """Return the first of `rounds` without `sampled_index`. Siblings have the same ones."""
+        return tuple(x for x in self.rounds[0] if x != self.sampled_index) or self.rounds[0]
 
     def get_claim(self) -> tuple[Fingerprint, ...]:
         """Return the worker's own results for the first of `rounds`."""
@@ -326,8 +332,9 @@ class WindowTable:
         )
         if len(full) > 1 and not (is_suspect or any(event.audits_all for event in holds)):
             earlier, full = sorted(full[:-1]), full[-1:]
-            if not any(x.is_sampled for x in self.closed_by_worker.get(window.worker_id, ())):
+            closed = self.closed_by_worker.get(window.worker_id, ())
+            if all(other.sampled_index is None for other in closed):
                 full += sample_indices(self._seed, earlier)
-                window.is_sampled = len(full) > 1
+                window.sampled_index = full[1] if len(full) > 1 else None
             full += [index for event in window.holds for index in event.conflicting_indices]
         return [tuple(sorted(indices)) for indices in (set(full) - short, short) if indices]
