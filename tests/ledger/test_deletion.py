@@ -11,6 +11,7 @@ from qpunet.control.ledger.database import Database
 from qpunet.control.ledger.entries import DeleteSweep, PurgeSweeps
 from qpunet.control.ledger.model import ConfigurationSpec, UnauditedResults
 from qpunet.control.ledger.shared_values import extract_shared_values
+from qpunet.control.ledger.user_storage import estimate_buffered_bytes, measure_user_storage
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import DisputeCause
 from qpunet.support.errors import SweepDeletedError
@@ -174,6 +175,20 @@ def test_cycles_of_submission_and_deletion_leave_the_file_size_constant(ledger):
     assert len({row_count for row_count, _ in sizes}) == 1
     assert max(size for _, size in sizes) < 64 << 10
     assert ledger.state.get_status(kept_key).committed_shots == 300
+
+
+def test_a_sweep_has_about_the_same_size_before_and_after_its_first_checkpoint(ledger):
+    sweep = create_sweep("new", configuration_count=20)
+    ledger.apply(sweep)
+    for index in range(20):
+        plan = random.Random(index).randbytes(4000)
+        ledger.apply(create_plan(key := get_key(sweep, index), serialized_plan=plan))
+        ledger.apply(create_batch(key, 0))
+    early_bytes = measure_user_storage(ledger.state, None)[sweep.owner].size_bytes
+    assert early_bytes == estimate_buffered_bytes(ledger.state, {sweep.sweep_id}).total()
+    ledger.reload()
+    assert early_bytes == pytest.approx(ledger.database.sum_sweep_bytes([sweep.sweep_id]), rel=0.1)
+    assert not estimate_buffered_bytes(ledger.state, {sweep.sweep_id})
 
 
 def test_a_deleted_sweep_is_absent_before_its_rows_are_purged(ledger):

@@ -3,6 +3,7 @@
 from fastapi import APIRouter, Depends, HTTPException, status
 
 from qpunet.control.ledger.entries import DELETED_SWEEP, NOT_OWNER, DeleteSweep
+from qpunet.control.ledger.user_storage import estimate_buffered_bytes
 from qpunet.host.server import models
 from qpunet.host.server.changes import ChangesDependency
 from qpunet.host.server.context import AgentDependency, CurrentUser, TokenDependency
@@ -28,9 +29,11 @@ async def delete_sweep(
     state = agent.host.state
     if len(sweep_id) != _ID_LENGTH or not sweep_id.isalnum():
         await get_sweep(agent, sweep_id)
+    freed_bytes = 0
     if sweep := state.get_sweep(sweep_id):
         require_owner(user, sweep, "delete")
-    freed_bytes = state.source.sum_sweep_bytes([sweep_id]) if sweep else 0
+        freed_bytes = state.source.sum_sweep_bytes([sweep_id])
+        freed_bytes += estimate_buffered_bytes(state, {sweep_id}).total()
     # Even for an unknown sweep, so that a delayed copy of the request cannot delete a later one.
     entry = DeleteSweep(sweep_id, None if user.is_administrator else user.name)
     outcome = await changes.append(entry)
