@@ -7,16 +7,11 @@ import logging
 import secrets
 import time
 from collections import deque
-from dataclasses import dataclass, field
 
 from qpunet.control.ledger.entries import SuspectWorker
-from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.state import LedgerState
-from qpunet.control.ledger.statuses import require_status
 from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.committer import Committer
-from qpunet.control.scheduler.held_results import HeldResults
-from qpunet.control.scheduler.lease_builder import build_programs
 from qpunet.control.scheduler.protocol import (
     UPDATE,
     WAKE,
@@ -27,15 +22,12 @@ from qpunet.control.scheduler.protocol import (
     HostUpdate,
     SessionClosed,
 )
-from qpunet.control.scheduler.result_checks import list_expected_lengths
-from qpunet.control.scheduler.searches import create_search_cache
 from qpunet.control.scheduler.session import Session
 from qpunet.control.scheduler.session_lease import SessionLease
-from qpunet.control.scheduler.time_slices import TimeSlices
-from qpunet.spec.plans import ConfigurationKey, Phase
+from qpunet.control.scheduler.session_services import SessionServices
+from qpunet.spec.plans import ConfigurationKey
 from qpunet.support.errors import UnavailableError
 from qpunet.support.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
-from qpunet.support.leases.orders import Programs
 from qpunet.support.leases.reports import ExecutorInfo
 from qpunet.support.network.concurrency import TaskSet
 
@@ -51,73 +43,43 @@ _SEARCH_RESULTS_PER_UPDATE = 64
 _STATE_EVENTS_PER_UPDATE = 512
 
 
-@dataclass(slots=True)
-class _TrackedKey:
-    """An unfinished phase of a configuration, and the sessions that must hear of its end."""
-
-    phase: Phase
-    session_ids: set[int] = field(default_factory=set)
-    programs: Programs | None = None
-    list_lengths: tuple[int, ...] = ()
-    discard_count: int = 0
-
-
-def _has_lost_plan(state: LedgerState, key: ConfigurationKey, tracked: _TrackedKey) -> bool:
-    if tracked.programs is None:
-        return False
-    return require_status(state, key).discard_count != tracked.discard_count
-
-
-class Gateway:
+class Gateway(SessionServices):
     """Every host has one, whether it computes or not.
 
     Attributes:
-        tasks, committer: they belong to one replica's history, and are replaced with it.
-        slices: for the work that workers' messages cause.
         exclusions: by worker ID, why that worker may not compute any more.
-        changed_leases: those whose usage the next update must carry.
-        is_in_service: whether the host is a member and is not draining.
     """
 
     def __init__(self, host: LedgerHost) -> None:
-        self.host = host
-        self.tasks, self.committer = TaskSet(), Committer(host)
-        self.held_results = HeldResults(self)
-        self.slices = TimeSlices()
+        super().__init__(host)
         self.exclusions: dict[str, str] = {}
-        self.search_results = create_search_cache()
-        self.changed_leases: set[SessionLease] = set()
-        self.is_in_service = False
         self._sessions: dict[int, Session] = {}
         self._session_ids = itertools.count(secrets.randbits(24))
         self._stream_ids = itertools.count(secrets.randbits(62))
-        self._tracked: dict[ConfigurationKey, _TrackedKey] = {}
         self._state: LedgerState | None = None
-        self._events: list[tuple[int, Event]] = []
         self._state_parts: deque[list[tuple[int, Event]]] = deque()
-        self._unsent_search_keys: list[str] = []
-        self._update_due = asyncio.Event()
         host.register(WAKE, self._handle_wake)
         host.subscribe(self._handle_ledger_change)
-
-    @property
-    def usage_interval_s(self) -> float:
-        """The least time between two events on the progress of one lease."""
-        return min(_USAGE_INTERVAL_S_PER_SESSION * len(self._sessions), _MAX_USAGE_INTERVAL_S)
 
     def open_session(
         self, info: ExecutorInfo, *, is_worker: bool, audits_all: bool = False
     ) -> Session:
         """Return a new session. The caller has authenticated its executor."""
-        session = Session(self, next(self._session_ids), info, is_worker, audits_all)
-        self._sessions[session.session_id] = session
+        session_id = next(self._session_ids)
+        session = Session(self, session_id, info, is_worker, audits_all, self._remove_session)
+        self._sessions[session_id] = session
+        self._update_usage_interval()
         session.queue_opening()
         return session
 
-    def remove_session(self, session: Session) -> None:
-        """Forget a session that is closing."""
-        del self._sessions[session.session_id]
-        self.queue_event(session.session_id, SessionClosed())
+    def _remove_session(self, session_id: int) -> None:
+        del self._sessions[session_id]
+        self._update_usage_interval()
+        self.queue_event(session_id, SessionClosed())
+
+    def _update_usage_interval(self) -> None:
+        interval_s = _USAGE_INTERVAL_S_PER_SESSION * len(self._sessions)
+        self.usage_interval_s = min(interval_s, _MAX_USAGE_INTERVAL_S)
 
     async def serve(self) -> None:
         """Exchange updates and grants with the leader, and expire sessions, until cancelled."""
@@ -133,61 +95,6 @@ class Gateway:
                     await asyncio.sleep(_RETRY_DELAY_S)
         finally:
             await self.tasks.cancel()
-
-    def queue_event(self, session_id: int, event: Event, is_urgent: bool = True) -> None:
-        """Add `event` to the next update, which is sent soon if `is_urgent`."""
-        self._events.append((session_id, event))
-        if is_urgent:
-            self._update_due.set()
-
-    def report_lease(self, lease: SessionLease) -> None:
-        """Send the usage of `lease` soon, because it has freed cores."""
-        self.changed_leases.add(lease)
-        self._update_due.set()
-
-    def share_search_result(self, search_key: str, content: bytes) -> None:
-        """Keep this host's new search result, and send it to the leader."""
-        self.search_results[search_key] = content
-        self._unsent_search_keys.append(search_key)
-        self._update_due.set()
-
-    def track_key(self, session: Session, key: ConfigurationKey, phase: Phase) -> bool:
-        """Return whether `key` is in `phase`. If so, `session` is told when that ends."""
-        if self.host.state.get_phase(key) != phase:
-            return False
-        if key not in self._tracked:
-            self._tracked[key] = _TrackedKey(phase)
-        self._tracked[key].session_ids.add(session.session_id)
-        return True
-
-    def has_programs(self, key: ConfigurationKey, phase: Phase) -> bool:
-        """Return whether the replica is known to have the plan of `key`, which is in `phase`."""
-        tracked = self._tracked.get(key)
-        return tracked is not None and tracked.phase == phase and tracked.programs is not None
-
-    def get_programs(self, key: ConfigurationKey, is_fresh: bool) -> Programs:
-        """Return `build_programs` for the tracked `key`, from a cache unless `is_fresh`."""
-        tracked = self._tracked[key]
-        if tracked.programs is None or is_fresh:
-            plan = self.host.state.get_plan(key)
-            assert plan is not None
-            tracked.programs = build_programs(self.host.state, key, plan)
-            tracked.list_lengths = list_expected_lengths(plan)
-            tracked.discard_count = require_status(self.host.state, key).discard_count
-        return tracked.programs
-
-    def get_list_lengths(self, key: ConfigurationKey) -> tuple[int, ...]:
-        """Return `list_expected_lengths` of the plan of `key`, after `get_programs`."""
-        return self._tracked[key].list_lengths
-
-    def get_discard_count(self, key: ConfigurationKey) -> int:
-        """Return the `discard_count` that identifies the plan of `key`, after `get_programs`."""
-        return self._tracked[key].discard_count
-
-    async def wait_for_position(self, position: Position) -> None:
-        """Wait until the replica has reached `position`. Concurrent callers share one read."""
-        while self.host.state.position < position:
-            await asyncio.shield(self.tasks.start_once("synchronize", self.host.synchronize))
 
     def _queue_state(self) -> None:
         """Held batches come early, so that their audits start before the leader knows the rest."""
@@ -222,8 +129,7 @@ class Gateway:
 
     def _take_update(self, stream_id: int, sequence_number: int) -> HostUpdate:
         while self.changed_leases:
-            lease = self.changed_leases.pop()
-            lease.session.queue_event(lease.take_usage())
+            self.changed_leases.pop().queue_usage()
         keys = self._unsent_search_keys[-_SEARCH_RESULTS_PER_UPDATE:]
         del self._unsent_search_keys[-_SEARCH_RESULTS_PER_UPDATE:]
         events = self._state_parts.popleft() if self._state_parts else []
@@ -290,7 +196,7 @@ class Gateway:
             self._update_due.set()
         for key in list(self._tracked) if keys is None else keys:
             if (tracked := self._tracked.get(key)) and (
-                state.get_phase(key) != tracked.phase or _has_lost_plan(state, key, tracked)
+                state.get_phase(key) != tracked.phase or tracked.has_lost_plan(state, key)
             ):
                 del self._tracked[key]
                 for session_id in tracked.session_ids & self._sessions.keys():

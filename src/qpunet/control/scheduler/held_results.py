@@ -1,10 +1,7 @@
 """The workers' results that wait on their host, uncommitted, for the leader's decision."""
 
-from __future__ import annotations
-
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
@@ -12,11 +9,10 @@ from qpunet.control.ledger.entries import CommitEstimateRun, ResultEntry
 from qpunet.control.ledger.model import UnauditedResults
 from qpunet.control.ledger.sampling import list_mismatches
 from qpunet.control.ledger.state import LedgerState
-from qpunet.control.scheduler.protocol import HoldEnded, HoldId, Release, ResultsHeld
+from qpunet.control.replication.host import LedgerHost
+from qpunet.control.scheduler.committer import Committer
+from qpunet.control.scheduler.protocol import Event, HoldEnded, HoldId, Release, ResultsHeld
 from qpunet.spec.plans import ConfigurationKey
-
-if TYPE_CHECKING:
-    from qpunet.control.scheduler.gateway import Gateway
 
 
 @dataclass(slots=True)
@@ -54,8 +50,13 @@ def mark_entry(entry: ResultEntry, event: ResultsHeld, release: Release) -> Resu
 class HeldResults:
     """Each *hold* has the results of one configuration in one lease. It outlives its session."""
 
-    def __init__(self, gateway: Gateway) -> None:
-        self._gateway = gateway
+    def __init__(
+        self,
+        host: LedgerHost,
+        get_committer: Callable[[], Committer],
+        queue_event: Callable[[Event], None],
+    ) -> None:
+        self._host, self._get_committer, self._queue_event = host, get_committer, queue_event
         self._holds: dict[ConfigurationKey, dict[int, _Hold]] = {}
 
     def add_hold(
@@ -71,14 +72,14 @@ class HeldResults:
         """
         lease_id, key = event.hold_id
         self._holds.setdefault(key, {})[lease_id] = _Hold(event, entries, handle_decision)
-        self._gateway.queue_event(0, event)
+        self._queue_event(event)
 
     def queue_state(self, is_plan: bool = False) -> None:
         """Describe the holds of plans, or the others, to a leader that knows none."""
         for holds in self._holds.values():
             for hold in holds.values():
                 if hold.event.is_plan == is_plan:
-                    self._gateway.queue_event(0, hold.event)
+                    self._queue_event(hold.event)
 
     def release_hold(self, release: Release) -> None:
         """Commit a hold. If it contradicts the ledger, that result is first audited itself."""
@@ -88,7 +89,7 @@ class HeldResults:
             self._remove_hold(hold)
             hold.handle_decision(release)
             return
-        state = self._gateway.host.state
+        state = self._host.state
         indices = tuple(index for entry in hold.entries for index in _list_conflicts(state, entry))
         if not set(indices) <= set(hold.event.conflicting_indices):
             self._remove_hold(hold)
@@ -102,9 +103,7 @@ class HeldResults:
 
         hold.event, hold.pending_count = replace(hold.event, is_released=True), len(hold.entries)
         for entry in hold.entries:
-            self._gateway.committer.add_result(
-                mark_entry(entry, hold.event, release), handle_commit
-            )
+            self._get_committer().add_result(mark_entry(entry, hold.event, release), handle_commit)
 
     def discard_hold(self, hold_id: HoldId) -> None:
         """Forget a hold, unless it is being committed."""
@@ -136,4 +135,4 @@ class HeldResults:
             return
         if not self._holds[key]:
             del self._holds[key]
-        self._gateway.queue_event(0, HoldEnded(hold.event.hold_id))
+        self._queue_event(HoldEnded(hold.event.hold_id))

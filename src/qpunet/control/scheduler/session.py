@@ -1,14 +1,12 @@
 """A host's end of one executor's session. It trusts nothing that the executor sends."""
 
-from __future__ import annotations
-
 import asyncio
 import time
-from collections.abc import Sequence
-from typing import TYPE_CHECKING
+from collections.abc import Callable, Sequence
 
 from qpunet.control.scheduler.protocol import Assignment, Capability, Event, SessionOpened, Verified
 from qpunet.control.scheduler.session_lease import SessionLease
+from qpunet.control.scheduler.session_services import SessionServices
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.support.errors import UnavailableError
 from qpunet.support.leases.orders import Order, ReleasePrograms
@@ -21,9 +19,6 @@ from qpunet.support.leases.reports import (
     Report,
 )
 
-if TYPE_CHECKING:
-    from qpunet.control.scheduler.gateway import Gateway
-
 _MAX_PREPARED_COUNT = 1024
 _REFRESH_INTERVAL_S = 5.0
 _UNAVAILABLE = Availability(accepts_compilations=False, accepts_runs=False)
@@ -31,6 +26,9 @@ _UNAVAILABLE = Availability(accepts_compilations=False, accepts_runs=False)
 
 class Session:
     """Implements `LeaseChannel`.
+
+    Args:
+        handle_close: gets `session_id` when the session closes.
 
     Attributes:
         leases: those that run, or whose results await their commits.
@@ -42,11 +40,12 @@ class Session:
 
     def __init__(
         self,
-        gateway: Gateway,
+        services: SessionServices,
         session_id: int,
         info: ExecutorInfo,
         is_worker: bool,
         audits_all: bool,
+        handle_close: Callable[[int], None],
     ):
         self.session_id = session_id
         self.info = info
@@ -57,7 +56,7 @@ class Session:
         self.is_closed = False
         self.leases: dict[int, SessionLease] = {}
         self.reported_at = time.monotonic()
-        self._gateway = gateway
+        self._services, self._handle_close = services, handle_close
         self._availability = _UNAVAILABLE
         self._prepared: dict[ConfigurationKey, Prepared] = {}
         self._orders: list[Order] = []
@@ -69,7 +68,7 @@ class Session:
 
     def send_reports(self, reports: Sequence[Report]) -> None:
         """See `LeaseChannel`. A report on another session's lease is ignored."""
-        self.reported_at, interval_s = time.monotonic(), self._gateway.usage_interval_s
+        self.reported_at, interval_s = time.monotonic(), self._services.usage_interval_s
         due_time = self.reported_at - interval_s
         for report in () if self.is_closed else reports:
             if isinstance(report, Progress):
@@ -89,7 +88,7 @@ class Session:
         due_time = self.reported_at - max(_REFRESH_INTERVAL_S, 2 * interval_s)
         for lease in self.leases.values():
             if lease.usage_sent_at < due_time:
-                self._gateway.changed_leases.add(lease)
+                self._services.changed_leases.add(lease)
 
     async def receive_orders(self) -> list[Order]:
         """See `LeaseChannel`."""
@@ -119,7 +118,7 @@ class Session:
             leases, self.leases = self.leases, {}
             for lease in leases.values():
                 lease.abandon()
-            self._gateway.remove_session(self)
+            self._handle_close(self.session_id)
             self.is_closed = True
             self._has_orders.set()
 
@@ -131,11 +130,11 @@ class Session:
     def queue_event(self, event: Event, is_urgent: bool = True) -> None:
         """Send `event` to the leader."""
         if not self.is_closed:
-            self._gateway.queue_event(self.session_id, event, is_urgent)
+            self._services.queue_event(self.session_id, event, is_urgent)
 
     def queue_availability(self) -> None:
         """Tell the leader which leases the executor may get. A draining host's own gets none."""
-        is_in_service = self.is_worker or self._gateway.is_in_service
+        is_in_service = self.is_worker or self._services.is_in_service
         self.queue_event(self._availability if is_in_service else _UNAVAILABLE)
 
     def queue_prepared(self, key: ConfigurationKey) -> bool:
@@ -157,7 +156,7 @@ class Session:
             self.queue_event(prepared)
         for lease in self.leases.values():
             self.queue_event(lease.assignment)
-            self.queue_event(lease.take_usage())
+            lease.queue_usage()
 
     def end_phase(self, key: ConfigurationKey, phase: Phase) -> None:
         """Cancel the leases of `key` for `phase`, and release its programs."""
@@ -170,13 +169,13 @@ class Session:
     def release_unused_programs(self, audit: Assignment) -> None:
         """Close the programs that `audit` has opened for an ended configuration."""
         for key in set(audit.keys) - self._prepared.keys():
-            if self._gateway.host.state.get_phase(key) is None:
+            if self._services.host.state.get_phase(key) is None:
                 self.queue_order(ReleasePrograms(key))
 
     def _handle_prepared(self, report: Prepared) -> None:
         is_new = report.key not in self._prepared
         has_space = not is_new or len(self._prepared) < _MAX_PREPARED_COUNT
-        if has_space and self._gateway.track_key(self, report.key, report.phase):
+        if has_space and self._services.track_key(self.session_id, report.key, report.phase):
             self._prepared[report.key] = report
             self.queue_event(report, is_urgent=is_new)
         elif not any(x.is_audit and report.key in x.keys for x in self._list_assignments()):

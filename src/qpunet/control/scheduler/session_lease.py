@@ -8,7 +8,7 @@ import logging
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TYPE_CHECKING, Any, TypeVar
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -38,6 +38,7 @@ from qpunet.control.scheduler.protocol import (
     SHOTS_PER_RUN,
     Assignment,
     AuditFinished,
+    Event,
     Fingerprint,
     LeaseUsage,
     PlanStarted,
@@ -54,6 +55,7 @@ from qpunet.control.scheduler.result_checks import (
 )
 from qpunet.control.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.control.scheduler.searches import MAX_SEARCH_RESULT_BYTES
+from qpunet.control.scheduler.session_services import SessionServices
 from qpunet.control.scheduler.traits import find_plan_source, get_decoder_name, is_plan_shareable
 from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -64,6 +66,7 @@ from qpunet.support.errors import UnavailableError
 from qpunet.support.leases import reports
 from qpunet.support.leases.orders import (
     CancelLease,
+    Order,
     PlanLease,
     PrepareLease,
     Programs,
@@ -72,10 +75,6 @@ from qpunet.support.leases.orders import (
     UploadModel,
 )
 from qpunet.support.network.compression import compress_blob
-
-if TYPE_CHECKING:
-    from qpunet.control.scheduler.gateway import Gateway
-    from qpunet.control.scheduler.session import Session
 
 _logger = logging.getLogger(__name__)
 
@@ -93,6 +92,25 @@ def _copy_alternatives(plan: Plan, source: Plan) -> Plan:
     summary = decode(plan.summary_json)
     summary["alternatives"] = decode(source.summary_json).get("alternatives", msgspec.Raw(b"[]"))
     return replace(plan, summary_json=msgspec.json.encode(summary).decode())
+
+
+class LeaseSession(Protocol):
+    """What a lease uses of its `Session`."""
+
+    session_id: int
+    info: reports.ExecutorInfo
+    is_worker: bool
+    audits_all: bool
+    reported_at: float
+    leases: dict[int, SessionLease]
+
+    def queue_order(self, order: Order) -> None: ...
+
+    def queue_event(self, event: Event) -> None: ...
+
+    def queue_prepared(self, key: ConfigurationKey) -> bool: ...
+
+    def release_unused_programs(self, audit: Assignment) -> None: ...
 
 
 @dataclass(slots=True)
@@ -129,10 +147,12 @@ class SessionLease:
     A worker's batches and runs move to `HeldResults` instead, and its plan waits here for an audit.
     """
 
-    def __init__(self, gateway: Gateway, session: Session, assignment: Assignment) -> None:
+    def __init__(
+        self, services: SessionServices, session: LeaseSession, assignment: Assignment
+    ) -> None:
         self.assignment = assignment
         self.session = session
-        self._gateway = gateway
+        self._services = services
         self._members: dict[ConfigurationKey, _Member] = {}
         """Those that still use cores."""
         self._unaudited_members: dict[ConfigurationKey, _Member] = {}
@@ -151,7 +171,9 @@ class SessionLease:
     def start(self, position: Position) -> None:
         """Order the work, once the replica has what the leader knew at `position`."""
         assignment = self.assignment
-        is_known = all(self._gateway.has_programs(key, assignment.phase) for key in assignment.keys)
+        is_known = all(
+            self._services.has_programs(key, assignment.phase) for key in assignment.keys
+        )
         is_batch = assignment.kind == "run" and assignment.phase == "sample"
         if is_batch and is_known and not assignment.is_audit:
             self._order_programs()
@@ -172,10 +194,10 @@ class SessionLease:
             self._model.set_result(b"")
         if self.assignment.kind == "plan":
             hold_id = self.assignment.lease_id, self.assignment.keys[0]
-            self._gateway.held_results.discard_hold(hold_id)
+            self._services.held_results.discard_hold(hold_id)
 
-    def take_usage(self) -> LeaseUsage:
-        """Return the event that brings the leader up to date."""
+    def queue_usage(self) -> None:
+        """Queue the event that brings the leader up to date."""
         self.usage_sent_at = self.session.reported_at
         costs, self._costs, cpu_seconds, decoded_shots = tuple(self._costs), [], 0.0, []
         for key, progress in self._progress.items():
@@ -183,14 +205,16 @@ class SessionLease:
             if progress.decoded_shots and key in self._members:
                 decoded_shots.append((key, progress.decoded_shots))
         count = len(self.assignment.keys if self._is_starting else self._members)
-        return LeaseUsage(self.assignment.lease_id, cpu_seconds, count, costs, tuple(decoded_shots))
+        self.session.queue_event(
+            LeaseUsage(self.assignment.lease_id, cpu_seconds, count, costs, tuple(decoded_shots))
+        )
 
     def record_progress(self, report: reports.Progress, due_time: float) -> None:
         """Keep `report`, and tell the leader if it last heard of this lease before `due_time`."""
         if self._is_running and report.key in self.assignment.keys:
             self._progress[report.key] = report
             if self.usage_sent_at < due_time:
-                self._gateway.changed_leases.add(self)
+                self._services.changed_leases.add(self)
 
     def handle_report(self, report: reports.Report) -> None:
         """Apply any other report of the executor on this lease."""
@@ -210,7 +234,7 @@ class SessionLease:
 
     async def read_file(self, digest: str) -> bytes | None:
         """Return the compressed file `digest`, or None if no member names it."""
-        host = self._gateway.host
+        host = self._services.host
         for key, member in self._members.items():
             source, programs = member.source, member.programs
             decoder_digest = programs and programs.plan.model_blob_digest
@@ -245,27 +269,27 @@ class SessionLease:
             self._end_pending()
 
         self._pending_count += 1
-        self._gateway.tasks.start(work).add_done_callback(handle_end)
+        self._services.tasks.start(work).add_done_callback(handle_end)
 
     def _end_pending(self) -> None:
         self._pending_count -= 1
         if not self._pending_count and self.assignment.lease_id in self.session.leases:
             del self.session.leases[self.assignment.lease_id]
-            if self in self._gateway.changed_leases:
-                self._gateway.changed_leases.remove(self)
-                self.session.queue_event(self.take_usage())
+            if self in self._services.changed_leases:
+                self._services.changed_leases.remove(self)
+                self.queue_usage()
             self.session.queue_event(reports.LeaseEnded(self.assignment.lease_id))
 
     async def _start_at(self, position: Position) -> None:
-        host, assignment = self._gateway.host, self.assignment
+        host, assignment = self._services.host, self.assignment
         if host.state.position < position:
-            await self._gateway.wait_for_position(position)
+            await self._services.wait_for_position(position)
         is_standby_host = not (self.session.is_worker or self.session.info.is_computing)
         if assignment.is_audit and is_standby_host and not host.get_status().has_space:
             raise UnavailableError(f"host {host.name} has too little disk space for an audit")
         if assignment.kind == "reuse":
             entry = ReuseBatches(assignment.keys[0], assignment.indices)
-            await self._gateway.committer.append_entry(entry)
+            await self._services.committer.append_entry(entry)
         elif assignment.kind == "plan":
             await self._reuse_plan(assignment.keys[0])
             self._order_plan(assignment.keys[0])
@@ -274,7 +298,7 @@ class SessionLease:
 
     async def _reuse_plan(self, key: ConfigurationKey) -> None:
         """Commit an identical configuration's plan, if that needs no decoder model or has one."""
-        state, append_entry = self._gateway.host.state, self._gateway.committer.append_entry
+        state, append_entry = self._services.host.state, self._services.committer.append_entry
         status = state.active_statuses.get(key)
         source_key = find_plan_source(state, key, self._get_decoder_version(key))
         if status and status.state == "queued" and source_key:
@@ -284,17 +308,17 @@ class SessionLease:
             if can_complete(state, status, plan):
                 await append_entry(ReuseConfiguration(key, source_key))
             elif plan.is_model_portable or plan.decoder_digest in state.blob_references.rows:
-                await self._gateway.host.append(CommitPlan(key, renew_reuse_key(state, plan)))
+                await self._services.host.append(CommitPlan(key, renew_reuse_key(state, plan)))
 
     def _load_plan_source(self, key: ConfigurationKey) -> Plan | None:
         """Use and return the plan of `key`, if it is shareable."""
-        state = self._gateway.host.state
+        state = self._services.host.state
         if (status := state.get_status(key)) and is_plan_shareable(status):
             self._plan_source = state.get_plan(key)
         return self._plan_source
 
     def _get_decoder_version(self, key: ConfigurationKey) -> str | None:
-        name = get_decoder_name(self._gateway.host.state.get_spec(key).configuration_json)
+        name = get_decoder_name(self._services.host.state.get_spec(key).configuration_json)
         return self.session.info.decoder_versions.get(name)
 
     def _send_order(self, order: PlanLease | PrepareLease | RunLease) -> None:
@@ -305,13 +329,15 @@ class SessionLease:
             self.session.queue_order(order)
 
     def _order_plan(self, key: ConfigurationKey) -> None:
-        state, assignment = self._gateway.host.state, self.assignment
-        if not self._gateway.track_key(self.session, key, "sample") or state.get_plan(key):
+        state, assignment = self._services.host.state, self.assignment
+        if not self._services.track_key(self.session.session_id, key, "sample") or state.get_plan(
+            key
+        ):
             return
         if self._plan_source is None and assignment.plan_source:
             self._load_plan_source(assignment.plan_source)
         member = self._members[key] = _Member(build_source(state, key))
-        search_result = self._gateway.search_results.get(assignment.search_key or "")
+        search_result = self._services.search_results.get(assignment.search_key or "")
         if self.session.is_worker and not assignment.is_audit:
             self.session.queue_event(PlanStarted(assignment.lease_id))
         self._send_order(
@@ -329,14 +355,16 @@ class SessionLease:
         )
 
     def _order_programs(self) -> None:
-        gateway, assignment, members = self._gateway, self.assignment, []
-        state, phase, indices = gateway.host.state, assignment.phase, assignment.indices
+        services, assignment, members = self._services, self.assignment, []
+        state, phase, indices = services.host.state, assignment.phase, assignment.indices
         for key in assignment.keys:
             # The ledger may have discarded the plan since the grant.
-            if gateway.track_key(self.session, key, phase) and state.get_batch_format(key):
-                programs = gateway.get_programs(key, is_fresh=not indices)
+            if services.track_key(self.session.session_id, key, phase) and state.get_batch_format(
+                key
+            ):
+                programs = services.get_programs(key, is_fresh=not indices)
                 if phase == "sample" or self._check_estimate(programs):
-                    discard_count = gateway.get_discard_count(key)
+                    discard_count = services.get_discard_count(key)
                     self._members[key] = _Member(
                         programs.source, programs, set(indices), discard_count
                     )
@@ -364,15 +392,15 @@ class SessionLease:
     def _check_estimate(self, programs: Programs) -> bool:
         """Return whether this version can continue the estimate. If not, it is superseded."""
         key, plan = programs.source.key, programs.plan
-        runs_key = self._gateway.host.state.active_estimates[key].runs_key
+        runs_key = self._services.host.state.active_estimates[key].runs_key
         if plan.engine_version != ENGINE_VERSION:
             cause = SupersessionCause.ENGINE_CHANGED
         elif runs_key not in ("", format_runs_key(key, plan)):
             cause = SupersessionCause.ESTIMATOR_CHANGED
         else:
             return True
-        entry = SupersedePlan(key, cause, self._gateway.get_discard_count(key))
-        self._start_task(self._gateway.host.append(entry))
+        entry = SupersedePlan(key, cause, self._services.get_discard_count(key))
+        self._start_task(self._services.host.append(entry))
         return False
 
     def _handle_result(self, member: _Member, report: reports.Report) -> None:
@@ -386,7 +414,7 @@ class SessionLease:
                 if self.session.is_worker:  # The leader shares it once an audit has the same.
                     self.session.queue_event(report)
                 else:
-                    self._gateway.share_search_result(self._search_key, report.content)
+                    self._services.share_search_result(self._search_key, report.content)
             self._search_key = None
             return
         elif isinstance(report, reports.PlanFound) and is_plan:
@@ -396,7 +424,7 @@ class SessionLease:
             self._queue_failure(replace(report, reason=report.reason[:_MAX_REASON_LENGTH]))
         del self._members[key]
         if (count := len(self._members)) & (count - 1) == 0:  # Each halving frees enough to report.
-            self._gateway.report_lease(self)
+            self._services.report_lease(self)
 
     def _add_result(
         self, member: _Member, report: reports.BatchPacked | reports.RunFinished
@@ -418,13 +446,13 @@ class SessionLease:
         entry = replace(entry, discard_count=member.discard_count)
         if not (self.session.is_worker or self.assignment.is_audit):
             self._pending_count += 1
-            self._gateway.committer.add_result(entry, self._handle_commit)
+            self._services.committer.add_result(entry, self._handle_commit)
             return
         fingerprint = compute_result_fingerprint(report.result, member.has_plugin)
         member.fingerprints[report.index] = fingerprint
         member.reported_at = self.session.reported_at
         if not self.assignment.is_audit:
-            state, entries = self._gateway.host.state, member.entries
+            state, entries = self._services.host.state, member.entries
             if entries and (merged := merge_entries(state, entries[-1], entry)):
                 entries[-1] = merged
             else:
@@ -438,17 +466,17 @@ class SessionLease:
         self, member: _Member, plan: Plan, report: reports.BatchPacked
     ) -> CommitBatches:
         """An audit's batch is only compared, so it needs no check."""
-        gateway, key = self._gateway, report.key
+        services, key = self._services, report.key
         entry = CommitBatches(
             key, plan.program_digest, BatchSums.from_packed(report.index, report.result)
         )
         if self.assignment.is_audit:
             return entry
-        check_batch(plan, report.result, gateway.get_list_lengths(key))
-        require_valid_batches(gateway.host.state, entry)
+        check_batch(plan, report.result, services.get_list_lengths(key))
+        require_valid_batches(services.host.state, entry)
         if member.is_shared is None:  # A shared batch between two others would split their sums.
             size = estimate_result_bytes(entry) * len(self.assignment.indices)
-            member.is_shared = gateway.committer.take_shared_bytes(size)
+            member.is_shared = services.committer.take_shared_bytes(size)
         return replace(entry, is_shared=member.is_shared)
 
     def _hold_results(self) -> None:
@@ -457,7 +485,7 @@ class SessionLease:
         for key, member in members.items():
             event = self._describe_hold(key, member.fingerprints, member.discard_count)
             event = replace(event, reported_at=member.reported_at)
-            self._gateway.held_results.add_hold(event, member.entries)
+            self._services.held_results.add_hold(event, member.entries)
 
     def _describe_hold(
         self, key: ConfigurationKey, fingerprints: dict[int, Fingerprint], discard_count: int = 0
@@ -491,7 +519,7 @@ class SessionLease:
         """Only a large plan gets a thread. Threads that hold the GIL delay every system call."""
         if len(plan.summary_json) + get_frame_bytes(plan) / 100 > _MAX_INLINE_PLAN_BYTES:
             return await asyncio.to_thread(inspect, plan)
-        return await self._gateway.slices.run(partial(inspect, plan))
+        return await self._services.slices.run(partial(inspect, plan))
 
     async def _handle_plan(self, source: Source, plan: Plan) -> None:
         """An audit's plan is only compared, so it needs no further check."""
@@ -514,11 +542,11 @@ class SessionLease:
     ) -> Release | None:
         """Return None if the plan is discarded."""
         is_current = self.assignment.lease_id in self.session.leases
-        if not (is_current and self._gateway.track_key(self.session, key, "sample")):
+        if not (is_current and self._services.track_key(self.session.session_id, key, "sample")):
             return None
         decision = asyncio.Future[Release | None]()
         event = self._describe_hold(key, fingerprints)
-        self._gateway.held_results.add_hold(event, [], decision.set_result)
+        self._services.held_results.add_hold(event, [], decision.set_result)
         return await asyncio.shield(decision)
 
     async def _commit_plan(self, source: Source, plan: Plan, is_self_audited: bool) -> None:
@@ -526,13 +554,13 @@ class SessionLease:
         plan = replace(plan, input_digest=None, reuse_key=None, decoder_version=version)
         plan = replace(plan, is_model_portable=has_portable_model(plan))
         plan = add_reuse_keys(plan, source.configuration_json)
-        plan = renew_reuse_key(self._gateway.host.state, plan)
+        plan = renew_reuse_key(self._services.host.state, plan)
         entry = CommitPlan(source.key, plan, is_self_audited=is_self_audited)
         fetch_model = partial(self._fetch_model, source.key, plan.decoder_digest or "")
-        outcome = await self._gateway.committer.commit_plan(
+        outcome = await self._services.committer.commit_plan(
             entry, fetch_model, self.assignment.is_urgent
         )
-        if outcome.reason and source.key in self._gateway.host.state.active_statuses:
+        if outcome.reason and source.key in self._services.host.state.active_statuses:
             self._report_failure(source.key, f"the ledger rejected a result: {outcome.reason}")
 
     def _handle_end(self) -> None:
@@ -548,7 +576,7 @@ class SessionLease:
         if self._run_count and key in self._progress:
             seconds = self._progress[key].cpu_seconds / self._run_count / SHOTS_PER_RUN
             self._costs.append(ShotCost(key, seconds, 0.0))
-        self._gateway.report_lease(self)
+        self._services.report_lease(self)
         self._end_pending()
 
     def _report_failure(
