@@ -1,25 +1,21 @@
 """Rebuilds a committed plan's shots and plan file on a host."""
 
-from __future__ import annotations
-
 import asyncio
 import contextlib
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, BinaryIO
+from typing import BinaryIO
 
 from qpunet.compute.worker.subprocess_tasks import PlanExport, PlanExportTask, Samples, SampleTask
 from qpunet.compute.worker.subprocesses import CpuAccount, UnsupportedTaskError
 from qpunet.control.ledger.entries import DisputeBatch
 from qpunet.control.ledger.upgrades import describe_other_engine
 from qpunet.control.scheduler.lease_builder import build_programs
+from qpunet.host.agent import Agent
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 from qpunet.support.errors import QpunetError, UnavailableError
 from qpunet.support.network.compression import compress_blob
-
-if TYPE_CHECKING:
-    from qpunet.host.agent import Agent
 
 
 @contextlib.contextmanager

@@ -99,8 +99,8 @@ def _choose_batch_count(machine: Machine, works: list[Work], core_count: int) ->
     concurrency = family.core_count / lease_core_count
     pending_count, sweep = works[0].count_pending_batches(), family.sweep
     by_remainder = int(pending_count / (2 * concurrency - 1))
-    if sweep.waiting or sweep.user.find_background_sweep():  # That fills the gaps at the end.
-        by_remainder = math.ceil(pending_count / concurrency)
+    if any(x.waiting or x.unplanned_count for x in sweep.user.list_first()):  # That fills the gaps.
+        by_remainder = max(math.ceil(pending_count / concurrency), by_duration // 2)
     by_size = _MAX_LEASE_RESULT_BYTES // max(sum(work.result_bytes for work in works), 1)
     by_count = max(_MAX_LEASE_BATCH_COUNT // len(works), _MIN_MEMBER_BATCH_COUNT)
     return max(1, min(by_duration, by_remainder, by_size, by_count))
