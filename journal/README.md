@@ -60,6 +60,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Correlated matching at distance 31](correlated-matching.md)
 - [Heralds, redundant detectors and the model of correlated matching](heralds-and-redundancy.md)
 - [Erased pairs, late pairs and failing QPUs](hardware-heralds.md)
+- [Heralds for the libraries' decoders](library-heralds.md)
 - [Decoding hypergraphs](hypergraph-decoding.md)
 - [The error floor of bp-ensemble](error-floor.md)
 - [Settings for BP+OSD](decoder-choice.md)

@@ -32,6 +32,7 @@ CUT = {
     "qpu": {"t2": 100},
     "plan": {"partition": "contiguous", "remote_gate": "gate", "effort": 0.1},
 }
+LIBRARIES = ["bposd", "bplsd", "relay-bp", "tesseract"]
 EFFECTS = {
     "erasure": {"link": {"erasure_probability": 0.05}},
     "deadline": {"link": {"deadline": "60 ms"}},
@@ -61,6 +62,11 @@ def test_auto_uses_the_heralds_that_matching_ignores(effect):
         assert predicted is None if effect == "failure" else 1 / 4 < predicted * 20_000 / errors < 4
 
 
+@pytest.mark.xfail(reason="walks assume independent faults", raises=AssertionError, strict=True)
+def test_failing_qpus_have_a_predicted_error_rate():
+    assert compile_text(MEMORY, CUT, EFFECTS["failure"]).summary["predicted_error_rate"]
+
+
 def test_makes_no_more_errors_than_pymatching_on_the_export():
     compiled = compile_text(MEMORY, CUT, EFFECTS["erasure"])
     text = compiled.export()
@@ -78,16 +84,27 @@ def test_pairs_that_are_nearly_always_late_cost_only_their_own_qubits(decoder):
     assert tally_batch(batch).errors == 0 < batch.get_samples("observables").sum()
 
 
-@pytest.mark.xfail(reason="heralds are plain detectors", raises=AssertionError, strict=True)
-def test_library_is_no_worse_than_matching_if_a_link_is_always_erased():
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_library_is_no_worse_than_matching_if_a_link_is_always_erased(library):
     text = generate_memory("surface_code:rotated_memory_z", noise=0.002)
     link = {"fidelity": 0.99, "override": [{"qpus": [0, 1], "erasure_probability": 1}]}
     cut = {"network": {"qpu_count": 3}, "link": link, "plan": CUT["plan"]}
     errors, plain_errors = (
         tally_batch(simulate_batch(compile_text(text, cut, {"decoder": name}), 4000)).errors
-        for name in ("bplsd", "matching")
+        for name in (library, "matching")
     )
     assert errors <= 1.2 * plain_errors
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_library_decodes_the_heralds_of_a_failed_qpu(library):
+    text = generate_memory(distance=3, rounds=3, noise=0.001)
+    cut = CUT | {"network": {"qpu_count": 4, "data_qubits": 6}, "qpu": {"failure_rate": 0.3}}
+    errors, correlated_errors, plain_errors = (
+        tally_batch(simulate_batch(compile_text(text, cut, {"decoder": name}), 1500)).errors
+        for name in (library, "matching-correlated", "matching")
+    )
+    assert errors < (correlated_errors + plain_errors) / 2 < plain_errors
 
 
 def test_plugin_gets_the_heralds_as_detectors(tmp_path, monkeypatch):

@@ -39,6 +39,8 @@ def build_hypergraph_model(
 ) -> dict[str, Array]:
     """Return `target_flips` and the result of `build_sectors` or `build_check_matrix`.
 
+    The latter comes with `node_is_herald` (uint8) if the circuit has heralds.
+
     Args:
         detectors: "all", "connected" (heralds, and the components of observables) or "auto".
             Where "auto" finds the other detectors costly, it makes them a sector of their own if
@@ -65,7 +67,14 @@ def build_hypergraph_model(
     _check_size(sector if is_costly else whole)
     faults, flips = remove_likely_faults(whole)
     if not has_sectors:
-        return {"target_flips": flips, **build_check_matrix(faults)}
+        matrix = build_check_matrix(faults)
+        if is_herald.any():
+            is_herald = is_herald.copy()  # A fault with p > 1/2 inverts its heralds.
+            is_herald[
+                whole.select(np.flatnonzero(whole.probabilities > 0.5)).list_detectors().elements
+            ] = False
+            matrix["node_is_herald"] = is_herald[matrix["node_detectors"]].view(np.uint8)
+        return {"target_flips": flips, **matrix}
     if not is_costly:
         groups = [~np.pad(is_herald, (0, faults.observable_count))]
     faults, _ = keep_connected_faults(faults)

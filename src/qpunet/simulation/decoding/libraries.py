@@ -1,13 +1,12 @@
 """The decoders of other packages. Each loader imports its package, and returns a `Predict`."""
 
-from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 
 from qpunet.simulation.decoding.bundles import Predict, get_options, load_error_model
-from qpunet.simulation.decoding.packed_rows import convert_to_bytes, convert_to_words, unpack_mask
-from qpunet.simulation.kernels.set_table import SetTable
+from qpunet.simulation.decoding.erasure_elimination import CheckMatrix, FindFaults, wrap_library
+from qpunet.simulation.decoding.packed_rows import convert_to_bytes, convert_to_words
 from qpunet.support.arrays import Array, ArrayBundle
 
 MAX_SWEEP_COLUMNS = 1 << 13
@@ -54,47 +53,19 @@ def load_chromobius(model: ArrayBundle, observable_count: int) -> Predict:
     )
 
 
-def _get_columns(model: ArrayBundle) -> SetTable:
-    return SetTable(model["column_offsets"], model["column_nodes"])
-
-
-def _build_matrix(model: ArrayBundle) -> Any:
-    return _get_columns(model).to_matrix(len(model["node_detectors"])).T
-
-
 def _get_library_options(model: ArrayBundle) -> dict[str, Any]:
     return {key: value for key, value in get_options(model).items() if key != "detectors"}
 
 
-def _wrap_shot_decoder(model: ArrayBundle, find_faults: Callable[[Array], Any]) -> Predict:
-    """`find_faults` maps one uint8 syndrome to a mask or a list of columns."""
-    observables, node_count = model["column_observables"], len(model["node_detectors"])
-
-    def predict(syndromes: Array) -> Array:
-        flips = np.zeros((len(syndromes), observables.shape[1]), np.uint64)
-        for shot in np.flatnonzero(syndromes.any(axis=1)):
-            faults = find_faults(unpack_mask(syndromes[shot], node_count).view(np.uint8))
-            flips[shot] = np.bitwise_xor.reduce(observables[faults])
-        return flips
-
-    return predict
-
-
-def _load_ldpc(decoder_class: Any, model: ArrayBundle, options: dict[str, Any]) -> Predict:
-    probabilities = model["column_probabilities"].tolist()
-    decoder = decoder_class(_build_matrix(model), error_channel=probabilities, **options)
+def _create_ldpc(decoder_class: Any, matrix: CheckMatrix, options: dict[str, Any]) -> FindFaults:
+    decoder = decoder_class(matrix.to_sparse(), error_channel=matrix.priors.tolist(), **options)
 
     def find_faults(syndrome: Array) -> Any:
         if options["schedule"] == "serial_relative":  # Its order would carry over between shots.
-            decoder.serial_schedule_order = list(range(len(probabilities)))
+            decoder.serial_schedule_order = list(range(len(matrix.priors)))
         return decoder.decode(syndrome) != 0
 
-    return _wrap_shot_decoder(model, find_faults)
-
-
-def _limit_order(model: ArrayBundle, order: int) -> int:
-    """The order counts columns outside a basis, and ldpc does not check that it has so many."""
-    return min(order, max(len(model["column_probabilities"]) - len(model["node_detectors"]), 0))
+    return find_faults
 
 
 def load_bposd(model: ArrayBundle, _observable_count: int) -> Predict:
@@ -104,45 +75,63 @@ def load_bposd(model: ArrayBundle, _observable_count: int) -> Predict:
     if options["osd_method"] == "auto":
         is_narrow = len(model["column_probabilities"]) <= MAX_SWEEP_COLUMNS
         options["osd_method"] = "osd_cs" if is_narrow else "osd_e"
-    order = 0 if options["osd_method"] == "osd_0" else _limit_order(model, options["osd_order"])
-    return _load_ldpc(BpOsdDecoder, model, options | {"osd_order": order})
+    order = 0 if options["osd_method"] == "osd_0" else options["osd_order"]
+
+    def create(matrix: CheckMatrix) -> FindFaults:
+        # The order counts columns outside a basis, and ldpc does not check that it has so many.
+        max_order = max(len(matrix.priors) - matrix.row_count, 0)
+        return _create_ldpc(BpOsdDecoder, matrix, options | {"osd_order": min(order, max_order)})
+
+    return wrap_library(model, create)
 
 
 def load_bplsd(model: ArrayBundle, _observable_count: int) -> Predict:
     from ldpc.bplsd_decoder import BpLsdDecoder
 
-    options = _get_library_options(model)
     # ldpc's combination sweep writes out of bounds in a cluster that is smaller than the order.
-    return _load_ldpc(BpLsdDecoder, model, options | {"lsd_method": "lsd_e"})
+    options = _get_library_options(model) | {"lsd_method": "lsd_e"}
+    return wrap_library(model, lambda matrix: _create_ldpc(BpLsdDecoder, matrix, options))
 
 
 def load_relay_bp(model: ArrayBundle, _observable_count: int) -> Predict:
     from relay_bp import RelayDecoderF32
 
-    options, probabilities = _get_library_options(model), model["column_probabilities"]
+    options = _get_library_options(model)
     # The library's own strengths come from a generator whose state carries over between shots.
     low, high = options.pop("gamma_dist_interval")
-    shape = (options["num_sets"] + 1, len(probabilities))
+    shape = (options["num_sets"] + 1, len(model["column_probabilities"]))
     strengths = np.random.Generator(np.random.PCG64(0)).uniform(low, high, shape)
-    decoder = RelayDecoderF32(
-        _build_matrix(model).tocsr(), probabilities, explicit_gammas=strengths, **options
-    )
-    return _wrap_shot_decoder(model, lambda syndrome: decoder.decode(syndrome) != 0)
+
+    def create(matrix: CheckMatrix) -> FindFaults:
+        gammas, checks = strengths[:, : len(matrix.priors)].copy(), matrix.to_sparse().tocsr()
+        decoder = RelayDecoderF32(checks, matrix.priors, explicit_gammas=gammas, **options)
+        return lambda syndrome: decoder.decode(syndrome) != 0
+
+    return wrap_library(model, create)
+
+
+def _format_errors(matrix: CheckMatrix) -> str:
+    """Return `matrix` as the text of a detector error model, with one string for each value."""
+    priors, indices = np.unique(matrix.priors, return_inverse=True)
+    errors = np.array([f"\nerror({prior!r})" for prior in priors.tolist()], object)
+    targets = np.array([f" D{row}" for row in range(matrix.row_count)], object)
+    offsets, rows = matrix.columns
+    return "".join(np.insert(targets[rows], offsets[:-1], errors[indices]).tolist())
 
 
 def load_tesseract(model: ArrayBundle, _observable_count: int) -> Predict:
     import stim
     from tesseract_decoder import tesseract, utils
 
-    options, columns = _get_library_options(model), _get_columns(model)
-    error_model = stim.DetectorErrorModel(
-        "\n".join(
-            f"error({probability!r}) {' '.join(f'D{node}' for node in columns.get_set(column))}"
-            for column, probability in enumerate(model["column_probabilities"].tolist())
-        )
-    )
-    orders = utils.build_det_orders(error_model, options.pop("num_det_orders"), seed=0)
-    decoder = tesseract.TesseractConfig(
-        dem=error_model, merge_errors=False, det_orders=orders, **options
-    ).compile_decoder()
-    return _wrap_shot_decoder(model, lambda syndrome: decoder.decode_to_errors(syndrome != 0))
+    options = _get_library_options(model)
+    order_count = options.pop("num_det_orders")
+
+    def create(matrix: CheckMatrix) -> FindFaults:
+        error_model = stim.DetectorErrorModel(_format_errors(matrix))
+        orders = utils.build_det_orders(error_model, order_count, seed=0)
+        decoder = tesseract.TesseractConfig(
+            dem=error_model, merge_errors=False, det_orders=orders, **options
+        ).compile_decoder()
+        return lambda syndrome: decoder.decode_to_errors(syndrome != 0)
+
+    return wrap_library(model, create)
