@@ -21,6 +21,12 @@ each host its own network namespace and clock, so gangs span machines. The campa
   compute.
 - `workers-summed-3`: Like `workers-3`, but hosts store no single batches for reuse, so that a
   lease's batches commit as sums, as under full load.
+- `churn-network-3`*, `churn-summed-3`, `churn-mixed-3`: Like `workers-*`, but a worker's fault
+  ends after seconds, so there are many more. A fifth user's sweeps preempt an endless one, which
+  that user tries to delete, and then replays, cancels and deletes.
+- `disputes-3`: During the faults of `random-3`, workers with sampled audits miscount every seventh
+  batch until they are excluded. Every wrong result must end as `disputed`. Here and in `churn-*`,
+  workers have different hostnames, so they audit each other.
 - `partial-failures`*: The syncs of the leader's agent, and then of a follower's, block. Each can
   call out but not be called. Every cache is emptied. A backup is restored as another cluster, and
   checked as a read during the backup.
@@ -55,6 +61,6 @@ Each batch's expected digest and counts are computed for its configuration alone
 At the end, every host must show every sweep finished or deleted, and replay four batches.
 
 The scenario `healthy` ends with a fixed sequence of requests in which the defects `double-count`,
-`lost-acknowledgement`, `repeated-change`, `stale-read`, `partial-commit` and `clock-seeded-link`
-must show.
+`repeated-batch`, `lost-acknowledgement`, `repeated-change`, `forgotten-deletion`,
+`wrong-deletion-check`, `stale-read`, `partial-commit` and `clock-seeded-link` must show.
 """

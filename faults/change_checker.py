@@ -5,9 +5,10 @@ All attempts of a change have the same `argument`, which is also their idempoten
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 from faults.history import BACKUP_CLIENT, Call
+from faults.order_checker import FINAL_STATES, may_resume
 
 GONE, CONFLICT = 410, 409
 
@@ -55,6 +56,30 @@ def _check_deletion(
                 )
 
 
+def _check_conflicts(key: str, calls: Sequence[Call], reads: Sequence[Call]) -> Iterator[Finding]:
+    """A deletion may get 409 only if the sweep can have been active since its first attempt."""
+    ended_reads = [call for call in reads if call.summaries[key].state in FINAL_STATES]
+    ended_reads += [call for call in calls if call.sweep_state in FINAL_STATES]
+    deletions = [call for call in calls if call.operation == "delete"]
+    requests = [call for call in calls if call.operation == "estimate"]
+    for call in (call for call in deletions if call.status == CONFLICT):
+        first_s = min(other.start_s for other in deletions if other.argument == call.argument)
+        if "only an ended sweep" not in call.reply or any(
+            _find_first_end([read]) < first_s and not may_resume(requests, read, call)
+            for read in ended_reads
+        ):
+            yield "refused_deletion", call, f"{key} gets an unjustified 409: {call.reply}"
+
+
+def _check_endless_sweep(key: str, calls: Sequence[Call]) -> Iterator[Finding]:
+    """The sweep is active until a cancellation, so no deletion can succeed before one begins."""
+    cancelled_s = min((x.start_s for x in calls if x.operation == "cancel"), default=math.inf)
+    for call in calls:
+        is_gone = call.status == GONE or (call.operation == "delete" and call.is_successful)
+        if is_gone and call.end_s < cancelled_s:
+            yield "premature_deletion", call, f"{key} is deleted while it is active"
+
+
 def _check_priority(key: str, changes: Sequence[Call], reads: Sequence[Call]) -> Iterator[Finding]:
     """Each change has a new priority, so a reply shows how many of them have been applied."""
     start_times_s = {0: -math.inf}
@@ -74,8 +99,12 @@ def _check_priority(key: str, changes: Sequence[Call], reads: Sequence[Call]) ->
             yield "wrong_priority", call, f"{key} has returned to priority {priority}"
 
 
-def check_changes(calls: Sequence[Call]) -> Iterator[Finding]:
-    """Yield each violation of a deletion or a priority of the sweeps that `calls` submit."""
+def check_changes(calls: Sequence[Call], endless_names: Collection[str]) -> Iterator[Finding]:
+    """Yield each violation of a deletion or a priority of the sweeps that `calls` submit.
+
+    Args:
+        endless_names: the configurations that only a cancellation ends.
+    """
     calls_by_key, reads_by_key = defaultdict(list), defaultdict(list)
     for call in calls:
         calls_by_key[call.key].append(call)
@@ -88,3 +117,6 @@ def check_changes(calls: Sequence[Call]) -> Iterator[Finding]:
         if key_calls[0].operation == "submit":
             changes = [call for call in key_calls if call.operation == "prioritize"]
             yield from _check_priority(key, changes, reads_by_key[key])
+            yield from _check_conflicts(key, key_calls, reads_by_key[key])
+            if any(name in endless_names for name in key_calls[0].argument):
+                yield from _check_endless_sweep(key, key_calls)

@@ -9,26 +9,34 @@ The rules, with their promises, fail in these cases:
 - `repeated_change`: (P1) A delayed copy of a request undoes a later change.
 - `wrong_deletion`: (P1, P4) A sweep is gone although no request, or only a refused one, deleted it.
   Or it is read, listed or submitted again after any client saw it gone.
+- `premature_deletion`: An endless sweep is deleted before its cancellation.
+- `refused_deletion`: A deletion gets 409 for another cause than an active sweep, or although a
+  client saw the sweep's end before the first attempt.
 - `wrong_priority`: (P1, P4) A sweep shows a priority that nobody has set, or one that a change had
   replaced before the request began.
 - `wrong_count`: (P2, P4) A count or the mean pair fidelity differs from that of the result's
-  batches, a completed result lacks one, or `max_errors` shows no prefix.
+  batches, a completed result lacks one, or `max_errors` shows no prefix. A sweep's sums or a
+  `logical_error_rate` disagree with the counts in the same reply.
 - `wrong_digest`, `wrong_estimate`: (P2, P3) A digest, replayed sample or estimate differs from the
   fault-free one.
 - `false_reuse`: (P2) No identical configuration can have supplied `reused_shots`.
 - `stale_read`: (P4) A reply lacks what any client saw before the request began: a batch is missing,
   any sum or an estimate's `run_count` falls, a final state or result changes, or `disputed` or a
   link to a successor is gone. It covers results, progress and lists, and needs no expected results.
-  Only a request for estimates may make an ended sweep run again.
+  Only a request for estimates may make an ended sweep run again. No position may fall either.
 - `wrong_state`: (P1, P5) A configuration fails, exceeds its budget, ignores a cancellation, or is
-  cancelled without one. A result is disputed, or superseded without an upgrade or a successor.
+  cancelled without one. A result is disputed, or superseded without an upgrade or a successor. A
+  sweep's state disagrees with its configurations and estimates in the same reply.
 - `missing_reason`, `budget`: (P5) `queued` or `refused` has no reason, or a pair is below
   `min_pair_fidelity` or older than `cutoff`.
-- `credential`: A host accepts a revoked worker file, or a worker's token on the HTTP API.
+- `credential`: A host accepts a revoked worker file, or a worker's token on the HTTP API. Or it
+  does not refuse a user's change of another user's sweep.
 - `liveness`: For 120 s a majority commits nothing, a repaired host is not ready, or a sweep does
-  not end.
+  not end. The sweep's committed work extends that `Deadline`.
 - `unexpected_status`, `malformed_reply`, `client_error`, `outage`: A valid request gets an error
   other than 429, 503 or 507, or a scenario's own condition fails.
+
+After `UNAUDITED_FAULT`, a result may be wrong if it ends as `disputed`, or is deleted.
 """
 
 import math
@@ -42,7 +50,7 @@ import msgspec
 from faults.change_checker import CONFLICT, GONE, check_changes, find_earliest_deletions
 from faults.estimate_checker import check_estimate
 from faults.expected_results import ExpectedResults, SearchLimitError, get_variant
-from faults.history import Call, Event, Note, describe_call
+from faults.history import FOREIGN_PREFIX, UNAUDITED_FAULT, Call, Event, Note, describe_call
 from faults.order_checker import (
     FINAL_STATES,
     View,
@@ -50,6 +58,7 @@ from faults.order_checker import (
     check_view_order,
     pair_with_predecessors,
 )
+from faults.reply_checker import check_replies
 
 
 class Violation(NamedTuple):
@@ -71,7 +80,10 @@ def _check_protocol(calls: Sequence[Call]) -> Iterator[Violation]:
             continue
         if call.status == GONE or (call.operation, call.status) == ("delete", CONFLICT):
             continue  # `check_changes` decides.
-        if call.status == 404:
+        if call.operation.startswith(FOREIGN_PREFIX) and call.status != 404:
+            if call.status != 403 and not call.is_retryable:
+                yield _report("credential", call, f"{call.status} for another user's sweep")
+        elif call.status == 404:
             yield _report("lost_acknowledgement", call, f"404: {call.reply}")
         elif not call.is_successful and not call.is_retryable:
             yield _report("unexpected_status", call, f"{call.status}: {call.reply}")
@@ -126,6 +138,8 @@ class _ConfigurationChecker:
             self._fail("wrong_count", call, f"a batch is listed twice: {call.reply}")
         for index, shot_count, digest in call.reply:
             batch = expected.get(index)
+            if not batch and self._expected_results.is_endless:
+                continue
             if not batch or (digest, shot_count) != (batch.digest, batch.counts["committed_shots"]):
                 self._fail("wrong_digest", call, f"batch {index} has digest {digest}")
         self._add_view(view := View(call, sum(row[1] for row in call.reply), batches=indices))
@@ -142,7 +156,8 @@ class _ConfigurationChecker:
         counts = result["counts"]
         shot_count, error_count = counts.get("committed_shots", 0), counts.get("errors", 0)
         try:
-            batches = self._check_digest(call, result, shot_count)
+            is_known = self._expected_results.covers_shots(shot_count)
+            batches = self._check_digest(call, result, shot_count) if is_known else None
         except SearchLimitError:
             batches = None
             if not self._expected_results.has_subset(shot_count, error_count):
@@ -158,7 +173,8 @@ class _ConfigurationChecker:
         view = View(
             call, progress["committed_shots"], progress["errors"], progress["state"], row=progress
         )
-        if not self._expected_results.has_subset(view.shot_count, progress["errors"]):
+        is_known = self._expected_results.covers_shots(view.shot_count)
+        if is_known and not self._expected_results.has_subset(view.shot_count, progress["errors"]):
             self._fail("wrong_count", call, f"no set of batches has the counts of {progress}")
         self._add_view(view)
         self._check_state(view, progress)
@@ -252,8 +268,12 @@ def _check_configurations(
     calls: Sequence[Call],
     expected_results_by_name: Mapping[str, ExpectedResults],
     submissions: Sequence[Call],
+    allows_disputes: bool,
 ) -> Iterator[Violation]:
-    """Check the calls about one sweep. `submissions` has the first of each sweep of its variant."""
+    """Check the calls about one sweep. `submissions` has the first of each sweep of its variant.
+
+    With `allows_disputes`, a result that ends disputed or deleted need only never go backward.
+    """
     names = next(call.argument for call in calls if call.operation == "submit")
     cancellations = [call for call in calls if call.operation == "cancel"]
     writes = [call for call in calls if call.operation in ("cancel", "estimate")]
@@ -278,7 +298,7 @@ def _check_configurations(
             for rule, message in check_estimate(
                 call, row["estimate"], expected_results_by_name[names[index]], writes
             ):
-                yield _report(rule, call, message)
+                checker.violations.append(_report(rule, call, message))
             if row["reused_shots"] and (
                 row["reused_shots"] > checker.views[-1].shot_count
                 or not _has_identical_configuration(
@@ -286,7 +306,11 @@ def _check_configurations(
                 )
             ):
                 yield _report("false_reuse", call, f"no configuration can have supplied {row}")
-        yield from checker.violations
+        is_withdrawn = any(call.status == GONE for call in calls) or any(
+            call.reply[index]["disputed"] for call in reads
+        )
+        if not (allows_disputes and is_withdrawn):
+            yield from checker.violations
         yield from (_report("stale_read", *found) for found in check_view_order(checker.views))
 
 
@@ -295,6 +319,7 @@ def check_history(
 ) -> list[Violation]:
     """Return every violation in `events`, in the order of time."""
     calls: list[Call] = []
+    allows_disputes = False
     violations: list[Violation] = []
     calls_by_key: dict[str, list[Call]] = defaultdict(list)
     for event in events:
@@ -303,12 +328,16 @@ def check_history(
             calls_by_key[event.key].append(event)
         elif isinstance(event, Note) and event.kind == "violation":
             violations.append(Violation(event.name, event.time_s, event.detail))
+        else:
+            allows_disputes |= event.name == UNAUDITED_FAULT
     violations += _check_protocol(calls)
     violations += (_report("stale_read", *found) for found in check_summary_order(calls))
     successes = [call for call in calls if call.is_successful]
     listings = [call for call in successes if call.operation in ("submit", "list")]
     violations += _check_sweeps(listings, find_earliest_deletions(calls))
-    violations += (_report(*finding) for finding in check_changes(calls))
+    endless_names = {name for name, x in expected_results_by_name.items() if x.is_endless}
+    violations += (_report(*finding) for finding in check_changes(calls, endless_names))
+    violations += (_report(*finding) for finding in check_replies(successes))
     submissions: dict[str, list[Call]] = defaultdict(list)
     for key, key_calls in calls_by_key.items():
         if key_calls[0].operation == "submit":
@@ -318,6 +347,6 @@ def check_history(
             violations += _check_account(key_calls)
         elif key_calls[0].operation == "submit":
             violations += _check_configurations(
-                key_calls, expected_results_by_name, submissions[get_variant(key)]
+                key_calls, expected_results_by_name, submissions[get_variant(key)], allows_disputes
             )
     return sorted(violations, key=lambda violation: violation.time_s)

@@ -160,6 +160,7 @@ class Deployment:
         command_prefix: a command such as `prlimit` through which new machines are started.
         has_computing_hosts: if false, new machines get `--cores 0`.
         has_disk_stalls: whether new machines run preload/disk_stalls.py.
+        has_worker_hostnames: gives each worker its own hostname, so that they audit each other.
         worker_processes: those that `kill_workers` ends.
     """
 
@@ -171,6 +172,7 @@ class Deployment:
     machines: list[Machine] = field(default_factory=list)
     has_computing_hosts: bool = True
     has_disk_stalls: bool = False
+    has_worker_hostnames: bool = False
     worker_processes: list[psutil.Process] = field(default_factory=list)
 
     @property

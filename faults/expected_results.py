@@ -70,6 +70,11 @@ _SHARING_CATALOG: dict[str, dict[str, Any]] = {
 """These have one timeline."""
 
 _CATALOG |= {name: _SHARING_DEFAULTS | keys for name, keys in _SHARING_CATALOG.items()}
+ENDLESS_NAME = "endless"
+_CATALOG[ENDLESS_NAME] = {"shots": 10**10, "max_errors": 10**9, "seed": 4}
+_ENDLESS_BATCH_COUNT = 48
+"""Those that have expected results. With `max_errors`, every result is a prefix."""
+
 TOP_UP_NAMES = ("low_fidelity_prefix", "low_fidelity")
 SHARING_NAMES = (*(name for name in _SHARING_CATALOG if name not in TOP_UP_NAMES), "over_budget")
 _EMPTY_DETECTOR_COUNT = 24
@@ -145,6 +150,7 @@ class ExpectedResults(msgspec.Struct, dict=True):
         estimates: the estimate after 1, 2, ... runs, up to the final one. Empty if none is needed.
         is_estimated: whether the configuration has an estimate without a request.
         may_be_superseded: whether the engine or the decoder changes during the history.
+        is_endless: whether only a cancellation ends it. It may outrun `batches`.
     """
 
     batches: list[ExpectedBatch] | None
@@ -156,6 +162,11 @@ class ExpectedResults(msgspec.Struct, dict=True):
     is_estimated: bool = False
     cutoff_s: float | None = None
     may_be_superseded: bool = False
+    is_endless: bool = False
+
+    def covers_shots(self, shot_count: int) -> bool:
+        """Return whether a result with `shot_count` shots must consist of `batches`."""
+        return not self.is_endless or shot_count <= max(self._error_sums)
 
     def find_batches(
         self, outcome_digest: str | None, shot_count: int, listed: frozenset[int] | None = None
@@ -174,7 +185,8 @@ class ExpectedResults(msgspec.Struct, dict=True):
         digests = [batch.digest for batch in self.batches]
         size = -(-shot_count // self.batches[0].counts["committed_shots"])
         subsets = itertools.chain(
-            [sorted(listed)] if listed else [], _iterate_subsets(len(digests), size)
+            [sorted(listed)] if listed else [],
+            _iterate_subsets(size if self.is_endless else len(digests), size),
         )
         for candidate_index, indices in enumerate(subsets):
             if candidate_index == _MAX_CANDIDATE_COUNT:
@@ -319,6 +331,9 @@ def _compute_catalog_expected_results(name: str) -> ExpectedResults:
     submission = build_submission("expected_results", [name])
     configuration = Configuration.model_validate(submission["configurations"][0])
     [circuit_text] = submission["circuits"].values()
+    if name == ENDLESS_NAME:
+        prefix = compute_expected_results(configuration, circuit_text, _ENDLESS_BATCH_COUNT)
+        return msgspec.structs.replace(prefix, is_endless=True)
     batch_count = -(-configuration.shots // submission["configurations"][0]["batch_size"])
     return compute_expected_results(configuration, circuit_text, batch_count, with_estimate=True)
 

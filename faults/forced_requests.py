@@ -3,6 +3,7 @@
 The workload's requests interleave freely, so a short run of them alone can miss any defect.
 """
 
+from faults.expected_results import ENDLESS_NAME
 from faults.history import Call
 from faults.liveness import LIVENESS_TIMEOUT_S, wait_until
 from faults.order_checker import FINAL_STATES
@@ -14,11 +15,14 @@ _NAME = "forced"
 _SWEEP_KEY = f"{_NAME}:{_NAME}"
 """No other sweep has this variant, so none of its batches is reused."""
 
+_ENDLESS_KEY = f"{ENDLESS_NAME}:{_NAME}"
+
 
 def send_forced_requests(run: Run) -> None:
     """Read a sweep of 12 batches before and after it runs, delete it, and repeat old changes.
 
-    The cluster has one host. No other client reads this sweep or submits as the administrator.
+    An endless sweep is deleted too, before and after its cancellation. The cluster has one host.
+    No other client reads these sweeps or submits as the administrator.
     """
     [host] = run.deployment.hosts
     with open_http_client(run.deployment.settings, LIVENESS_TIMEOUT_S) as http:
@@ -43,6 +47,10 @@ def send_forced_requests(run: Run) -> None:
         for priority in PRIORITY_STEPS:
             send_request("prioritize", _SWEEP_KEY, sweep_id, priority)
         send_request("delete", _SWEEP_KEY, sweep_id, 0)
+        endless_id = send_request("submit", _ENDLESS_KEY, argument=[ENDLESS_NAME]).reply
+        send_request("delete", _ENDLESS_KEY, endless_id, 0)
+        send_request("cancel", _ENDLESS_KEY, endless_id)
+        send_request("delete", _ENDLESS_KEY, endless_id, 1)
         host.machine.run_command("drain", "--undo")
         wait_until(has_sweep_ended, f"{_SWEEP_KEY} does not end")
         send_request("results", _SWEEP_KEY, sweep_id)

@@ -8,6 +8,12 @@ from typing import Any
 import msgspec
 
 NO_REPLY = 0
+FOREIGN_PREFIX = "foreign_"
+"""Starts the operation of a user who neither owns the sweep nor is an administrator."""
+
+UNAUDITED_FAULT = "miscount unaudited batches of worker"
+"""The only fault that may commit wrong counts. Its worker's exclusion must dispute them."""
+
 BACKUP_CLIENT = "backup"
 """It reads a restored backup, which must follow earlier replies but then has its own history."""
 
@@ -35,6 +41,7 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
         status: the HTTP status, or `NO_REPLY`.
         reply: the fields of the body that the checker reads, or the text of an error.
         summaries: by key, each sweep whose summary the reply has.
+        sweep_state: the sweep's `state` in a reply with its configurations.
     """
 
     client: str
@@ -49,6 +56,7 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
     sent_position: tuple[int, int] | None = None
     position: tuple[int, int] | None = None
     summaries: dict[str, SweepSummary] = {}
+    sweep_state: str = ""
 
     @property
     def is_successful(self) -> bool:

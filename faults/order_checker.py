@@ -120,15 +120,27 @@ def check_view_order(views: Sequence[View]) -> Iterator[tuple[Call, str]]:
                 break
 
 
+def may_resume(requests: Sequence[Call], earlier: Call, later: Call) -> bool:
+    """Return whether one of the `requests` for estimates can take effect between two calls.
+
+    A request without a reply can take effect at any later time.
+    """
+    return any(
+        request.start_s < later.end_s
+        and (request.end_s > earlier.start_s or not request.is_successful)
+        for request in requests
+    )
+
+
 def _compare_summaries(
-    summary: SweepSummary, earlier: SweepSummary, may_resume: bool
+    summary: SweepSummary, earlier: SweepSummary, is_resumable: bool
 ) -> Iterator[str]:
     for name in ("committed_shots", "reused_shots", "disputed_count"):
         if getattr(summary, name) < getattr(earlier, name):
             yield f"the sweep's {name} falls"
     if summary.successor_ids[: len(earlier.successor_ids)] != earlier.successor_ids:
         yield "the sweep loses a successor"
-    if earlier.state in FINAL_STATES and summary.state != earlier.state and not may_resume:
+    if earlier.state in FINAL_STATES and summary.state != earlier.state and not is_resumable:
         yield "the sweep's final state changes"
 
 
@@ -147,12 +159,7 @@ def check_summary_order(calls: Sequence[Call]) -> Iterator[tuple[Call, str]]:
         call = reads[index]
         for key, summary in call.summaries.items():
             for earlier, earlier_call in reversed(latest_calls[key].items()):
-                # A request without a reply can take effect at any later time.
-                may_resume = any(
-                    request.start_s < call.end_s
-                    and (request.end_s > earlier_call.start_s or not request.is_successful)
-                    for request in requests[key]
-                )
-                if cause := next(_compare_summaries(summary, earlier, may_resume), None):
+                is_resumable = may_resume(requests[key], earlier_call, call)
+                if cause := next(_compare_summaries(summary, earlier, is_resumable), None):
                     yield call, f"{cause}: {key} is {summary} after {earlier}"
                     break

@@ -39,6 +39,7 @@ class Report(msgspec.Struct):
     partial_result_count: int
     reused_result_count: int
     estimate_count: int
+    disputed_sweep_count: int
     deletion_count: int
     priority_change_count: int
     durations_s: dict[str, list[float]]
@@ -65,6 +66,9 @@ def build_report(
         sweep_count=len({call.key for call in replies if call.operation == "submit"}),
         reused_result_count=sum(bool(row["reused_shots"]) for row in results),
         estimate_count=sum(bool(r["estimate"] and r["estimate"]["run_count"]) for r in results),
+        disputed_sweep_count=len(
+            {key for call in replies for key, x in call.summaries.items() if x.disputed_count}
+        ),
         deletion_count=len({call.key for call in replies if call.operation == "delete"}),
         priority_change_count=len(
             {(call.key, call.argument) for call in replies if call.operation == "prioritize"}
@@ -109,6 +113,7 @@ def run_scenario(
     history = History(directory / HISTORY_FILE_NAME)
     environment = build_preload_environment(defect)
     deployment = Deployment(directory, environment, Network() if scenario.has_network else None)
+    deployment.has_worker_hostnames = scenario.has_worker_hostnames
     with contextlib.ExitStack() as stack:
         stack.callback(_delete_large_files, directory)
         stack.callback(deployment.kill_machines)
@@ -116,7 +121,9 @@ def run_scenario(
         stack.enter_context(_record_errors(history))
         scenario.prepare(deployment)
         deployment.grow(scenario.host_count)
-        workload = Workload(deployment.settings, history, seed, scenario.has_sharing)
+        workload = Workload(
+            deployment.settings, history, seed, scenario.has_sharing, scenario.has_endless_sweeps
+        )
         with workload.run_clients():
             injector = Injector(deployment, history)
             scenario.schedule(run := Run(deployment, injector, workload, seed, duration_s))

@@ -33,7 +33,7 @@ from faults.scenario_steps import (
     save_disks,
 )
 from faults.session import Session, open_http_client
-from faults.worker_scenarios import add_worker_faults, inject_worker_faults
+from faults.worker_scenarios import add_unaudited_faults, add_worker_faults, inject_worker_faults
 from qpunet.control.replication.etcd.binary import find_etcd
 from qpunet.control.replication.storage import StorageSettings
 
@@ -362,6 +362,7 @@ def sum_all_batches(deployment: Deployment) -> None:
 
 
 _inject_all_faults = partial(add_worker_faults, inject_random_faults)
+_inject_brief_faults = partial(_inject_all_faults, is_brief=True)
 
 
 @dataclass(frozen=True)
@@ -371,7 +372,8 @@ class Scenario:
     Attributes:
         has_network: gives each host its own machine.
         prepare: runs before the cluster starts.
-        has_sharing: see `Workload`.
+        has_sharing, has_endless_sweeps: see `Workload`.
+        has_worker_hostnames: see `Deployment`.
     """
 
     schedule: Callable[[Run], None]
@@ -379,7 +381,13 @@ class Scenario:
     has_network: bool = False
     prepare: Callable[[Deployment], None] = lambda _: None
     has_sharing: bool = False
+    has_endless_sweeps: bool = False
+    has_worker_hostnames: bool = False
 
+
+_create_busy_scenario = partial(
+    Scenario, has_sharing=True, has_endless_sweeps=True, has_worker_hostnames=True
+)
 
 CAMPAIGN_SCENARIOS = {
     "network-12": Scenario(inject_random_faults, 12, has_network=True, has_sharing=True),
@@ -391,6 +399,15 @@ CAMPAIGN_SCENARIOS = {
     "workers-3": Scenario(_inject_all_faults, 3, prepare=disable_host_computing, has_sharing=True),
     "workers-summed-3": Scenario(_inject_all_faults, 3, prepare=sum_all_batches, has_sharing=True),
     "workers-mixed-5": Scenario(_inject_all_faults, 5, has_sharing=True),
+    "churn-network-3": _create_busy_scenario(_inject_brief_faults, 3, True, disable_host_computing),
+    "churn-summed-3": _create_busy_scenario(_inject_brief_faults, 3, prepare=sum_all_batches),
+    "churn-mixed-3": _create_busy_scenario(_inject_brief_faults, 3),
+    "disputes-3": Scenario(
+        partial(add_unaudited_faults, inject_random_faults),
+        3,
+        prepare=disable_host_computing,
+        has_worker_hostnames=True,
+    ),
     "wiped-5": Scenario(wipe_every_minority, 5),
     "partitioned-5": Scenario(partition_every_minority, 5, has_network=True),
     "network-5": Scenario(inject_random_faults, 5, has_network=True, has_sharing=True),

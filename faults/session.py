@@ -10,7 +10,7 @@ from typing import Any
 import httpx
 
 from faults.expected_results import ESTIMATE_PRECISION, build_submission, extract_counts
-from faults.history import NO_REPLY, Call, History, SweepSummary
+from faults.history import FOREIGN_PREFIX, NO_REPLY, Call, History, SweepSummary
 from qpunet.operations.client_file import IDEMPOTENCY_HEADER, POSITION_HEADER, ClientSettings
 
 _AVOIDANCE_TIME_S = 5
@@ -18,6 +18,7 @@ _COMMON_KEYS = ("state", "reason", "disputed", "successor", "reused_shots", "est
 _RESULT_KEYS = (
     *_COMMON_KEYS,
     "outcome_digest",
+    "logical_error_rate",
     "min_pair_fidelity",
     "mean_pair_fidelity",
     "max_pair_age_s",
@@ -41,6 +42,7 @@ ROUTES = {
     "revoke_user": ("DELETE", "/v1/users/{key}"),
     "authenticate": ("GET", "/v1/sweeps?limit=1"),
 }
+ROUTES |= {f"{FOREIGN_PREFIX}{name}": ROUTES[name] for name in ("cancel", "prioritize", "delete")}
 
 
 def open_http_client(settings: ClientSettings, timeout_s: float) -> httpx.Client:
@@ -137,7 +139,7 @@ class Session:
             headers[IDEMPOTENCY_HEADER] = token_name
         if operation == "add_user":
             body = {"name": key, "token": self._derive_token(token_name)}
-        elif operation == "prioritize":
+        elif operation.endswith("prioritize"):
             body = {"priority": argument}
         elif operation == "estimate":
             body = {"precision": ESTIMATE_PRECISION}
@@ -172,6 +174,7 @@ class Session:
             body = json.loads(response.content or b"{}")
             call.reply = summarize_reply(call.operation, body)
             call.summaries = extract_summaries(body)
+            call.sweep_state = body["state"] if "configurations" in body else ""
         epoch, index = response.headers[POSITION_HEADER].split(".")
         call.position = (int(epoch), int(index))
         if self._position:

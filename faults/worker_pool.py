@@ -29,10 +29,11 @@ class Worker:
     worker_file: Path
     log_file: Path
     address: str
+    hostname: str
 
     @property
     def name(self) -> str:
-        return f"{socket.gethostname()}:{self.process.pid}"
+        return f"{self.hostname}:{self.process.pid}"
 
     def list_processes(self) -> list[psutil.Process]:
         """Return the worker, then its descendants."""
@@ -56,7 +57,10 @@ class WorkerPool:
     def add_worker(self) -> None:
         """Start a worker on a new machine, without waiting for it."""
         address = self._deployment.network.add_machine() if self._deployment.network else ""
-        self.workers.append(self._start_process(self.create_worker_file("sample"), address, {}))
+        worker_file = self.create_worker_file("sample")
+        has_own_name = self._deployment.has_worker_hostnames
+        hostname = worker_file.stem if has_own_name else socket.gethostname()
+        self.workers.append(self._start_process(worker_file, address, hostname, {}))
 
     def create_worker_file(self, audit: AuditMode) -> Path:
         """Return the path of a new worker file."""
@@ -68,12 +72,15 @@ class WorkerPool:
     def restart_worker(self, worker: Worker) -> None:
         """Replace `worker`, which has exited."""
         self.workers.remove(worker)
-        self.workers.append(self._start_process(worker.worker_file, worker.address, {}))
+        self.workers.append(
+            self._start_process(worker.worker_file, worker.address, worker.hostname, {})
+        )
 
     @contextlib.contextmanager
     def run_copy(self, worker: Worker, environment: Mapping[str, str]) -> Iterator[Worker]:
         """Run a second process with the file and the machine of `worker`, inside a `with` block."""
-        yield (copy := self._start_process(worker.worker_file, worker.address, environment))
+        copy = self._start_process(worker.worker_file, worker.address, worker.hostname, environment)
+        yield copy
         kill_processes(copy.list_processes())
         copy.wait_for_exit()
 
@@ -95,7 +102,7 @@ class WorkerPool:
         return max(counts, key=counts.__getitem__)
 
     def _start_process(
-        self, worker_file: Path, address: str, environment: Mapping[str, str]
+        self, worker_file: Path, address: str, hostname: str, environment: Mapping[str, str]
     ) -> Worker:
         deployment = self._deployment
         command = deployment.network.get_command_prefix(address) if deployment.network else []
@@ -104,6 +111,7 @@ class WorkerPool:
         log_file = deployment.directory / f"worker-{next(self._indices)}.log"
         with log_file.open("wb") as log:
             variables = {**os.environ, **deployment.environment, **environment}
+            variables["FAULTS_HOSTNAME"] = hostname
             process = subprocess.Popen(command, stdout=log, stderr=log, env=variables)
         deployment.worker_processes.append(psutil.Process(process.pid))
-        return Worker(process, worker_file, log_file, address)
+        return Worker(process, worker_file, log_file, address, hostname)

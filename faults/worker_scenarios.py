@@ -7,17 +7,20 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from http import HTTPStatus
 from itertools import takewhile
 
 import httpx
 
 from faults.deployment import has_exited
+from faults.history import UNAUDITED_FAULT
 from faults.liveness import wait_until
 from faults.preload.worker_faults import (
     FAULT_VARIABLE,
     INTERMITTENT_FAULT,
     LOG_MARKER,
+    MISCOUNT_PERIOD,
     NAME_VARIABLE,
     REPORT_FAULTS,
     WRONG_RESULT_FAULTS,
@@ -46,6 +49,8 @@ WORKER_ACTIONS = (
 _NETWORK_ACTIONS = (*(f"cut {direction}" for direction in DIRECTIONS), "lose packets of")
 _WORKER_COUNT = 2
 _REFUSED_EXIT_CODE = 3
+
+_Wait = Callable[[], None]
 
 
 def _is_token_accepted(run: Run, worker: Worker, path: str) -> bool:
@@ -92,15 +97,15 @@ def _stop_workers(run: Run, pool: WorkerPool, workers: Sequence[Worker], is_kill
     wait_until(lambda: all(map(has_exited, processes)), "a process outlives its worker")
 
 
-def _run_faulty_copy(run: Run, pool: WorkerPool, worker: Worker, action: str) -> None:
-    """The sweeps must end while the copy is connected. A duplicate also has the worker's name."""
+def _run_faulty_copy(pool: WorkerPool, worker: Worker, action: str, hold_fault: _Wait) -> None:
+    """The copy stays connected during `hold_fault`. A duplicate also has the worker's name."""
     name = {NAME_VARIABLE: worker.name} if action == "duplicate" else {}
     with pool.run_copy(worker, {FAULT_VARIABLE: action} | name) as copy:
         wait_until(
             lambda: copy.log_file.read_text().count(LOG_MARKER) > 1,
             f"the worker of {copy.log_file} gets no work",
         )
-        run.workload.wait_for_open_sweeps()
+        hold_fault()
 
 
 def _run_miscomputing_copy(run: Run, pool: WorkerPool, worker: Worker, action: str) -> None:
@@ -114,7 +119,6 @@ def _run_miscomputing_copy(run: Run, pool: WorkerPool, worker: Worker, action: s
             has_sent_wrong_result and exit_code == _REFUSED_EXIT_CODE,
             f"{copy.log_file}: exit code {exit_code}, {has_sent_wrong_result = }",
         )
-        run.workload.wait_for_open_sweeps()
 
 
 def _cut_worker(run: Run, worker: Worker, action: str) -> contextlib.AbstractContextManager[None]:
@@ -126,20 +130,23 @@ def _cut_worker(run: Run, worker: Worker, action: str) -> contextlib.AbstractCon
     return run.deployment.network.drop_packets(links, percent)
 
 
-def _inject_fault(run: Run, pool: WorkerPool, action: str, generator: random.Random) -> None:
+def _inject_fault(
+    run: Run, pool: WorkerPool, action: str, generator: random.Random, is_brief: bool
+) -> None:
     worker, injector = pool.find_busy_worker(), run.injector
     processes, duration_s = worker.list_processes(), generator.uniform(0.5, 5)
+    hold_fault = partial(time.sleep, duration_s) if is_brief else run.workload.wait_for_open_sweeps
 
     def wait_for_expiry() -> None:
         wait_until(lambda: worker not in pool.read_lease_counts(), "a session does not expire")
-        run.workload.wait_for_open_sweeps()
+        hold_fault()
 
     if action in ("pause", "slow"):
         with injector.disturb_processes(action, "worker", processes):
             time.sleep(duration_s)
     elif action in ("kill children of", "pause children of"):
         with injector.disturb_processes(action.split()[0], "children of worker", processes[1:]):
-            run.workload.wait_for_open_sweeps()
+            hold_fault()
     else:
         with injector.record_fault(f"{action} worker", worker.name):
             if action == "expire":
@@ -152,31 +159,73 @@ def _inject_fault(run: Run, pool: WorkerPool, action: str, generator: random.Ran
                 _revoke_worker(run, pool, worker)
             elif action in WRONG_RESULT_FAULTS:
                 _run_miscomputing_copy(run, pool, worker, action)
+                hold_fault()
             elif action in REPORT_FAULTS:
-                _run_faulty_copy(run, pool, worker, action)
+                _run_faulty_copy(pool, worker, action, hold_fault)
             else:
                 workers = list(pool.workers) if action == "kill every" else [worker]
                 _stop_workers(run, pool, workers, is_killed=action != "terminate")
 
 
-def inject_worker_faults(run: Run, actions: Iterable[str] = WORKER_ACTIONS) -> None:
-    """Start workers, and apply each of `actions` to one that has a lease. No other may exit."""
+def inject_worker_faults(
+    run: Run, actions: Iterable[str] = WORKER_ACTIONS, is_brief: bool = False
+) -> None:
+    """Start workers, and apply each of `actions` to one that has a lease. No other may exit.
+
+    Args:
+        is_brief: ends each lasting fault after seconds. Otherwise the open sweeps must end first.
+    """
     pool, generator = WorkerPool(run.deployment), run.create_generator("worker durations")
     for _ in range(_WORKER_COUNT):
         pool.add_worker()
     for action in actions:
-        _inject_fault(run, pool, action, generator)
+        _inject_fault(run, pool, action, generator, is_brief)
         for worker in list(pool.workers):
             exit_code = worker.process.poll()
             if not run.require(exit_code is None, f"{worker.log_file}: exit code {exit_code}"):
                 pool.restart_worker(worker)
 
 
-def add_worker_faults(disturb_hosts: Callable[[Run], None], run: Run) -> None:
+def add_worker_faults(
+    disturb_hosts: Callable[[Run], None], run: Run, is_brief: bool = False
+) -> None:
     """Inject random faults of workers for as long as `disturb_hosts` runs."""
     kinds = WORKER_ACTIONS + (_NETWORK_ACTIONS * 2 if run.deployment.network else ())
     actions = cycle_shuffled(run.create_generator("workers"), kinds)
     with ThreadPoolExecutor(1) as executor:
         host_faults = executor.submit(disturb_hosts, run)
-        inject_worker_faults(run, takewhile(lambda _: not host_faults.done(), actions))
+        inject_worker_faults(run, takewhile(lambda _: not host_faults.done(), actions), is_brief)
         host_faults.result()
+
+
+def _run_unaudited_copy(run: Run, pool: WorkerPool) -> None:
+    """Each wrong batch may be the one that an audit repeats, so the copy is excluded in the end."""
+    worker = pool.find_busy_worker()
+    with (
+        run.injector.record_fault(UNAUDITED_FAULT, worker.name),
+        pool.run_copy(worker, {FAULT_VARIABLE: INTERMITTENT_FAULT}) as copy,
+    ):
+        wait_until(
+            lambda: copy.process.poll() is not None,
+            f"the worker of {copy.log_file} is not excluded",
+            get_step_count=lambda: copy.log_file.read_text().count(LOG_MARKER) * MISCOUNT_PERIOD,
+        )
+        exit_code = copy.wait_for_exit()
+        run.require(exit_code == _REFUSED_EXIT_CODE, f"{copy.log_file}: exit code {exit_code}")
+
+
+def add_unaudited_faults(disturb_hosts: Callable[[Run], None], run: Run) -> None:
+    """Start one miscounting worker after another, with sampled audits, while `disturb_hosts` runs.
+
+    Repetitions precede other work, so they have ended once later sweeps have.
+    """
+    pool = WorkerPool(run.deployment)
+    for _ in range(_WORKER_COUNT):
+        pool.add_worker()
+    with ThreadPoolExecutor(1) as executor:
+        host_faults = executor.submit(disturb_hosts, run)
+        while not host_faults.done():
+            _run_unaudited_copy(run, pool)
+        host_faults.result()
+    run.wait_for_recovery()
+    run.workload.wait_for_open_sweeps()

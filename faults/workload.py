@@ -7,10 +7,11 @@ import time
 import traceback
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from faults.change_checker import CONFLICT, GONE
-from faults.expected_results import CONFIGURATION_NAMES, SHARING_NAMES, TOP_UP_NAMES
-from faults.history import Call, History
+from faults.expected_results import CONFIGURATION_NAMES, ENDLESS_NAME, SHARING_NAMES, TOP_UP_NAMES
+from faults.history import FOREIGN_PREFIX, Call, History
 from faults.liveness import LIVENESS_TIMEOUT_S, Deadline, wait_until
 from faults.order_checker import ACTIVE_STATES, FINAL_STATES
 from faults.session import Session, open_http_client
@@ -62,12 +63,14 @@ class Workload:
     Attributes:
         settings: may be replaced while the clients run, when hosts join or leave.
         has_sharing: adds a writer of larger sweeps, whose configurations share a timeline.
+        has_endless_sweeps: adds a writer whose sweeps preempt an endless one.
     """
 
     settings: ClientSettings
     history: History
     seed: int
     has_sharing: bool
+    has_endless_sweeps: bool = False
     _sweeps: list[_Sweep] = field(default_factory=list)
     _is_stopping: threading.Event = field(default_factory=threading.Event)
 
@@ -76,6 +79,7 @@ class Workload:
         """Run the clients in threads, inside a `with` block."""
         roles = [self._write_sweep] * _WRITER_COUNT + [self._read_any_sweep] * _READER_COUNT
         roles += [self._change_account] + [self._write_sharing_sweeps] * self.has_sharing
+        roles += [self._write_endless_sweep] * self.has_endless_sweeps
         threads = [threading.Thread(target=self._run_client, args=a) for a in enumerate(roles)]
         for thread in threads:
             thread.start()
@@ -91,7 +95,7 @@ class Workload:
 
         The writers first wait for their open sweeps, whose progress therefore counts.
         """
-        start_s, sweeps = self.history.get_time(), list(self._sweeps)
+        start_s, sweeps = self.history.get_time(), self._list_finite_sweeps()
         wait_until(
             lambda: any(s.submitted_at_s > start_s and s.shot_count for s in self._sweeps),
             "no new sweep commits a batch",
@@ -102,7 +106,7 @@ class Workload:
         """Return once every sweep that is acknowledged by now has ended. Each has its deadline."""
         deadlines = [
             (sweep, Deadline(f"{sweep.key} does not end", sweep.get_step_count))
-            for sweep in self._sweeps
+            for sweep in self._list_finite_sweeps()
         ]
         while deadlines := [pair for pair in deadlines if not pair[0].is_finished]:
             for _, deadline in deadlines:
@@ -113,8 +117,18 @@ class Workload:
         """Wait for every acknowledged sweep to end, then read all of them from every host."""
         with open_http_client(self.settings, LIVENESS_TIMEOUT_S) as http:
             session = Session("final", http, self.history, sends_position=False)
+            for sweep in self._sweeps:
+                if ENDLESS_NAME in sweep.names and not sweep.is_finished:
+                    self._cancel_sweep(session, sweep)
             for endpoint in self.settings.endpoints:
                 self._read_host(session, endpoint)
+
+    def _list_finite_sweeps(self) -> list[_Sweep]:
+        return [sweep for sweep in self._sweeps if ENDLESS_NAME not in sweep.names]
+
+    def _cancel_sweep(self, session: Session, sweep: _Sweep) -> None:
+        arguments = (self.settings.endpoints[0], "cancel", sweep.key, sweep.sweep_id)
+        wait_until(lambda: not session.call(*arguments).is_retryable, f"no reply to {arguments}")
 
     def _read_host(self, session: Session, endpoint: str) -> None:
         def read_until_finished(sweep: _Sweep) -> None:
@@ -164,6 +178,63 @@ class Workload:
                 shuffled_names = generator.sample(names, len(names))
                 self._follow_sweep(session, generator, f"{name}-{key}", shuffled_names)
 
+    def _write_endless_sweep(self, session: Session, generator: random.Random) -> None:
+        """Keep an endless sweep running until a later one with a higher priority has ended.
+
+        Meanwhile, try to delete it and to change another user's sweep. Then replay it, cancel it
+        and delete it.
+        """
+        if not self._add_own_account(session):
+            return
+        key = self._create_key(session, generator)
+        sweep, router = _Sweep(key, [ENDLESS_NAME], "", self.history.get_time()), random.Random(key)
+        send_request = partial(self._repeat_request, session, router)
+        if not (call := send_request("submit", sweep, sweep.names)).is_successful:
+            return
+        sweep.sweep_id = call.reply
+        foreign_sweeps = [other for other in self._sweeps if not other.is_finished]
+        self._sweeps.append(sweep)
+        send_request("prioritize", sweep, -2)
+        while not (sweep.shot_count or sweep.is_finished) and self._wait_for_next_request():
+            self._read_sweep(session, router.choice(self.settings.endpoints), "results", sweep)
+        send_request("delete", sweep, 0)
+        for other in foreign_sweeps:
+            if not other.key.startswith(f"{session.name}-"):
+                operation = FOREIGN_PREFIX + router.choice(("cancel", "prioritize", "delete"))
+                send_request(operation, other, 1)
+        self._write_sweep(session, generator)
+        if sweep.shot_count:
+            session.call(router.choice(self.settings.endpoints), "samples", key, sweep.sweep_id, 0)
+        if send_request("cancel", sweep, None).is_successful:
+            send_request("results", sweep, None)
+            send_request("delete", sweep, 0)  # A delayed duplicate of the refused request.
+            if router.random() < 0.5:
+                send_request("delete", sweep, 1)
+
+    def _repeat_request(
+        self,
+        session: Session,
+        router: random.Random,
+        operation: str,
+        sweep: _Sweep,
+        argument: object,
+    ) -> Call:
+        """Return the first call that is not retryable, or the last one if the clients stop."""
+        while True:
+            endpoint = router.choice(session.select_responsive(self.settings.endpoints))
+            call = session.call(endpoint, operation, sweep.key, sweep.sweep_id, argument)
+            if not (call.is_retryable and self._wait_for_next_request()):
+                return call
+
+    def _add_own_account(self, session: Session) -> bool:
+        """Let `session` act as its own user, and return False if the clients stop first."""
+        name = f"{session.name}-{self.seed}"
+        if not session.user_name and self._write_account(
+            session, "add_user", name, random.Random(name)
+        ):
+            session.user_name = name
+        return bool(session.user_name)
+
     def _create_key(self, session: Session, generator: random.Random) -> str:
         variant = f"{self.seed}.{len(self._sweeps) // _WRITER_COUNT}"
         return f"{session.name}-{generator.getrandbits(32):08x}:{variant}"
@@ -175,11 +246,8 @@ class Workload:
 
         The first attempt at a deletion comes early. Its duplicate follows the end of the sweep.
         """
-        if session.user_name is None:
-            name = f"{session.name}-{self.seed}"
-            if not self._write_account(session, "add_user", name, random.Random(name)):
-                return
-            session.user_name = name
+        if not self._add_own_account(session):
+            return
         is_cancelled = generator.random() < _CANCEL_PROBABILITY
         router = random.Random(key)
 
@@ -188,11 +256,7 @@ class Workload:
             return session.call(endpoint, operation, key, sweep_id, argument)
 
         def send_change(operation: str, argument: int) -> Call:
-            while (
-                change := send_request(operation, call.reply, argument)
-            ).is_retryable and self._wait_for_next_request():
-                pass
-            return change
+            return self._repeat_request(session, router, operation, sweep, argument)
 
         while not (call := send_request("submit")).is_successful:
             if not self._wait_for_next_request():

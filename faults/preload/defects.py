@@ -66,6 +66,23 @@ def _plant_forgotten_deletion() -> None:
     _wrap_function(deletion, "delete_sweep", delete_sweep)
 
 
+def _plant_wrong_deletion_check() -> None:
+    """The ledger deletes an endless sweep that is active, and refuses one that has completed."""
+    from qpunet.control.ledger import deletion, transitions
+    from qpunet.control.ledger.entries import CancelSweep
+    from qpunet.control.ledger.errors import RejectionError
+
+    def delete_sweep(original: Any, state: Any, entry: Any) -> Any:
+        sweep = state.sweeps[entry.sweep_id]
+        if sweep.state == "completed":
+            raise RejectionError("the sweep is running, and only an ended sweep can be deleted")
+        if sweep.requested_shots >= 10**10:
+            transitions._cancel_sweep(state, CancelSweep(sweep.sweep_id, "deleted", sweep.revision))
+        return original(state, entry)
+
+    _wrap_function(deletion, "delete_sweep", delete_sweep)
+
+
 def _plant_stale_read() -> None:
     """A host answers every request for a sweep's results with its previous reply."""
     from qpunet.host.server.views import SweepViews
@@ -164,23 +181,15 @@ def _plant_shared_statistics() -> None:
 
 
 def _plant_repeated_batch() -> None:
-    """A batch that a worker reports twice is counted twice. It takes a duplicated worker."""
-    from msgspec.structs import replace
+    """The entry with batch 1 is counted twice, as a retry after a lost reply could be."""
+    from qpunet.control.ledger import sampling
 
-    from qpunet.control.scheduler.session import Session
-    from qpunet.support.leases.reports import BatchPacked
+    def count_batches(original: Any, state: Any, status: Any, sums: Any) -> Any:
+        for _ in range(1 + (1 in sums.indices)):
+            status = original(state, status, sums)
+        return status
 
-    def multiply_errors(report: Any, factor: int) -> Any:
-        if not isinstance(report, BatchPacked):
-            return report
-        totals = report.result.totals
-        totals = replace(totals, tally=replace(totals.tally, errors=factor * totals.tally.errors))
-        return replace(report, result=replace(report.result, totals=totals))
-
-    def send_reports(original: Any, session: Any, reports: Any) -> None:
-        original(session, [multiply_errors(report, reports.count(report)) for report in reports])
-
-    _wrap_function(Session, "send_reports", send_reports)
+    _wrap_function(sampling, "count_batches", count_batches)
 
 
 def _plant_lost_lease() -> None:
@@ -214,6 +223,7 @@ _DEFECTS = {
     "lost-acknowledgement": (_AGENT_MODULE, _plant_lost_acknowledgement),
     "repeated-change": (_AGENT_MODULE, _plant_repeated_change),
     "forgotten-deletion": (_AGENT_MODULE, _plant_forgotten_deletion),
+    "wrong-deletion-check": (_AGENT_MODULE, _plant_wrong_deletion_check),
     "stale-read": (_AGENT_MODULE, _plant_stale_read),
     "missing-read-barrier": (_AGENT_MODULE, _plant_missing_read_barrier),
     "partial-commit": (_AGENT_MODULE, _plant_partial_commit),

@@ -14,6 +14,11 @@ if "FAKETIME_TIMESTAMP_FILE" in os.environ:
     # libfaketime 0.9.10 fails `time.sleep`, whose absolute monotonic deadline it shifts.
     time.sleep = _sleep  # type: ignore[assignment]
 
+if hostname := os.environ.get("FAULTS_HOSTNAME", ""):
+    import socket
+
+    socket.gethostname = lambda: hostname
+
 if defect := os.environ.get("FAULTS_DEFECT"):
     import defects  # type: ignore[import-not-found]
 

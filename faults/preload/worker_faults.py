@@ -15,7 +15,7 @@ NAME_VARIABLE = "FAULTS_WORKER_NAME"
 LOG_MARKER = "the planted fault has changed a report"
 
 _RESULTS = (reports.PlanFound, reports.BatchFinished, reports.RunFinished)
-_MISCOUNT_PERIOD = 7
+MISCOUNT_PERIOD = 7
 _batch_numbers = itertools.count(1)
 
 
@@ -63,7 +63,7 @@ def _miscount_result(report: Any) -> list[Any]:
 
 def _miscount_some_batches(report: Any) -> list[Any]:
     is_batch = isinstance(report, reports.BatchFinished)
-    is_wrong = is_batch and next(_batch_numbers) % _MISCOUNT_PERIOD == 0
+    is_wrong = is_batch and next(_batch_numbers) % MISCOUNT_PERIOD == 0
     return _miscount_result(report) if is_wrong else [report]
 
 

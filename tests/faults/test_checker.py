@@ -5,7 +5,16 @@ from msgspec.structs import replace
 
 from faults.checker import check_history
 from faults.expected_results import ExpectedBatch, ExpectedResults
-from faults.history import BACKUP_CLIENT, NO_REPLY, Call, History, Note, read_history
+from faults.history import (
+    BACKUP_CLIENT,
+    NO_REPLY,
+    UNAUDITED_FAULT,
+    Call,
+    History,
+    Note,
+    SweepSummary,
+    read_history,
+)
 from qpunet.spec.batches import combine_digests
 
 BATCHES = [
@@ -25,6 +34,7 @@ DEFAULT_FIELDS = {"reused_shots": 0, "estimate": None, "disputed": False, "succe
 EXPECTED_RESULTS_BY_NAME = {
     "plain": ExpectedResults(BATCHES, min_pair_fidelity=0.9, cutoff_s=0.03),
     "ordered": ExpectedResults(BATCHES, is_ordered=True),
+    "endless": ExpectedResults(BATCHES[:2], is_ordered=True, is_complete=False, is_endless=True),
     "refused": ExpectedResults(None),
     "wide": ExpectedResults(BATCHES, estimates=ESTIMATES),
 }
@@ -52,9 +62,9 @@ def create_results(start_s, indices, state="running", row=None, **fields):
     return create_call("results", start_s, [DEFAULT_FIELDS | result | (row or {})], **fields)
 
 
-def create_progress(start_s, shot_count, error_count):
+def create_progress(start_s, shot_count, error_count, **fields):
     row = {"state": "running", "reason": None, "committed_shots": shot_count, "errors": error_count}
-    return create_call("progress", start_s, [DEFAULT_FIELDS | row])
+    return create_call("progress", start_s, [DEFAULT_FIELDS | row], **fields)
 
 
 def create_batch_list(start_s, *rows):
@@ -100,7 +110,18 @@ def test_accepts_any_commit_order_overlapping_reads_and_outages():
             ],
         ),
         ("wrong_count", [create_results(1, [0], row={"counts": {"committed_shots": 10}})]),
+        ("stale_read", [create_results(1, [0], position=(1, 2)), create_results(2, [0])]),
         ("wrong_count", [create_progress(1, 10, 3)]),
+        (
+            "wrong_count",
+            [create_progress(1, 10, 1, summaries={"key": SweepSummary("running", 20, 0, 0, ())})],
+        ),
+        (
+            "wrong_count",
+            [create_results(1, [0], row={"logical_error_rate": 0.2, "other_sums": {}})],
+        ),
+        ("wrong_state", [create_results(1, [0], sweep_state="completed")]),
+        ("wrong_state", [create_results(1, [0, 1, 2], "completed", sweep_state="running")]),
         ("wrong_count", [create_results(1, [0, 1], "completed")]),
         ("wrong_count", [create_batch_list(1, (0, 10, "a"), (0, 10, "a"))]),
         ("wrong_count", [create_call("results", 1, [])]),
@@ -153,6 +174,23 @@ def test_reused_shots_need_an_identical_configuration_and_never_fall():
 
 def test_requires_a_prefix_with_max_errors():
     assert find_rules(create_submission("ordered"), create_results(1, [1])) == {"wrong_count"}
+
+
+def test_endless_configuration_is_compared_as_far_as_it_has_expected_results():
+    submission, beyond = create_submission("endless"), create_results(1, [0, 1, 2])
+    assert not find_rules(submission, beyond, create_progress(2, 40, 9))
+    assert find_rules(submission, create_results(1, [0, 2])) == {"wrong_digest"}
+    assert find_rules(submission, beyond, create_results(2, [0, 1])) == {"stale_read"}
+
+
+def test_unaudited_wrong_count_must_end_as_disputed():
+    fault, row = Note(0, "fault", UNAUDITED_FAULT, "", 0), {"counts": {"committed_shots": 10}}
+    events = [create_submission(), create_results(1, [0], row=row)]
+    dispute = create_results(2, [0], "failed", row | {"disputed": True, "reason": "x"})
+    assert not find_rules(fault, *events, dispute)
+    assert find_rules(fault, *events) == {"wrong_count"}
+    assert find_rules(*events, dispute) == {"wrong_count", "wrong_state"}
+    assert find_rules(fault, *events, dispute, create_results(3, [0], row=row)) == {"stale_read"}
 
 
 def test_requires_a_refusal_when_the_budget_cannot_be_met():

@@ -31,6 +31,7 @@ RESULT = {
     **dict.fromkeys(["ebits_per_shot", "attempts_per_shot", "expired_pairs_per_shot"], 1.0),
     **dict.fromkeys(["outcome_digest", "min_pair_fidelity", "mean_pair_fidelity"]),
     "max_pair_age_s": None,
+    "logical_error_rate": None,
 }
 SUMMARY = {
     "sweep_id": "id",

@@ -55,6 +55,8 @@ def test_promises_hold_on_a_network(tmp_path, expected_results_by_name, name, ex
         ("lost-acknowledgement", {"lost_acknowledgement"}),
         ("repeated-change", {"lost_acknowledgement", "wrong_deletion", "wrong_priority"}),
         ("forgotten-deletion", {"wrong_deletion"}),
+        ("wrong-deletion-check", {"premature_deletion", "refused_deletion"}),
+        ("repeated-batch", {"wrong_count"}),
         ("stale-read", {"stale_read"}),
         ("partial-commit", {"wrong_digest"}),
         ("clock-seeded-link", {"wrong_digest"}),
