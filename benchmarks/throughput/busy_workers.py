@@ -22,6 +22,7 @@ from benchmarks.throughput.first_result import time_first_commit
 from benchmarks.traffic.load_users import Traffic
 from qpunet import Client, LocalCluster
 from qpunet.operations.client_file import ClientSettings
+from tests.support.cluster import wait_until
 from tests.support.workers import RunningWorker
 
 _WEIGHTS = {"small": 8, "planned": 1, "reference": 1}
@@ -32,6 +33,26 @@ import os, socket
 socket.gethostname = lambda: "node{index}"
 os.sched_setaffinity(0, {cores})
 """
+
+
+def start_cluster(cleanup: contextlib.ExitStack, worker_count: int, core_count: int) -> Client:
+    """Start hosts with `--cores 0`, and workers that share no core, hostname or plan cache."""
+    path = Path(cleanup.enter_context(tempfile.TemporaryDirectory()), "worker.toml")
+    client = cleanup.enter_context(LocalCluster(cores=0)).client
+    client.create_worker_file(path)
+    for index in range(worker_count):
+        cores = sorted(os.sched_getaffinity(0))[index * core_count :][:core_count]
+        worker = RunningWorker(
+            path,
+            "--cores",
+            core_count,
+            site_module=_SITE_MODULE.format(index=index, cores=cores),
+            environment={"QPUNET_PLAN_CACHE": str(path.with_name(f"plans-{index}"))},
+        )
+        cleanup.callback(worker.process.wait)
+        cleanup.callback(worker.process.terminate)
+    wait_until(lambda: len(client.get_cluster_status()["workers"]) == worker_count, timeout=600)
+    return client
 
 
 def time_job(settings: ClientSettings, traffic: Traffic, name: str) -> float:
@@ -51,17 +72,9 @@ def main() -> None:
     add("--seconds", type=float, default=120)
     add("--rate", type=float, default=0.05, help="new jobs a second for each worker")
     options = parser.parse_args()
-    traffic, cores = Traffic(0, 31, 1_000_000, 300, 0, 0), sorted(os.sched_getaffinity(0))
+    traffic = Traffic(0, 31, 1_000_000, 300, 0, 0)
     with contextlib.ExitStack() as cleanup:
-        path = Path(cleanup.enter_context(tempfile.TemporaryDirectory()), "worker.toml")
-        client = cleanup.enter_context(LocalCluster(cores=0)).client
-        client.create_worker_file(path)
-        for index in range(options.workers):
-            own_cores = cores[index * options.cores :][: options.cores]
-            site_module = _SITE_MODULE.format(index=index, cores=own_cores)
-            worker = RunningWorker(path, "--cores", options.cores, site_module=site_module)
-            cleanup.callback(worker.process.wait)
-            cleanup.callback(worker.process.terminate)
+        client = start_cluster(cleanup, options.workers, options.cores)
         users = [add_user(client, f"user-{index}") for index in range(2 * options.users)]
         pool = cleanup.enter_context(ThreadPoolExecutor(64))
         known_plan = pool.submit(time_job, users[-1], traffic, "first planned")
