@@ -166,10 +166,15 @@ class Gateway(SessionServices):
         for worker_id in grant.suspect_ids:
             self.tasks.start(self.committer.append_entry(SuspectWorker(worker_id)))
         for worker_id, reason in grant.exclusions.items():
-            _logger.warning("a worker is excluded", extra={"worker": worker_id, "reason": reason})
-            self.exclusions[worker_id] = reason
-            for session in [x for x in self._sessions.values() if x.worker_id == worker_id]:
-                session.close()
+            self.tasks.start(self._exclude_worker(worker_id, reason))
+
+    async def _exclude_worker(self, worker_id: str, reason: str) -> None:
+        """The worker exits only once no loss of a host can cancel the repetition of its results."""
+        await self.committer.append_entry(SuspectWorker(worker_id))
+        _logger.warning("a worker is excluded", extra={"worker": worker_id, "reason": reason})
+        self.exclusions[worker_id] = reason
+        for session in [x for x in self._sessions.values() if x.worker_id == worker_id]:
+            session.close()
 
     async def _handle_wake(self, _: Empty) -> Empty:
         self._update_due.set()
