@@ -5,8 +5,8 @@ number of flips with the mean hazard * n / 2. The `attempt_log` gives n after th
 
 If flips are rare, each segment draws candidates at an upper bound of their rate, as in
 `decoherence`, and only the candidates' attempts are counted. Otherwise the timeline keeps every
-clock, and the attempts of every wait are counted. Those of a stored pair always are, because the
-statistics need its fidelity.
+clock, and the attempts of every wait are counted. Those of a stored pair are counted if an upper
+bound cannot decide its error, or if the statistics need its fidelity.
 """
 
 from typing import Any
@@ -14,7 +14,12 @@ from typing import Any
 import numpy as np
 
 from qpunet.simulation.circuit.model import PAULI_Z
-from qpunet.simulation.engine.attempt_log import CANDIDATE, count_logged_attempts, prefetch_block
+from qpunet.simulation.engine.attempt_log import (
+    CANDIDATE,
+    count_logged_attempts,
+    has_enough_attempts,
+    prefetch_block,
+)
 from qpunet.simulation.engine.error_samplers import AGEING_SUMS, MAX_INFIDELITIES
 from qpunet.simulation.engine.fault_format import (
     ATTEMPT_SEGMENT,
@@ -26,7 +31,7 @@ from qpunet.simulation.engine.fault_format import (
 )
 from qpunet.simulation.engine.frame_format import EVENT_SITE_SHIFT, OUTCOME_BITS
 from qpunet.simulation.engine.link_totals import clear_lanes
-from qpunet.simulation.engine.pair_states import complete_pair
+from qpunet.simulation.engine.pair_states import PairErrors, complete_pair
 from qpunet.simulation.engine.streams import (
     compute_decay,
     derive_key,
@@ -45,13 +50,10 @@ from qpunet.simulation.kernels.jit import (
     leaf_kernel,
 )
 from qpunet.simulation.kernels.simd import (
-    SHORT_LANES,
     Vector,
     broadcast,
-    broadcast_short,
     convert,
     count_trailing_zeros,
-    get_lane,
     load,
     pack_mask,
     prefetch,
@@ -59,10 +61,15 @@ from qpunet.simulation.kernels.simd import (
     store,
     sum_lanes,
 )
+from qpunet.spec.batches import INFIDELITY_SCALE
 from qpunet.support.arrays import Array, Row
 
 _PAIR_STREAM, _WAIT_STREAM, _CHOICE_STREAM = -1, -2, -3
 _SITE_BYTES = ATTEMPT_SITE.itemsize
+_MIN_SAMPLED_PAIRS = _MAX_PAIR_STRIDE = 64
+"""Each lane group adds to the mean fidelity the dephasing of every n-th stored pair, from a random
+offset and with the weight n. That is unbiased. See journal/attempt-dephasing.md."""
+_BOUND_MARGIN = np.float32(1.0001)
 
 
 @inline_int64_kernel
@@ -87,8 +94,11 @@ def _load_pair_times(log: Row, registers: Array, pair: Row) -> tuple[Vector, Vec
 
 
 @inline_int64_kernel
-def _sum_storage_hazards(sampler: Row, log: Row, registers: Array, pair: Row) -> Vector:
-    """Return the hazard of the attempts at each QPU of a route while a half was stored there."""
+def _sum_storage_hazards(sampler: Row, log: Row, registers: Array, pair: Row, lanes: Any) -> Vector:
+    """Return the hazard of the attempts at each QPU of a route while a half was stored there.
+
+    It is exact in the bit set `lanes`, and may be too low in others. For 0 it is an upper bound.
+    """
     (herald, consumption), hazard = _load_pair_times(log, registers, pair), broadcast(np.float32(0))
     arrival, arrivals = consumption, to_pointer(log.arrivals, registers.dtype)
     for hop in range(pair.hop_count + 1):
@@ -100,32 +110,54 @@ def _sum_storage_hazards(sampler: Row, log: Row, registers: Array, pair: Row) ->
         qpu = to_pointer(sampler.route_qpus, np.int32)[pair.route_start + hop]
         start, stop = min(previous, arrival), max(previous, arrival)
         rates = to_pointer(sampler.qpu_dephasing, QPU_DEPHASING)[qpu]
-        if rates.hazard and pack_mask(start < stop):
-            count = count_logged_attempts(
-                log, qpu, (start, stop), (0, pack_mask(start < stop)), np.inf, registers.dtype
-            )
+        needed = np.int64(pack_mask(start < stop)) & lanes
+        if lanes == 0:
+            bound = convert(stop - start, np.float32) * rates.max_rate + rates.max_burst
+            hazard += select(start < stop, bound, 0)
+        elif rates.hazard and needed:
+            count = count_logged_attempts(log, qpu, (start, stop), needed, registers.dtype)
             hazard += select(start < stop, count, 0) * rates.hazard
     return hazard
 
 
 @inline_kernel
-def _add_infidelity(
-    sampler: Row, log: Row, registers: Array, pair: Row, flip: Vector, late_lanes: Any
-) -> None:
-    """Add to the statistics of `pair` a Z error with the probability `flip`."""
+def _load_pair_state(log: Row, registers: Array, pair: Row) -> tuple[PairErrors, Vector]:
+    """Return the errors of a pair's purified hops, and its age."""
     if pair.is_direct:
         herald, consumption = _load_pair_times(log, registers, pair)
-        purified, age = (flip * 0, flip * 0, flip * 0), convert(consumption - herald, np.float32)
-    else:
-        states = to_pointer(log.pair_states + 16 * pair.hop_start * LANE_COUNT, np.float32)
-        purified = (load(states, 0), load(states, LANE_COUNT), load(states, 2 * LANE_COUNT))
-        age = load(states, 3 * LANE_COUNT)
+        zero = broadcast(np.float32(0))
+        return (zero, zero, zero), convert(consumption - herald, np.float32)
+    states = to_pointer(log.pair_states + 16 * pair.hop_start * LANE_COUNT, np.float32)
+    purified = (load(states, 0), load(states, LANE_COUNT), load(states, 2 * LANE_COUNT))
+    return purified, load(states, 3 * LANE_COUNT)
+
+
+@inline_kernel
+def _find_undecided_lanes(
+    sampler: Row, log: Row, registers: Array, pair: Row, uniform: Vector
+) -> int:
+    """Return the lanes in which `pair` could get an error, or have the highest infidelity yet."""
+    max_flip = _sum_storage_hazards(sampler, log, registers, pair, 0) * 0.5
+    (x, z, y), age = _load_pair_state(log, registers, pair)
+    errors = to_pointer(sampler.pairs, PAIR)[pair.request].errors
+    rate = to_pointer(sampler.decay_classes, DECAY_CLASS)[PAIR_CLASS].error_rate
+    bound = age * rate + max_flip + (x + z + y) + (errors[0] + errors[1] + errors[2])
+    highest = load(to_pointer(sampler.lanes, np.float32), MAX_INFIDELITIES)
+    is_highest = bound * _BOUND_MARGIN > max(highest, sampler.max_infidelity / INFIDELITY_SCALE)
+    return int(np.int64(pack_mask((uniform < max_flip) | (is_highest & (max_flip > 0)))))
+
+
+@inline_kernel
+def _add_infidelity(
+    sampler: Row, state: tuple[PairErrors, Vector], pair: Row, flip: Vector, weight: int
+) -> None:
+    """Add to the statistics of `pair` a Z error with the probability `flip`."""
     decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[PAIR_CLASS]
     errors = to_pointer(sampler.pairs, PAIR)[pair.request].errors
-    x, z, y = complete_pair(purified, errors, age, decay)
+    x, z, y = complete_pair(state[0], errors, state[1], decay)
     loss, lanes = flip * (1 - x - y - z - z), to_pointer(sampler.lanes, np.float32)
-    store(lanes, AGEING_SUMS, load(lanes, AGEING_SUMS) + loss)
-    infidelity = clear_lanes(x + z + y + loss, late_lanes)
+    store(lanes, AGEING_SUMS, load(lanes, AGEING_SUMS) + loss * weight)
+    infidelity = select(flip > 0, x + z + y + loss, 0)
     store(lanes, MAX_INFIDELITIES, max(load(lanes, MAX_INFIDELITIES), infidelity))
 
 
@@ -136,19 +168,26 @@ def dephase_stored_pairs(sampler: Row, log: Row, registers: Array, late_masks: A
     A swapped or purified pair gets none in the lanes of its request's entry of `late_masks`.
     """
     keep_code_compact()
-    key = derive_key(sampler.packed_key, _PAIR_STREAM)
+    key, stride = derive_key(sampler.packed_key, _PAIR_STREAM), 1
+    if not sampler.attempt_sums:
+        stride = min(max(sampler.stored_pair_count // _MIN_SAMPLED_PAIRS, 1), _MAX_PAIR_STRIDE)
+    sampled_index = np.int64(derive_key(key, -1) >> np.uint64(1)) % stride
     for index in range(sampler.stored_pair_count):
         pair = to_pointer(sampler.stored_pairs, STORED_PAIR)[index]
-        flip = compute_decay(_sum_storage_hazards(sampler, log, registers, pair)) * 0.5
-        late_lanes = 0 if pair.is_direct else np.int64(late_masks[pair.request])
-        flip = clear_lanes(flip, late_lanes)
+        uniform, weight = to_uniform(draw_words(key, index)), stride * (index == sampled_index)
+        sampled_index += weight
+        lanes = -1 if weight else _find_undecided_lanes(sampler, log, registers, pair, uniform)
+        if not lanes:
+            continue
+        flip = compute_decay(_sum_storage_hazards(sampler, log, registers, pair, lanes)) * 0.5
+        flip = clear_lanes(flip, 0 if pair.is_direct else np.int64(late_masks[pair.request]))
         if not pack_mask(flip > 0):
             continue
-        _add_infidelity(sampler, log, registers, pair, flip, late_lanes)
+        _add_infidelity(sampler, _load_pair_state(log, registers, pair), pair, flip, weight)
         if sampler.attempt_sums:
             to_pointer(sampler.stored_pair_sums, np.float64)[index] += sum_lanes(flip)
         else:
-            _add_errors(sampler, pair.site, pack_mask(to_uniform(draw_words(key, index)) < flip))
+            _add_errors(sampler, pair.site, pack_mask(uniform < flip))
 
 
 @leaf_kernel
@@ -160,8 +199,8 @@ def dephase_waiting_qubits(sampler: Row, log: Row, registers: Array) -> None:
         site = to_pointer(sampler.attempt_sites, ATTEMPT_SITE)[index]
         start = load(registers, site.start_address) + site.start_offset
         stop = load(registers, site.stop_address) + site.stop_offset
-        lanes = (0, pack_mask(start < stop))
-        count = count_logged_attempts(log, site.qpu, (start, stop), lanes, np.inf, registers.dtype)
+        lanes = pack_mask(start < stop)
+        count = count_logged_attempts(log, site.qpu, (start, stop), lanes, registers.dtype)
         hazard = to_pointer(sampler.qpu_dephasing, QPU_DEPHASING)[site.qpu].hazard
         flip = compute_decay(select(start < stop, count, 0) * hazard) * 0.5
         if sampler.attempt_sums:
@@ -246,9 +285,10 @@ def accept_attempt_candidates(samplers: Array, log: Row, registers: Array) -> No
     """Add the flip of each logged candidate whose wait had enough attempts."""
     keep_code_compact()
     candidates = to_pointer(log.candidates, CANDIDATE)
+    is_sparse = log.candidate_count < log.row_count  # Otherwise their neighbours load the runs.
     for index in range(log.candidate_count):
         # The search is a chain of cache misses, so later candidates load one more block each.
-        for distance in range(1, 4):
+        for distance in range(1, 4 * is_sparse):
             row = candidates[min(index + distance, log.candidate_count - 1)]
             block = int(row.block)
             if distance == 1:
@@ -257,15 +297,5 @@ def accept_attempt_candidates(samplers: Array, log: Row, registers: Array) -> No
                 block = prefetch_block(log, block, row.lane, True, registers.dtype)
             prefetch_block(log, block, row.lane, False, registers.dtype)
         row = candidates[index]
-        start, stop = (
-            broadcast_short(registers.dtype.type(row.start)),
-            broadcast_short(registers.dtype.type(row.stop)),
-        )
-        element = row.lane & SHORT_LANES - 1
-        lanes = (row.lane - element, np.uint64(1 << element))
-        to_pointer(log.cursors, np.int32)[row.qpu] = row.block
-        counts = count_logged_attempts(
-            log, row.qpu, (start, stop), lanes, row.min_count, registers.dtype
-        )
-        if get_lane(counts, element) > row.min_count:
+        if has_enough_attempts(log, row, registers.dtype):
             _add_errors(samplers[row.sampler], row.site, np.uint64(1) << np.uint64(row.lane))

@@ -14,25 +14,29 @@ import numpy as np
 
 from qpunet.simulation.engine.timeline_format import LANE_COUNT, Timeline, get_time_type
 from qpunet.simulation.kernels.hints import keep_code_compact
-from qpunet.simulation.kernels.intrinsics import to_pointer
+from qpunet.simulation.kernels.intrinsics import get_pointers, to_pointer
 from qpunet.simulation.kernels.jit import (
     inline_int64_kernel,
     inline_kernel,
     leaf_kernel,
 )
+from qpunet.simulation.kernels.lanes import create_gather
 from qpunet.simulation.kernels.simd import (
     LINE_LANES,
+    SHORT_LANES,
     Vector,
     allocate_aligned,
     convert,
     floor,
+    get_short_lane_indices,
     load,
-    load_like,
+    load_short,
     pack_mask,
     prefetch,
     select,
     store,
     store_uncached,
+    sum_lanes,
 )
 from qpunet.support.arrays import Array, Row
 
@@ -45,11 +49,13 @@ _TIE_FACTOR = np.float32(1 - 2.0**-21)
 """Keeps float32 rounding from raising a whole number of attempts, however fine the tick is."""
 _BLOCK = np.dtype(
     [(name, "i4") for name in ("previous", "next", "size", "padding")]
-    + [("lanes", "u8", _BLOCK_SIZE), ("rows", "i4", _BLOCK_SIZE), ("scales", "f4", _BLOCK_SIZE)]
+    + [("lanes", "u8", _BLOCK_SIZE), ("addresses", "i4", _BLOCK_SIZE)]
+    + [("scales", "f4", SHORT_LANES)]
 )
-"""A run is a bit set of lanes in a row of `ends` and `counts`, and its attempts per tick. Block q
-is the first one of QPU q, and starts empty."""
+"""A run is a bit set of lanes, its address in `ends` and `counts`, and its attempts per tick.
+Block q is the first one of QPU q, and starts empty."""
 _BLOCK_BYTES = _BLOCK.itemsize
+_gather_runs = create_gather(SHORT_LANES, _BLOCK_SIZE)
 
 CANDIDATE = np.dtype(
     [("start", "i8"), ("stop", "i8"), ("min_count", "f4")]
@@ -118,7 +124,7 @@ class AttemptLog:
             allocate_aligned(capacity * LANE_COUNT, time_type),
             allocate_aligned(capacity * LANE_COUNT, np.float32),
             np.ascontiguousarray(self._link_qpus, np.int32),
-            np.empty(block_count, _BLOCK),
+            np.zeros(block_count, _BLOCK),
             np.empty(qpu_count, np.int32),
             allocate_aligned(2 * block_count * LANE_COUNT, time_type),
             np.empty(candidate_capacity + 1, CANDIDATE),
@@ -200,7 +206,8 @@ def _append_run(log: Row, hop: Row, end: Vector, count: Vector, time_type: Any) 
             for offset in range(0, 2 * LANE_COUNT, LINE_LANES):
                 prefetch(bounds, 2 * log.block_count * LANE_COUNT + offset)
         block = blocks[index]
-        block.rows[block.size], block.scales[block.size] = row, _TIE_FACTOR / ticks
+        block.addresses[block.size] = row * LANE_COUNT
+        block.scales[block.size] = _TIE_FACTOR / ticks
         block.lanes[block.size], block.size = pack_mask(count > 0), block.size + 1
         store(bounds, 2 * index * LANE_COUNT, latest)
         store(bounds, (2 * index + 1) * LANE_COUNT, earliest)
@@ -242,40 +249,40 @@ def prefetch_block(log: Row, index: int, lane: int, has_header: bool, time_type:
     block = to_pointer(log.blocks, _BLOCK)[index]
     for entry in range(block.size):
         is_used = np.int64(block.lanes[entry]) >> lane & 1
-        address = block.rows[entry] * is_used * LANE_COUNT + lane
+        address = block.addresses[entry] * is_used + lane
         prefetch(to_pointer(log.ends, time_type), address)
         prefetch(to_pointer(log.counts, np.float32), address)
     return int(block.previous if block.previous >= 0 else index)
 
 
 @inline_kernel
-def _count_later_attempts(interval: Vector, count: Vector, scale: float) -> Vector:
+def _count_later_attempts(interval: Vector, count: Vector, scale: Vector | float) -> Vector:
     """Return how many of a run's `count` attempts end within its last `interval` ticks."""
     return min(max(floor((convert(interval, np.float32) - 0.5) * scale) + 1, 0), count)
 
 
+@inline_kernel
+def _count_run_attempts(
+    interval: tuple[Any, Any], end: Vector, count: Vector, scale: Vector | float
+) -> Vector:
+    later_count = _count_later_attempts(end - interval[1], count, scale)
+    return _count_later_attempts(end - interval[0], count, scale) - later_count
+
+
 @inline_int64_kernel
 def count_logged_attempts(
-    log: Row,
-    qpu: int,
-    interval: tuple[Vector, Vector],
-    lanes: tuple[int, Any],
-    limit: float,
-    time_type: Any,
+    log: Row, qpu: int, interval: tuple[Vector, Vector], lanes: Any, time_type: Any
 ) -> Vector:
     """Return as float32 the QPU's attempts that end after `interval[0]`, and by `interval[1]`.
 
-    Args:
-        lanes: the lane of the vectors' first element, and the bit set of the elements in which the
-            result is needed. Their intervals are not empty.
-        limit: a count above it may be incomplete.
+    The intervals of the bit set `lanes` are not empty. In other lanes, a count may be too low.
     """
-    (start, stop), (first_lane, needed) = interval, lanes
     blocks, cursors = to_pointer(log.blocks, _BLOCK), to_pointer(log.cursors, np.int32)
     bounds, index = to_pointer(log.bounds, time_type), np.int64(cursors[qpu])
+    (start, stop), needed = interval, np.uint64(lanes)
 
     def load_bound(block: Any, row: int) -> Vector:
-        return load_like(start, bounds, (2 * block + row) * LANE_COUNT + first_lane)
+        return load(bounds, (2 * block + row) * LANE_COUNT)
 
     while blocks[index].previous >= 0:
         if not pack_mask(load_bound(blocks[index].previous, 0) > start) & needed:
@@ -284,19 +291,41 @@ def count_logged_attempts(
     while blocks[index].next >= 0 and not pack_mask(load_bound(index, 0) > start) & needed:
         index = np.int64(blocks[index].next)
     cursors[qpu], total = index, convert(start - start, np.float32)
-    while index >= 0 and pack_mask((load_bound(index, 1) < stop) & (total <= limit)) & needed:
+    while index >= 0 and pack_mask(load_bound(index, 1) < stop) & needed:
         block = blocks[index]
         for entry in range(block.size):
-            if not block.lanes[entry] >> np.uint64(first_lane) & needed:
-                continue
-            address, scale = block.rows[entry] * LANE_COUNT + first_lane, block.scales[entry]
-            end = load_like(start, to_pointer(log.ends, time_type), address)
-            count = load_like(start, to_pointer(log.counts, np.float32), address)
-            if ~block.lanes[entry]:
-                count = select(
-                    load_like(start, _LANE_BITS, first_lane) & block.lanes[entry] > 0, count, 0
-                )
-            later_count = _count_later_attempts(end - stop, count, scale)
-            total += _count_later_attempts(end - start, count, scale) - later_count
+            if block.lanes[entry] & needed:
+                end = load(to_pointer(log.ends, time_type), block.addresses[entry])
+                count = load(to_pointer(log.counts, np.float32), block.addresses[entry])
+                if ~block.lanes[entry]:
+                    count = select(load(_LANE_BITS, 0) & block.lanes[entry] > 0, count, 0)
+                total += _count_run_attempts(interval, end, count, block.scales[entry])
         index = np.int64(block.next)
     return total
+
+
+@inline_kernel
+def has_enough_attempts(log: Row, candidate: Row, time_type: Any) -> bool:
+    """Return whether a `CANDIDATE` is an error. A vector holds one lane of each run of a block."""
+    blocks, index, lane = to_pointer(log.blocks, _BLOCK), np.int64(candidate.block), candidate.lane
+    bounds, total = to_pointer(log.bounds, time_type), np.float32(0)
+    # The block was the QPU's last one at the end of the wait, so few runs follow it.
+    while blocks[index].previous >= 0:
+        if bounds[2 * blocks[index].previous * LANE_COUNT + lane] <= candidate.start:
+            break
+        index = np.int64(blocks[index].previous)
+    while index >= 0 and bounds[(2 * index + 1) * LANE_COUNT + lane] < candidate.stop:
+        block = blocks[index]
+        addresses = get_pointers(block.addresses)
+        end = _gather_runs(to_pointer(log.ends, time_type), lane, addresses, 0)
+        count = _gather_runs(to_pointer(log.counts, np.float32), lane, addresses, 0)
+        # Entries from `size` on are stale, or belong to the next field.
+        is_used = convert(load_short(block.lanes, 0) >> lane, np.int32) & 1 > 0
+        is_used &= get_short_lane_indices(np.int32) < block.size
+        interval = (candidate.start, candidate.stop)
+        counts = _count_run_attempts(interval, end, count, load_short(block.scales, 0))
+        total += sum_lanes(select(is_used, counts, 0))
+        if total > candidate.min_count:
+            return True
+        index = np.int64(block.next)
+    return False
