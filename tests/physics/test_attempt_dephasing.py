@@ -152,6 +152,26 @@ def test_thinning_agrees_with_counting_every_wait(monkeypatch):
     assert_same_mean(*(detectors.sum(axis=1) for detectors in samples))
 
 
+def test_sampling_stored_pairs_changes_no_error_and_not_the_lowest_fidelity():
+    text = "RX 0 1 2 3\nI[delay=30ms] 0 1 2 3\nCZ 0 1 2 3\nCZ 0 1 2 3\nMX 0 1 2 3\n" * 70
+    plan = {"version": 2, "placement": [0, 1, 0, 1], "schedule": {"prefetch_depth": 4}}
+    sections = {"link": {"success_probability": 0.2}, "qpu": {"attempt_dephasing": 1e-4}}
+    compiled = compile_plan_file(text, plan, TWO_QPUS, sections)
+    arrays, _ = link_sites.lower_link_program(compiled.plan.evaluation)
+    assert len(arrays["stored_pairs"]) >= 128
+    # Of 127 pairs, each is counted. One more, which has no effect, makes it every second one.
+    outputs = []
+    for count in (127, 128):
+        program = LinkProgram(arrays | {"stored_pairs": arrays["stored_pairs"][:count].copy()})
+        program.attempt_faults.stored_pairs["hop_count"][127:] = -1  # It has no QPU.
+        outputs.append(program.simulate(1, 0, 8192))
+    exact, sampled = outputs
+    assert list(map(bytes, exact.events)) == list(map(bytes, sampled.events))
+    assert exact.statistics.max_infidelity == sampled.statistics.max_infidelity
+    assert exact.statistics.infidelity != sampled.statistics.infidelity
+    assert sampled.statistics.infidelity == pytest.approx(exact.statistics.infidelity, rel=0.02)
+
+
 def test_strengths_share_one_run_of_the_timeline(tmp_path):
     members = []
     for q in (0, 1e-4, 2e-4):

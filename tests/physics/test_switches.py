@@ -1,6 +1,7 @@
 """`[[network.switch]]` against closed forms and Stim. Random circuits are tested elsewhere."""
 
 import dataclasses
+import itertools
 import json
 import math
 
@@ -12,7 +13,9 @@ from qpunet import Sweep
 from qpunet.analysis.naming import list_varying_keys
 from qpunet.analysis.rows import build_row
 from qpunet.simulation.compiler.hardware import Hardware
+from qpunet.simulation.compiler.lowering import link_analyzers
 from qpunet.simulation.compiler.verifier import InvalidPlanError, verify_plan
+from qpunet.simulation.engine.clock_sampler import ClockSampler
 from qpunet.spec.parameters import get_parameters
 from qpunet.support.errors import InvalidInputError, RefusalError
 from tests.support.distributions import assert_rate, assert_same_rates
@@ -76,6 +79,22 @@ def test_third_request_takes_the_first_free_analyzer():
     layers = ([{"analyzer_count": 2}], {"link": {"success_probability": p}})
     compiled = compile_gates([(0, 1), (2, 3), (4, 5)], *layers)
     assert measure_milliseconds(compiled, SHOT_COUNT) == pytest.approx(mean, abs=5 * deviation)
+
+
+@pytest.mark.parametrize("reconfiguration_time", ["0 ms", "2 ms"])
+def test_pool_in_blocks_gives_the_times_of_a_scanned_one(monkeypatch, reconfiguration_time):
+    links = [*itertools.combinations(range(14), 2)] * 3
+    switch = {"analyzer_count": 37, "reconfiguration_time": reconfiguration_time}
+    schedule, clocks = {"prefetch_depth": 0, "analyzer_share": 2}, []
+    for max_count, block_count in ((37, 0), (36, 3)):
+        monkeypatch.setattr(link_analyzers, "_MAX_UNBLOCKED_COUNT", max_count)
+        sections = {"link": {"success_probability": 0.3}}
+        pilot = compile_gates(links, [switch], sections, schedule=schedule).plan.evaluation.pilot
+        assert set(pilot.timeline.hops["block_count"]) == {block_count}
+        sampler = ClockSampler(pilot.timeline, pilot.faults)
+        sampler.run(1)
+        clocks.append(sampler.clocks)
+    assert np.array_equal(*clocks)
 
 
 def test_analyzer_is_free_at_the_herald():

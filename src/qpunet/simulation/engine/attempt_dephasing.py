@@ -50,6 +50,7 @@ from qpunet.simulation.kernels.jit import (
     leaf_kernel,
 )
 from qpunet.simulation.kernels.simd import (
+    LINE_LANES,
     Vector,
     broadcast,
     convert,
@@ -69,7 +70,7 @@ _SITE_BYTES = ATTEMPT_SITE.itemsize
 _MIN_SAMPLED_PAIRS = _MAX_PAIR_STRIDE = 64
 """Each lane group adds to the mean fidelity the dephasing of every n-th stored pair, from a random
 offset and with the weight n. That is unbiased. See journal/attempt-dephasing.md."""
-_BOUND_MARGIN = np.float32(1.0001)
+_BOUND_MARGIN, _PAIR_LOOKAHEAD = np.float32(1.0001), 8
 
 
 @inline_int64_kernel
@@ -174,6 +175,9 @@ def dephase_stored_pairs(sampler: Row, log: Row, registers: Array, late_masks: A
     sampled_index = np.int64(derive_key(key, -1) >> np.uint64(1)) % stride
     for index in range(sampler.stored_pair_count):
         pair = to_pointer(sampler.stored_pairs, STORED_PAIR)[index]
+        for offset in range(0, 2 * LANE_COUNT, LINE_LANES):
+            address = 2 * (pair.request + _PAIR_LOOKAHEAD) * LANE_COUNT + offset
+            prefetch(to_pointer(log.pair_times, registers.dtype), address)
         uniform, weight = to_uniform(draw_words(key, index)), stride * (index == sampled_index)
         sampled_index += weight
         lanes = -1 if weight else _find_undecided_lanes(sampler, log, registers, pair, uniform)

@@ -74,14 +74,12 @@ that are kept for now, and the request's earlier claims of this pool. `borrow_ra
 may borrow, and otherwise `rank + depth`. A `hold_time` of -1 keeps a communication qubit until a
 release. With it, a request needs an idle attempt slot, but does not take it."""
 
-ANALYZER_SIZE, ANALYZER_COPY_SIZE = 5 * LANE_COUNT, 6 * LANE_COUNT
-"""The elements of an analyzer, and of a request's copy of one; see `engine.analyzers`."""
-
 _OPTIONAL_HOP_FIELDS = (
     [(name, "i8") for name in ("deadline", "reconfiguration_time", "recall_time")]
     + [(name, "f4") for name in ("attempt_limit", "cut_attempt")]
     + [(name, "i4") for name in ("analyzer_address", "analyzer_count", "analyzer_share")]
     + [(name, "i4") for name in ("copy_address", "shared_hop", "can_recall")]
+    + [(name, "i4") for name in ("list_address", "list_size", "block_count")]
 )
 """All are 0 without a deadline or a switch.
 
@@ -89,7 +87,8 @@ _OPTIONAL_HOP_FIELDS = (
 `attempt_limit` attempts instead, of which `cut_attempt` is the fractional part.
 
 The hop takes its analyzers from the `analyzer_count` at `analyzer_address`, and copies them to
-`copy_address`. `recall_time` is the reconfiguration time, or 0 if no analyzer changes its link.
+`copy_address`; see `engine.analyzer_pools`. Its link has a list only if links affect the choice.
+`recall_time` is the reconfiguration time, or 0 if no analyzer changes its link.
 Hops that take turns on one analyzer have as `shared_hop` the position in the route of the one that
 takes it, plus 1."""
 

@@ -5,10 +5,16 @@ import numpy as np
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.routes import Routes
 from qpunet.simulation.compiler.schedule.policy import Policy
-from qpunet.simulation.engine.timeline_format import ANALYZER_COPY_SIZE, ANALYZER_SIZE
+from qpunet.simulation.engine.analyzer_pools import COPY_SIZE, KEY_SIZE, compute_pool_sizes
+from qpunet.simulation.kernels.simd import SHORT_LANES
 from qpunet.support.arrays import Array
 
-_LINK_POOL = np.dtype([(name, "i8") for name in ("address", "size", "share", "is_exclusive")])
+_LINK_POOL = np.dtype(
+    [(name, "i8") for name in ("address", "size", "share", "is_exclusive")]
+    + [(name, "i8") for name in ("list_address", "list_size", "block_count")]
+)
+_MAX_UNBLOCKED_COUNT = 64
+"""In a larger pool, it is faster to keep the least key of each block than to scan all keys."""
 
 
 def _allocate_pools(routes: Routes, hardware: Hardware, policy: Policy) -> tuple[Array, int]:
@@ -17,21 +23,26 @@ def _allocate_pools(routes: Routes, hardware: Hardware, policy: Policy) -> tuple
     If a switch has every link's share of analyzers, none ever changes its link. Each link then has
     a pool of its own, which is faster to search.
     """
-    pools, address = np.zeros(len(routes.links), _LINK_POOL), 0
+    pools, owners = np.zeros(len(routes.links), _LINK_POOL), np.arange(len(routes.links))
     switches, demands = hardware.link_switches[tuple(routes.links.T)], np.zeros(len(pools), int)
     np.maximum.at(demands, routes.hop_links, routes.hop_attempt_counts)
     for switch in np.flatnonzero(policy.analyzer_counts):
         links, count = np.flatnonzero(switches == switch), policy.analyzer_counts[switch]
         share = policy.analyzer_share * (hardware.switch_table["reconfiguration_time"][switch] > 0)
         sizes = np.maximum(min(share, count), demands[links])
+        pools["list_size"][links] = sizes * (share > 0)
         if share and sizes.sum() <= count:
-            pools["address"][links] = address + (np.cumsum(sizes) - sizes) * ANALYZER_SIZE
             pools["share"][links] = share * (sizes > share)
-            pools["size"][links], pools["is_exclusive"][links], count = sizes, True, sizes.sum()
+            pools["list_size"][links] *= sizes > share
+            pools["size"][links], pools["is_exclusive"][links] = sizes, True
         else:
-            pools[links] = (address, count, share, False)
-        address += int(count) * ANALYZER_SIZE
-    return pools, address
+            pools["size"][links], pools["share"][links], owners[links] = count, share, links[:1]
+    pools["block_count"] = -(-pools["size"] // SHORT_LANES) * (pools["size"] > _MAX_UNBLOCKED_COUNT)
+    sizes = compute_pool_sizes(pools["size"], pools["block_count"])
+    sizes *= (pools["size"] > 0) & (owners == np.arange(len(pools)))
+    addresses = np.cumsum(np.r_[0, sizes, pools["list_size"] * KEY_SIZE])
+    pools["address"], pools["list_address"] = addresses[owners], addresses[len(pools) : -1]
+    return pools, int(addresses[-1])
 
 
 def assign_analyzers(
@@ -63,9 +74,12 @@ def assign_analyzers(
         "analyzer_address": first_address + pools["address"],
         "analyzer_count": pools["size"],
         "analyzer_share": pools["share"] * ~is_shared,
-        "copy_address": first_address + size + 2 * ANALYZER_COPY_SIZE * positions,
+        "copy_address": first_address + size + 2 * COPY_SIZE * positions,
+        "list_address": first_address + pools["list_address"],
+        "list_size": pools["list_size"] * (hops["reconfiguration_time"] > 0),
+        "block_count": pools["block_count"],
         "can_recall": can_expire and policy.can_prefetch,
         "recall_time": hops["reconfiguration_time"] * (1 - pools["is_exclusive"]),
     }.items():
         hops[name] = values * takes_analyzer
-    return int(hops["copy_address"].max()) + 2 * ANALYZER_COPY_SIZE
+    return int(hops["copy_address"].max()) + 2 * COPY_SIZE
