@@ -390,7 +390,6 @@ def compute_code_end(side_gate_count, prefetch, success_probability):
     return np.mean([get_end_times(evaluation, model.MEASURE, shot)[80] for shot in shots])
 
 
-@pytest.mark.xfail(reason="a ready request takes a free slot", raises=AssertionError, strict=True)
 @pytest.mark.parametrize("prefetch", [False, True])
 def test_slow_requests_leave_a_slot_for_the_chain(prefetch):
     assert compute_code_end(4, prefetch, 0.001) < 1.5 * compute_code_end(0, prefetch, 0.001)

@@ -23,7 +23,11 @@ from qpunet.simulation.compiler.schedule import PolicyVariant, ScheduleOptions, 
 from qpunet.simulation.compiler.schedule.clocks import assign_clocks
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS, get_operation_times
 from qpunet.simulation.compiler.schedule.grouping import group_steps
-from qpunet.simulation.compiler.schedule.order import simulate_order, sort_requests
+from qpunet.simulation.compiler.schedule.order import (
+    list_order_variants,
+    simulate_order,
+    sort_requests,
+)
 from qpunet.simulation.compiler.schedule.policy import Policy, create_timers
 from qpunet.simulation.compiler.schedule.slots import choose_notice, count_analyzers, size_pools
 from qpunet.simulation.compiler.schedule.tasks import TaskGraph, find_tasks
@@ -190,13 +194,12 @@ def _choose_order(trial: _Trial, order_graph: TaskGraph, pool: ThreadPool) -> _T
     """Take the order of an event simulation on `order_graph`, which has the user's timers."""
     policy, switches = trial.policy, trial.builder.hardware.switch_table.copy()
     switches["analyzer_count"] = policy.analyzer_counts
-    has_choice = policy.slot_counts.any() or policy.analyzer_counts.any()
-    can_group = (switches["reconfiguration_time"] * policy.analyzer_counts).any()
-    indices = _list_indices(policy.variant.order, 4 if can_group else 2 if has_choice else 1)
-    simulate = partial(
-        simulate_order, order_graph, trial.builder.routes, policy.slot_counts, switches
-    )
-    orders = dict(zip(indices, pool.map_items(simulate, indices), strict=True))
+    arguments = (trial.builder.routes, policy.slot_counts, switches)
+    variants = list_order_variants(*arguments)
+    indices = _list_indices(policy.variant.order, len(variants))
+    simulate = partial(simulate_order, order_graph, *arguments)
+    selected = [variants[index] for index in indices]
+    orders = dict(zip(indices, pool.map_items(simulate, selected), strict=True))
     if min(map(len, orders.values())) < len(policy.order):  # A user's timer blocks it.
         return trial
     indices = sorted({orders[index].tobytes(): index for index in reversed(indices)}.values())

@@ -7,8 +7,9 @@ docs/physical-model.md defines a policy. The planner chooses its items as follow
   breaks ties by the longest remaining time. The other breaks them by the remaining layers of gates,
   and defers a request that runs ahead of its QPUs, by at most four times their queue's time. If
   reconfigurations take time, each run has a variant in which a request that needs one lets others
-  go first for that long. `analyzer_share` is the power of two, or a link's most parallel attempts,
-  with the least wait.
+  go first for that long. If requests of a QPU differ over fourfold in time, the slow ones leave a
+  slot free in one more run. `analyzer_share` is the power of two, or a link's most parallel
+  attempts, with the least wait.
 - `notice` is the time of a remote gate with a short preparation, or 0 if no request can borrow.
   `link.borrow_depth` sets that depth.
 - `preparation_limit` is an eighth of the fastest pair's time, or a two-qubit gate if that is
@@ -48,7 +49,7 @@ class PolicyVariant(NamedTuple):
     """Which of the alternatives that `schedule_circuit` compares. -1 selects the best one.
 
     Attributes:
-        order: the `variant` of `simulate_order`.
+        order: an index into `list_order_variants`.
         postponement: an index into `list_postponements`. A higher one selects its last.
         ancilla_timers: 1 if ancillas are postponed, else 0.
         share_exponent: `analyzer_share` is 2 to this power, or the highest that is useful.

@@ -9,6 +9,7 @@ Where requests queue, one that runs ahead first waits for those of a higher prio
 
 An analyzer is a slot too. One order also groups the requests of a link: an analyzer that was not
 recently configured for a request's link is free for it only after the reconfiguration.
+In another order, a slow request leaves one slot of a pool to the fast ones.
 
 A request that keeps a communication qubit overtakes earlier ones of the circuit only if each of
 those still has enough qubits. The first request of the circuit that is left can therefore always
@@ -35,10 +36,11 @@ from qpunet.support.arrays import Array, Row
 
 _CLAIM = np.dtype(
     [("hold_time", "f4"), ("reconfiguration_time", "f4")]
-    + [(name, "i4") for name in ("pair", "pool", "count", "row", "link")]
+    + [(name, "i4") for name in ("pair", "pool", "count", "row", "link", "spare_count")]
 )
 """The slots that a request takes from a pool, and its row of `ranked_pairs`. A negative `hold_time`
-keeps one of them. Only a claim of analyzers has a `link` and a `reconfiguration_time`."""
+keeps one of them. Only a claim of analyzers has a `link` and a `reconfiguration_time`.
+The request waits until `spare_count` further slots are free, as far as none is kept."""
 _FREE_TIME_TYPE = np.float32
 _TASK_STATE = np.dtype(
     [(name, "i4") for name in ("first_arc", "first_release", "missing_count", "row", "pair")]
@@ -51,6 +53,9 @@ _NO_SWITCHES = np.zeros(0, SWITCH)
 _DEFERRAL_SHARE, _MAX_DEFERRAL_FACTOR = 0.75, 4
 """A deferral is this share of a request's lag, and at most this many times the time of the queue.
 A QPU without a queue thus defers nothing. See journal/request-order.md."""
+_SLOW_FACTOR = 4
+"""A request is slow in a pool if it takes more than this many times as long as another one."""
+_SPARE_SLOT_VARIANT = 4
 
 
 class _Pools(NamedTuple):
@@ -172,9 +177,9 @@ def _find_start_time(pools: _Pools, pair: int) -> float:
     time = 0.0
     for claim in pools.claims[_get_claim_rows(pools, pair)]:
         delay = _get_reconfiguration_time(pools, claim) * pools.groups_links
-        time = max(
-            time, sum_lanes(_load_free_time(pools, claim.pool, claim.count)) / LANE_COUNT + delay
-        )
+        size = pools.offsets[claim.pool + 1] - pools.offsets[claim.pool]
+        count = min(claim.count + claim.spare_count, size - pools.kept_counts[claim.pool])
+        time = max(time, sum_lanes(_load_free_time(pools, claim.pool, count)) / LANE_COUNT + delay)
     return time
 
 
@@ -447,6 +452,22 @@ def _rank_by_chains(graph: TaskGraph, weights: Array) -> Array:
     return pair_totals
 
 
+def _find_slow_entries(pools: Array, pair_times: Array) -> Array:
+    """Return whether each entry of the two arrays is slow in its pool."""
+    min_times = np.full(pools.max(initial=0) + 1, np.inf)
+    np.minimum.at(min_times, pools, pair_times)
+    return np.asarray(pair_times > _SLOW_FACTOR * min_times[pools])
+
+
+def list_order_variants(routes: Routes, slot_counts: Array, switches: Array) -> list[int]:
+    """Return the values of `variant` with which `simulate_order` can give different orders."""
+    has_choice = slot_counts.any() or switches["analyzer_count"].any()
+    can_group = (switches["reconfiguration_time"] * switches["analyzer_count"]).any()
+    is_slow = _find_slow_entries(routes.qpus, routes.pair_times[routes.requests])
+    can_spare = bool((slot_counts[:, routes.qpus[is_slow]] > 1).any())
+    return [*range(4 if can_group else 2 if has_choice else 1), *[_SPARE_SLOT_VARIANT] * can_spare]
+
+
 def simulate_order(
     graph: TaskGraph, routes: Routes, slot_counts: Array, switches: Array, variant: int
 ) -> Array:
@@ -456,13 +477,19 @@ def simulate_order(
         switches: `SWITCH` rows with the policy's `analyzer_counts`.
         variant: 0 defers nothing, and prefers the longest remaining time. 1 keeps the layers of the
             circuit together, which suits codes. 2 and 3 are the same, and group links.
+            4 is 0, except that slow requests leave a slot.
     """
     weights, scale = graph.tasks["duration"].astype(float), 1 / PICOSECONDS
     weights[graph.requests["task"]] = routes.pair_times * PICOSECONDS
-    groups_links, keeps_layers = map(bool, divmod(variant, 2))
+    groups_links, keeps_layers = map(bool, divmod(variant % _SPARE_SLOT_VARIANT, 2))
     if keeps_layers:
         weights = graph.tasks["is_two_qubit"].astype(float)
     ranks = _rank_values(_rank_by_chains(graph, weights))
     pools = _create_pools(graph, routes, slot_counts, ranks, scale, switches)
     pools.loads[:] *= keeps_layers
+    if variant == _SPARE_SLOT_VARIANT:
+        claims = pools.claims
+        claims["spare_count"] = _find_slow_entries(
+            claims["pool"], routes.pair_times[claims["pair"]]
+        )
     return _order_requests(graph, routes, pools._replace(groups_links=groups_links), ranks, scale)
