@@ -17,7 +17,7 @@ def test_each_distinct_search_is_cached_first_and_gives_the_same_plan(monkeypatc
     expected = [compile_configuration(item, None).serialized_plan for item in configurations]
     monkeypatch.setattr(early_searches, "count_cores", lambda: 16)
     with early_searches.open_search_pool(is_enabled=True) as start_searches:
-        assert [error for _, _, error in start_searches(submission)] == [None, None]
+        assert [error for _, _, error in start_searches(submission)] == [None] * 4
     monkeypatch.delattr("qpunet.simulation.planner.selection.search_candidates")
     directory = get_plan_cache_directory()
     assert [

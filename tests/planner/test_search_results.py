@@ -35,9 +35,9 @@ def search_result():
     ("sections", "shares_search", "shares_plan"),
     [
         ({"seed": 3, "shots": 9, "decoder": "none", "label": "other"}, True, True),
-        ({"link": {"fidelity": 0.91}}, True, False),
+        ({"link": {"fidelity": 0.95}}, True, False),
         ({"circuit": {"generator": "surface_code:rotated_memory_z"}}, True, False),
-        ({"link": {"fidelity": 0.89}}, False, False),
+        ({"link": {"fidelity": 0.94}}, False, False),
         ({"circuit": {"distance": 3}}, False, False),
         ({"qpu": {"t2": 1}}, False, False),
         ({"plan": {"remote_gate": "state"}}, False, False),
@@ -56,6 +56,23 @@ def test_search_result_gives_the_plan_of_a_new_search(
     assert compiled.serialized_plan == expected.serialized_plan
     assert compiled.plan.alternatives == expected.plan.alternatives
     assert (compiled.search_result == search_result) == shares_search
+
+
+def test_each_range_of_fidelities_has_one_search_key():
+    fidelities = (0.5, 0.89, 0.9, 0.949, 0.95, 1)
+    keys = [compute_keys(create_configuration(link={"fidelity": x}))[0] for x in fidelities]
+    assert [keys.index(key) for key in keys] == [0, 0, 2, 2, 4, 4]
+
+
+def test_search_result_of_the_middle_range_includes_the_search_for_noisy_links(monkeypatch):
+    middle, noisy = (
+        create_configuration(link={"fidelity": x}, plan={"remote_gate": "gate", "effort": 0.2})
+        for x in (0.92, 0.8)
+    )
+    result = run_search(middle, None)
+    monkeypatch.delattr("qpunet.simulation.planner.selection.search_candidates")
+    for configuration in (middle, noisy):
+        assert compile_configuration(configuration, None, search_result=result).plan.alternatives
 
 
 @pytest.mark.parametrize(

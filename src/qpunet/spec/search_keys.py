@@ -11,10 +11,10 @@ from qpunet.spec.aliases import Document
 
 _PLANNED_SECTIONS = ("network", "link", "qpu", "budget")
 NOISY_FIDELITY = 0.9
-"""Below this `link.fidelity`, the best cuts have other shapes, so they have their own search."""
-_SEARCH_FIDELITIES, _NOISY_SEARCH_FIDELITIES = (0.97, 0.995, 0.9), (0.84, 0.76, 0.89)
-"""A `link.fidelity` chooses among the finalists of these. A sweep therefore searches at most twice,
-and its curves are smooth within each range. See journal/planner-search.md."""
+"""Below this `link.fidelity`, the best cuts have other shapes, which need another objective."""
+SEARCH_FIDELITIES = {0.95: (0.97, 0.995, 0.9), 0.9: (0.92, 0.94, 0.9), 0: (0.84, 0.76, 0.89)}
+"""By the lowest `link.fidelity` of each range, those among whose finalists it chooses. A sweep
+searches once for each range, and its curves are smooth there. See journal/planner-ranges.md."""
 
 
 def describe_plan_inputs(configuration: Document) -> Document:
@@ -36,9 +36,7 @@ def describe_search_inputs(configuration: Document) -> Document:
         or configuration["budget"]["min_pair_fidelity"]
         or any(entry["fidelity"] for entry in (*link["override"], *switches))
     )
-    fidelities = (
-        _NOISY_SEARCH_FIDELITIES if link["fidelity"] < NOISY_FIDELITY else _SEARCH_FIDELITIES
-    )
+    fidelities = next(x for low, x in SEARCH_FIDELITIES.items() if link["fidelity"] >= low)
     return values | {
         "link": link | {"fidelity": (link["fidelity"],) if uses_fidelity else fidelities}
     }

@@ -12,10 +12,10 @@ The search has four steps:
    Automatic purification has the finalists of 0 rounds, of 1 round, and of 2 if those start better.
 3. The finalists are piloted on the real links and in the input's order of gates, and may be raced.
    The search itself runs at up to three fixed values of `link.fidelity`, so a fidelity sweep
-   searches once from 0.9 up and once below. Purification, an overridden fidelity or
-   `budget.min_pair_fidelity` makes it use the real value. Without a race, the first finalist stays
-   selected unless another's objective is 5% lower, so that a sweep of fidelities rarely changes its
-   plan.
+   searches once below 0.9, once below 0.95 and once from there up. Purification, an overridden
+   fidelity or `budget.min_pair_fidelity` makes it use the real value. Without a race, the first
+   finalist stays selected unless another's objective is 5% lower, so that a sweep of fidelities
+   rarely changes its plan.
 4. If no finalist meets `[budget]`, the search repeats for `ebits` and for `duration`. A refusal
    gives the best value found.
 
@@ -54,6 +54,8 @@ modes. It has a fixed seed and its own decoder, and its shots are no results. In
 it drops those that are clearly worse, and it ranks by their counts together with the objective. A
 graph is raced up to about distance 17, if its objective times `effort` exceeds about 1e-4 at
 distance 3 or 2e-3 at distance 11. Other circuits are raced at any rate, up to a third of that size.
+Below fidelity 0.9, a circuit of such a size also has the finalists of each single `remote_gate`.
+From there to 0.95, it also has those of the search below 0.9.
 
 `predicted_error_rate` is the walk sum for the circuit's own observables, scaled to a rate and
 limited by two upper bounds. Erased and late pairs count as the decoder sees them.

@@ -32,12 +32,16 @@ from qpunet.simulation.planner.search_results import (
 )
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
-from qpunet.spec.search_keys import describe_plan_inputs, describe_search_inputs
+from qpunet.spec.search_keys import (
+    NOISY_FIDELITY,
+    SEARCH_FIDELITIES,
+    describe_plan_inputs,
+    describe_search_inputs,
+)
 from qpunet.support.arrays import Array, pack_arrays
 from qpunet.support.errors import RefusalError
 from qpunet.support.threads import ThreadPool
 
-_PROTOCOLS = ("gate", "state")
 _MIN_THREADED_OPERATION_COUNT = 20_000
 """In a smaller planning circuit, kernel calls are so short that threads mostly wait for the GIL."""
 
@@ -77,6 +81,20 @@ def update_section(configuration: Configuration, name: str, **values: object) ->
     """Return `configuration` with other `values` in its section `name`."""
     section = getattr(configuration, name).model_copy(update=values)
     return configuration.model_copy(update={name: section})
+
+
+def _list_rival_configurations(builder: CandidateBuilder) -> list[Configuration]:
+    """Return those whose searches often win a race, because the objective is unreliable.
+
+    With noisy links, it misjudges the protocols against each other. In the next range of
+    fidelities, the shapes for noisy links can still be best. See journal/planner-ranges.md.
+    """
+    configuration = builder.configuration
+    if list_search_fidelities(configuration) == SEARCH_FIDELITIES[NOISY_FIDELITY]:
+        return [update_section(configuration, "link", fidelity=SEARCH_FIDELITIES[0][0])]
+    if has_noisy_links(builder.hardware) and configuration.plan.remote_gate == "auto":
+        return [update_section(configuration, "plan", remote_gate=x) for x in ("gate", "state")]
+    return []
 
 
 class Planner:
@@ -169,11 +187,11 @@ class Planner:
     def _find_finalists(self, builder: CandidateBuilder) -> Ranking:
         """Automatic purification includes the finalists of 0 rounds, so it cannot lose to them."""
         if builder.configuration.link.purification_rounds != "auto":
-            return self._search_protocols(builder)
+            return self._search_with_rivals(builder)
         unpurified = update_section(builder.configuration, "link", purification_rounds=0)
         builders = [CandidateBuilder(builder.problem, unpurified, builder.cache), builder]
         (finalists, rows), purified = self._select_pool(builder).map_items(
-            self._search_protocols, builders
+            self._search_with_rivals, builders
         )
         finalists = [
             replace(x, generator=x.generator._replace(purification_rounds=0)) for x in finalists
@@ -181,16 +199,11 @@ class Planner:
         rows = [row | {"purification_rounds": 0} for row in rows]
         return finalists + purified[0], rows + purified[1]
 
-    def _search_protocols(self, builder: CandidateBuilder) -> Ranking:
-        """With noisy links, a race also gets the finalists of each single `remote_gate`.
-
-        There the objective misjudges the protocols against each other, and searches scatter most.
-        """
-        configuration, problem = builder.configuration, builder.problem
-        builders, is_auto = [builder], configuration.plan.remote_gate == "auto"
-        if is_auto and has_noisy_links(builder.hardware) and problem.can_sample:
-            variants = (update_section(configuration, "plan", remote_gate=x) for x in _PROTOCOLS)
-            builders += [CandidateBuilder(problem, item, builder.cache) for item in variants]
+    def _search_with_rivals(self, builder: CandidateBuilder) -> Ranking:
+        """A circuit that can be raced also gets the finalists of `_list_rival_configurations`."""
+        builders, problem = [builder], builder.problem
+        if (rivals := _list_rival_configurations(builder)) and problem.can_sample:
+            builders += [CandidateBuilder(problem, item, builder.cache) for item in rivals]
         (finalists, rows), *others = self._select_pool(builder).map_items(
             self._search_finalists, builders
         )
