@@ -187,3 +187,15 @@ def test_order_of_gates_within_a_layer_does_not_change_the_rate():
                 shuffled.append(item)
         rates.append(predict_on_nearly_full_qpus(str(shuffled), 25, {"objective": "measured"}))
     assert max(rates) < 1.3 * min(rates)
+
+
+@pytest.mark.xfail(reason="moves take their slots in the input's order", raises=AssertionError)
+def test_order_of_gates_does_not_change_the_rate_of_state_teleportation_on_full_qpus():
+    text = generate_circuit_text("surface_code:rotated_memory_x", 11, 4, 0.001)
+    sections = {"qpu": {"t2": 60}, "network": {"qpu_count": 10, "data_qubits": 25}}
+    plan = {"plan": {"partition": "graph", "remote_gate": "state", "effort": 0.1}}
+    rates = [
+        compile_text(shuffle_qubits(text, seed), sections, plan).summary["predicted_error_rate"]
+        for seed in (2, 3)
+    ]
+    assert max(rates) < 1.2 * min(rates)

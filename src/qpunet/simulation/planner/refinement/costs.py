@@ -153,7 +153,9 @@ class CostModel:
         switches = self.routes["switch"].copy()
         np.fill_diagonal(switches, switches.max(axis=1))
         rows = np.column_stack([links, switches, self._slots, self._dephasing, *values])
-        kinds = np.unique(rows, axis=0, return_inverse=True)[1]
+        # Sorting equal rows by their columns takes seconds for 1,000 QPUs, unlike by their bytes.
+        _, firsts, kinds, _ = np.unique_all(rows.view(f"V{rows[0].nbytes}").ravel())
+        kinds = np.unique(rows[firsts], axis=0, return_inverse=True)[1][kinds]
         return np.argwhere(kinds[:, None] < kinds)
 
     def compute_load(self, resources: Array) -> float:
