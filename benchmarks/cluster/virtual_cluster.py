@@ -111,7 +111,8 @@ async def keep_backlog(host, options, sweep_ids):
         await host.append(entry := SubmitSweep(user, str(random.random()), "", specs))
         sweep_ids.setdefault(user, []).append(entry.sweep_id)
 
-    users = [f"user-{index}" for index in range(max(12 * options.workers // SWEEP_SIZE, 1))]
+    user_count = options.users or max(12 * options.workers // SWEEP_SIZE, 1)
+    users = [f"user-{index}" for index in range(user_count)]
     while True:
         for user in users:
             sweeps = (host.state.sweeps[sweep_id] for sweep_id in sweep_ids.get(user, ()))
@@ -203,6 +204,7 @@ def main():
     )
     add_simulation_arguments(parser)
     parser.add_argument("--lose-workers-at", type=float, help="a period's start; 90%% vanish")
+    parser.add_argument("--users", type=int, help="default: one for 25 workers")
     options = parser.parse_args()
     random.seed(0)
     batch_policy._MEMBERS_PER_SECOND *= options.workers / 1000
