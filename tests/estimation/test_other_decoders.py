@@ -1,10 +1,12 @@
 """Estimates with a decoder that sees both bases, or that is too slow."""
 
+import numpy as np
 import pytest
 from scipy.stats import binom
 
 from qpunet.simulation.circuit.parser import parse_circuit
 from qpunet.simulation.decoding import cost
+from qpunet.simulation.estimation.late_timelines import _find_unbounded_faults, _has_small_path_gain
 from qpunet.simulation.estimation.model_file import write_uncut_model
 from qpunet.simulation.estimation.runs import Estimator
 from qpunet.simulation.estimation.sampler import Sampler
@@ -53,3 +55,13 @@ def test_saturated_faults_do_not_make_a_small_code_too_slow(decoder_name, tmp_pa
     estimator = Estimator(tmp_path)
     rate = sum(estimator.execute_run(1, index).rate for index in range(4)) / 4
     assert rate / (2e-12 * binom.sf(4, 9, 0.01)) == pytest.approx(1, abs=0.2)
+
+
+def test_faults_of_the_other_basis_need_a_stratum_only_if_they_can_mislead_many_paths(tmp_path):
+    write_uncut_model(parse_circuit(generate_memory(distance=5, noise=1e-3)), NAME, tmp_path)
+    sampler = Estimator(tmp_path).sampler
+    is_other = (sampler.model.intensities > 0) & ~_find_unbounded_faults(sampler)
+    is_other[sampler.planter.list_path_faults()] = False
+    is_central = np.arange(len(is_other)) == np.flatnonzero(is_other)[is_other.sum() // 2]
+    assert _has_small_path_gain(sampler, sampler.model.intensities + 1e-3 * is_central)
+    assert not _has_small_path_gain(sampler, sampler.model.intensities + 1e-2 * is_other)

@@ -7,8 +7,8 @@ from qpunet.simulation.estimation.sampler import Sampler
 from qpunet.simulation.estimation.shots import FaultShots, Noise, change_shots
 from qpunet.support.arrays import Array
 
-_THINNING_COUNT = 4
-_MOVE_COUNT = 8
+_THINNING_COUNT, _MOVE_COUNT = 8, 16
+"""Half as many of each give three times the variance: journal/estimator-cost.md."""
 _HOP_SHARE = 0.7
 
 

@@ -225,7 +225,24 @@ def _has_small_path_gain(sampler: Sampler, intensities: Array) -> bool:
         return False
     bounds = sampler.planter.compute_path_bounds(intensities)
     usual_bounds = sampler.planter.compute_path_bounds(sampler.model.intensities)
+    if not (bounds > usual_bounds).any():
+        bounds = sampler.planter.compute_path_bounds(_raise_supersets(sampler.model, intensities))
     return bool((bounds > usual_bounds).any() and (bounds <= _SMALL_PATH_GAIN * usual_bounds).all())
+
+
+def _raise_supersets(model: FaultModel, intensities: Array) -> Array:
+    """Add each fault's increase in `intensities` to every fault that has all of its detectors.
+
+    A fault of the other basis is on no logical path, but a correlated decoder can take it for a Y
+    error. That does less harm than the Y error itself.
+    """
+    increases, nodes = intensities - model.intensities, model.list_bits(0, model.detector_stop)
+    raised, matrix = np.flatnonzero(increases > 0), nodes.to_matrix(model.detector_stop)
+    overlaps = (matrix[raised].astype(np.int32) @ matrix.T).tocoo()
+    is_superset = overlaps.data == nodes.sizes[raised[overlaps.row]]
+    added = increases[raised[overlaps.row]] * is_superset
+    supersets: Array = model.intensities + np.bincount(overlaps.col, added, len(increases))
+    return supersets
 
 
 def _measure_shifted_increases(

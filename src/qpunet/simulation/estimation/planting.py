@@ -28,14 +28,16 @@ from qpunet.simulation.kernels.hints import keep_loops_rolled
 from qpunet.simulation.kernels.intrinsics import get_pointers
 from qpunet.simulation.kernels.jit import kernel, leaf_kernel
 from qpunet.simulation.kernels.set_table import SetTable
-from qpunet.simulation.kernels.simd import LINE_LANES, broadcast_line, load_line, select, store
+from qpunet.simulation.kernels.simd import SHORT_LANES, broadcast_short, load_short, select, store
 from qpunet.support.arrays import Array
 
 _LENGTH_FACTORS = (1.0, 0.6, 0.35, 0.18, 0.05)
 """Guesses of the factor, for each edge, between a path sum and the rate that it stands for."""
 _LENGTH_STOP = 64
-_ROW_SIZE = _LENGTH_STOP + 2
-"""Column `n + 1` of a row of path sums is for `n` edges, below `_LENGTH_STOP`. The last is 0."""
+_ROW_SIZE = _LENGTH_STOP + SHORT_LANES
+"""Column `n + 1` of a row of path sums is for `n` edges, below `_LENGTH_STOP`."""
+_MIN_LENGTH_SHARE = 0.01
+"""Relative to its peak. Longer paths would rarely be planted, and double the time of a weight."""
 _MIN_PATH_SUM, _MAX_PATH_SUM = 1e-200, 1e250
 
 
@@ -45,7 +47,7 @@ class _PlantedEdges(NamedTuple):
     fault_edges: SetTable
     fault_weights: Array  # `accumulate_weights` of the graph's `edge_faults`
     lengths: Array  # uint8, shape (2, vertex_count): the fewest edges to a vertex, and from it
-    blocks: Array  # shape (vertex_count, LINE_LANES + 1): the memory of `_sum_paths`
+    sums: Array  # shape (vertex_count, _ROW_SIZE): memory for `_sum_paths`
 
 
 class _Proposal(NamedTuple):
@@ -68,9 +70,9 @@ class PathPlanter:
             edges.list_rows()[np.argsort(edges.elements, kind="stable")],
         )
         lengths = _measure_lengths(graph)
-        blocks = np.empty((lengths.shape[1], LINE_LANES + 1))
+        sums = np.zeros((lengths.shape[1], _ROW_SIZE))
         self._edges = _PlantedEdges(
-            graph, model.intensities, fault_edges, fault_weights, lengths, blocks
+            graph, model.intensities, fault_edges, fault_weights, lengths, sums
         )
         intensities = np.minimum(fault_weights[edges.offsets[1:] - 1], 0.25)
         # A decoder fails on half of a path. Postselection may discard all but whole ones.
@@ -95,8 +97,8 @@ class PathPlanter:
         graph = self._edges.graph
         weights = accumulate_weights(graph.edge_offsets, intensities[graph.edge_faults])
         edge_intensities = np.minimum(weights[graph.edge_offsets[1:] - 1], 0.25)
-        _sum_paths(self._edges, np.sqrt(edge_intensities), sums := np.zeros((1, _ROW_SIZE)))
-        return np.asarray(sums[0])
+        _sum_paths(self._edges, np.sqrt(edge_intensities), _LENGTH_STOP)
+        return np.append(self._edges.sums[0, : _LENGTH_STOP + 1], 0.0)
 
     def list_path_faults(self) -> Array:
         """Return the indices of the faults on the paths that `compute_path_bounds` sums."""
@@ -133,12 +135,17 @@ def _measure_lengths(graph: PathGraph) -> Array:
 def _build_proposal(
     edges: _PlantedEdges, planted_fraction: float, edge_weights: Array
 ) -> _Proposal:
-    _sum_paths(edges, edge_weights, sums := np.zeros((len(edges.blocks), _ROW_SIZE)))
-    totals = np.where((sums[0] > _MIN_PATH_SUM) & (sums[0] < _MAX_PATH_SUM), sums[0], 0)
-    shares = np.zeros(_ROW_SIZE)
+    _sum_paths(edges, edge_weights, _LENGTH_STOP)
+    totals = np.append(edges.sums[0, : _LENGTH_STOP + 1], 0.0)
+    totals *= (totals > _MIN_PATH_SUM) & (totals < _MAX_PATH_SUM)
+    shares = np.zeros(len(totals))
     for factor in _LENGTH_FACTORS:
-        shares += _divide_by_peaks(totals * np.cumprod(np.full(_ROW_SIZE, factor)))
-    return _Proposal(planted_fraction, edge_weights, sums, shares / (math.fsum(shares) or 1))
+        shares += _divide_by_peaks(totals * np.cumprod(np.full(len(totals), factor)))
+    shares = shares[: np.flatnonzero(shares >= _MIN_LENGTH_SHARE).max(initial=0) + 1]
+    probabilities = shares / (math.fsum(shares) or 1)
+    return _Proposal(
+        planted_fraction, edge_weights, edges.sums[:, : len(shares)].copy(), probabilities
+    )
 
 
 def _divide_by_peaks(values: Array) -> Array:
@@ -157,31 +164,26 @@ def _divide_by_peaks(values: Array) -> Array:
 
 
 @leaf_kernel
-def _sum_paths(edges: _PlantedEdges, edge_weights: Array, sums: Array) -> None:
-    """Write the sums of products of `edge_weights` from each of the first `len(sums)` vertices.
+def _sum_paths(edges: _PlantedEdges, edge_weights: Array, length_stop: int) -> None:
+    """Write the sums of products of `edge_weights` from each vertex to `edges.sums`.
 
-    Each pass takes `LINE_LANES` lengths, so that its rows stay in the cache. It skips a vertex that
-    has no path of these lengths, or none that is part of a whole path below `_LENGTH_STOP`.
+    A row is valid for the lengths that are part of a whole path below `length_stop`. The columns
+    before its shortest path stay 0.
     """
     keep_loops_rolled()
-    graph, blocks, last = get_pointers(edges.graph), edges.blocks, len(edges.blocks) - 1
-    weights, width = get_pointers(edge_weights), LINE_LANES + 1
-    blocks[:] = 0
-    for start in range(0, _LENGTH_STOP, LINE_LANES):
-        blocks[last, 0] = start == 0  # The last vertex has the empty path.
-        for vertex in range(last - 1, -1, -1):
-            prefix, suffix = edges.lengths[0, vertex], edges.lengths[1, vertex]
-            if suffix <= start + LINE_LANES and prefix + start < _LENGTH_STOP:
-                total = broadcast_line(0.0)
-                for arc in range(graph.arc_offsets[vertex], graph.arc_offsets[vertex + 1]):
-                    target, weight = graph.arc_targets[arc], weights[graph.arc_edges[arc]]
-                    total += load_line(blocks, target * width) * weight
-                blocks[vertex, 0] = blocks[vertex, LINE_LANES]
-                # Subnormal numbers would be slow.
-                total = select(total < 1e-280, broadcast_line(0.0), min(total, _MAX_PATH_SUM))
-                store(blocks, vertex * width + 1, total)
-        for vertex in range(len(sums)):
-            store(sums, vertex * _ROW_SIZE + start + 1, load_line(blocks, vertex * width))
+    graph, sums = get_pointers(edges.graph), get_pointers(edges.sums)
+    weights, last = get_pointers(edge_weights), len(edges.sums) - 1
+    edges.sums[last, 1] = 1  # The last vertex has the empty path.
+    for vertex in range(last - 1, -1, -1):
+        prefix, suffix = np.int64(edges.lengths[0, vertex]), np.int64(edges.lengths[1, vertex])
+        for length in range(suffix, length_stop - prefix, SHORT_LANES):
+            total = broadcast_short(0.0)
+            for arc in range(graph.arc_offsets[vertex], graph.arc_offsets[vertex + 1]):
+                target, weight = graph.arc_targets[arc], weights[graph.arc_edges[arc]]
+                total += load_short(sums, target * _ROW_SIZE + length) * weight
+            # Subnormal numbers would be slow.
+            total = select(total < 1e-280, broadcast_short(0.0), min(total, _MAX_PATH_SUM))
+            store(sums, vertex * _ROW_SIZE + length + 1, total)
 
 
 @kernel
@@ -232,7 +234,7 @@ def _add_likelihood_ratios(
         shots.faults,
     )
     fraction, edge_weights = proposal.planted_fraction, proposal.edge_weights
-    factors, sums = np.empty(len(edge_weights)), np.zeros((1, _ROW_SIZE))
+    factors, sums = np.empty(len(edge_weights)), edges.sums
     for shot, timeline in enumerate(shots.timelines):
         for edge in range(len(factors)):
             factors[edge] = edge_weights[edge] * (1 - fraction)
@@ -244,7 +246,7 @@ def _add_likelihood_ratios(
             for edge in fault_edges[edge_offsets[fault] : edge_offsets[fault + 1]]:
                 edge_intensity = edges.fault_weights[graph.edge_offsets[edge + 1] - 1]
                 factors[edge] += edge_weights[edge] * fraction * ratio / edge_intensity
-        _sum_paths(edges, factors, sums)
+        _sum_paths(edges, factors, len(proposal.column_probabilities) - 1)
         for column, probability in enumerate(proposal.column_probabilities):
             if probability:
                 ratios[shot] += probability * sums[0, column] / proposal.path_sums[0, column]

@@ -108,7 +108,9 @@ def estimate_added_rates(
 
     if can_move_single_faults(sampler):
         with contextlib.suppress(MatchingRangeError):
-            matcher = PerturbedMatcher(generator, sampler.build_noise(1.0), sampler.decoder_model)
+            matcher = sampler.matcher or PerturbedMatcher(
+                generator, sampler.build_noise(1.0), sampler.decoder_model
+            )
             return sum_fractions(matcher.propose_sweeps, 1)
     propose = functools.partial(propose_moves, generator, fraction=1 - settings.level_factor)
     return sum_fractions(propose, _PATH_MOVE_COUNT)
@@ -170,7 +172,8 @@ def _walk_shots(
     def accept_moves(current: FaultShots, moved: FaultShots) -> FaultShots:
         """A move often changes nothing in a shot with few faults. That one needs no test."""
         thresholds = draw_uniforms(generator, len(weights)) / np.maximum(weights, walk.last_limit)
-        changed = _list_changed_shots(current, moved)
+        if not len(changed := _list_changed_shots(current, moved)):
+            return current
         proposed = walk.planter.compute_weights(noise, moved.select(changed))
         accepted = np.flatnonzero(thresholds[changed] < 1 / np.maximum(proposed, walk.last_limit))
         accepted = accepted[sampler.find_failures(moved.select(changed[accepted]))]

@@ -135,6 +135,7 @@ class _Stratum:
                     math.fsum([*path_terms[0], *split_terms[0], chains.rate]),
                     lambda *arguments: self._compute_unlisted_shares(*arguments)[0],
                 ) - [*map(math.fsum, added_terms)]
+        sampler.matcher = None  # Its cache has up to 150 MB.
         terms, checked_terms = np.hstack((path_terms, split_terms))
         missed_rate = chains.checked_rate - chains.rate + math.fsum(checked_terms - terms)
         return RunResult(

@@ -20,6 +20,7 @@ from qpunet.simulation.estimation.shots import (
     compute_rows,
     draw_shots,
 )
+from qpunet.simulation.estimation.single_moves import PerturbedMatcher
 from qpunet.simulation.estimation.timelines import (
     NO_RESTRICTION,
     Restriction,
@@ -55,6 +56,7 @@ class Sampler:
         single_fault_outcomes: by fault, 1 if it fails alone, 0 if not and -1 until a pilot tests
             it. Restricted samplers share the array.
         decode_count: the shots decoded since `restart`.
+        matcher: that of the latest splitting, if any. Later moves reuse the searches in its cache.
     """
 
     def __init__(self, arrays: ArrayBundle, decoder_model: ArrayBundle) -> None:
@@ -63,6 +65,7 @@ class Sampler:
         self.decoder_model, self.timeline_sampler = decoder_model, TimelineSampler(arrays)
         self._predict = load_decoder(decoder_model, self.model.observable_count)
         self.restriction = NO_RESTRICTION
+        self.matcher: PerturbedMatcher | None = None
         self.single_fault_outcomes = np.full(len(self.model.intensities), -1, np.int8)
 
     def _load_model(self, arrays: ArrayBundle) -> None:

@@ -25,7 +25,7 @@ LIMIT_RATIO = 4.0
 _MIN_RUN_S, _BLOCK_RUN_S, _SINGLE_RUN_S = 0.4, 20.0, 14.0
 """The latter two limit a run's size. With longer ones, 12 runs are often more than enough."""
 _MAX_SINGLE_FAULTS_S = 600.0
-_MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 8, 128
+_MIN_BLOCK_PARTICLE_COUNT, _MIN_PARTICLE_COUNT, _MAX_PARTICLE_COUNT = 4, 8, 128
 _MIN_PLANTED_COUNT, _MAX_PLANTED_COUNT = 256, 8192
 _MIN_LIMIT_FACTOR = 32
 """The weight limit, relative to the mean weight. A higher one skews the runs more."""
@@ -38,10 +38,11 @@ _MAX_RETRY_FAULT_COUNT = 2e8
 """Ends a pilot that is repeated with more shots, which could otherwise take many minutes."""
 _LEVEL_LOG_RATIO = 1.2
 _LIKELY_INTENSITY, _MAX_LIKELY_FAULT_COUNT = 0.4, 384
-_DECODES_PER_LEVEL = 14
+_DECODES_PER_LEVEL = 27
 # Relative variances: what a level adds for one particle, and what a run should have.
-_BLOCK_LEVEL_VARIANCE, _SINGLE_LEVEL_VARIANCE = 3.0, 0.3
-_TARGET_RUN_VARIANCE, _MAX_RUN_VARIANCE = 0.2, 1.0
+_BLOCK_LEVEL_VARIANCE, _SINGLE_LEVEL_VARIANCE = 1.5, 0.3
+_TARGET_RUN_VARIANCE, _SKEWED_RUN_VARIANCE, _MAX_RUN_VARIANCE = 0.2, 0.5, 1.0
+"""The levels' variances multiply, so a run above the second may take up to `MAX_RUN_S`."""
 _FAILING_SHOT_FACTOR = 4
 """Iterative decoders stop early on ordinary shots, and not on these."""
 _PLUGIN_SHOT_S = 1e-3
@@ -137,11 +138,11 @@ def choose_splitting(sampler: Sampler) -> RunSettings | None:
     fault_count, decoder_s = noise.total + 2, _predict_decoder_seconds(sampler, noise.scale)
     decode_s = decoder_s + _DECODE_S_PER_FAULT * fault_count
     level_s, level_variance = _DECODES_PER_LEVEL * decode_s, _BLOCK_LEVEL_VARIANCE
-    timeline_moves_s, max_run_s = level_s / 2, _BLOCK_RUN_S
+    timeline_moves_s, max_run_s, min_count = level_s / 4, _BLOCK_RUN_S, _MIN_BLOCK_PARTICLE_COUNT
     start_scale, level_factor = noise.scale, 1 - _LEVEL_LOG_RATIO / exponent
     if can_move_single_faults(sampler):
         level_s, level_variance = _SINGLE_MOVES_S_PER_FAULT * fault_count, _SINGLE_LEVEL_VARIANCE
-        timeline_moves_s, max_run_s = level_s, _SINGLE_RUN_S
+        timeline_moves_s, max_run_s, min_count = level_s, _SINGLE_RUN_S, _MIN_PARTICLE_COUNT
         # Near the threshold these moves are slow, and the incremental matching is too.
         start_scale *= math.sqrt(level_factor)
         if start_scale * level_factor * level_factor <= 1:
@@ -149,10 +150,11 @@ def choose_splitting(sampler: Sampler) -> RunSettings | None:
     level_count = compute_log(start_scale) / -compute_log(level_factor)
     particle_s = level_count * level_s + shot_count * decode_s
     variance = level_count * level_variance
-    min_count = max(variance / _MAX_RUN_VARIANCE, _MIN_PARTICLE_COUNT)
+    min_count = max(int(variance / _MAX_RUN_VARIANCE), min_count)
     _check_run_seconds(sampler, decoder_s / decode_s * particle_s * min_count)
     if start_scale > 1:
         _check_single_fault_seconds(sampler)
+    max_run_s = np.clip(variance / _SKEWED_RUN_VARIANCE * particle_s, max_run_s, MAX_RUN_S)
     run_s = np.clip(variance / _TARGET_RUN_VARIANCE * particle_s, _MIN_RUN_S, max_run_s)
     particle_count = int(max(min(run_s / particle_s, _MAX_PARTICLE_COUNT), min_count))
     weight_s = _WEIGHT_S_PER_ARC * (sampler.planter.arc_count + 1)

@@ -41,7 +41,7 @@ class FaultShots(NamedTuple):
         return len(self.timelines)
 
     def select(self, indices: Array) -> "FaultShots":
-        return FaultShots(self.faults.select(indices), self.timelines[indices])
+        return self._merge_rows(self, np.ascontiguousarray(indices, np.int64))
 
     def add_faults(self, added: SetTable) -> "FaultShots":
         """Return these shots, each with its row of `added` before its own faults."""
@@ -53,7 +53,37 @@ class FaultShots(NamedTuple):
         """Return these shots, with those of `others` at `indices`."""
         choices = np.arange(self.shot_count)
         choices[indices] += self.shot_count
-        return FaultShots.from_parts([self, others]).select(choices)
+        return self._merge_rows(others, choices)
+
+    def _merge_rows(self, others: "FaultShots", indices: Array) -> "FaultShots":
+        """Return the shots at `indices` of these and then `others`."""
+        arrays = (*self.faults, self.timelines), (*others.faults, others.timelines)
+        offsets, faults, timelines = _copy_rows(*arrays, indices)
+        return FaultShots(SetTable(offsets, faults), timelines)
+
+
+_Rows = tuple[Array, Array, Array]
+"""`FaultShots` as a plain tuple, which a kernel takes and returns several times as fast."""
+
+
+@kernel
+def _copy_rows(first: _Rows, second: _Rows, indices: Array) -> _Rows:
+    offsets, timelines = np.zeros(len(indices) + 1, np.int32), np.empty(len(indices), np.int64)
+    first_count = len(first[2])
+    for shot, index in enumerate(indices):
+        if index < first_count:
+            size, timelines[shot] = first[0][index + 1] - first[0][index], first[2][index]
+        else:
+            row = index - first_count
+            size, timelines[shot] = second[0][row + 1] - second[0][row], second[2][row]
+        offsets[shot + 1] = offsets[shot] + size
+    faults = np.empty(offsets[-1], np.int32)
+    for shot, index in enumerate(indices):
+        start = first[0][index] if index < first_count else second[0][index - first_count]
+        for position in range(offsets[shot + 1] - offsets[shot]):
+            is_first, source = index < first_count, start + position
+            faults[offsets[shot] + position] = first[1][source] if is_first else second[1][source]
+    return offsets, faults, timelines
 
 
 class HopTable(NamedTuple):
@@ -254,7 +284,7 @@ def _change_faults(
     shots: FaultShots,
     scales: tuple[float, float, float],
     hop_probability: float,
-) -> SetTable:
+) -> tuple[Array, Array]:
     old_scale, kept_scale, new_scale = scales
     old_offsets, old_faults = shots.faults
     offsets, size = np.zeros(len(old_offsets), np.int32), 0
@@ -273,7 +303,7 @@ def _change_faults(
             size += 1
         size += draw_faults(generator, noise, timeline, (kept_scale, new_scale), faults[size:])
         offsets[shot + 1] = size
-    return SetTable(offsets, faults[:size])
+    return offsets, faults[:size]
 
 
 def change_shots(
@@ -289,9 +319,8 @@ def change_shots(
         scales: that of `shots`, the lower one to thin to, and that of the result, which is at most
             `noise.scale`. Shots that follow the noise at the first follow it at the last.
     """
-    return FaultShots(
-        _change_faults(generator, noise, shots, scales, hop_probability), shots.timelines
-    )
+    faults = SetTable(*_change_faults(generator, noise, shots, scales, hop_probability))
+    return FaultShots(faults, shots.timelines)
 
 
 def draw_shots(generator: Generator, noise: Noise, timelines: Array) -> FaultShots:

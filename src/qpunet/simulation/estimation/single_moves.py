@@ -113,10 +113,10 @@ class PerturbedMatcher:
         self, noise: Noise, shots: FaultShots, low_scale: float
     ) -> tuple[FaultShots, Array]:
         """Move failing shots from `noise.scale` to `low_scale`. Returns them and their weights."""
-        faults, weights = _move_shots(self._generator, self._chain, noise, shots, low_scale)
+        *faults, weights = _move_shots(self._generator, self._chain, noise, shots, low_scale)
         if self._chain.matching.is_abandoned:
             raise MatchingRangeError
-        return FaultShots(faults, shots.timelines), weights
+        return FaultShots(SetTable(*faults), shots.timelines), weights
 
 
 @inline_int64_kernel
@@ -231,7 +231,7 @@ def _move_shots(
     noise_arrays: Noise,
     shots: FaultShots,
     low_scale: float,
-) -> tuple[SetTable, Array]:
+) -> tuple[Array, Array, Array]:
     """Sweep each failing shot. If `low_scale` exceeds `noise.scale`, only give it the weight 1."""
     chain, noise = get_pointers(chain_arrays), get_pointers(noise_arrays)
     old_offsets, old_faults = shots.faults
@@ -251,4 +251,4 @@ def _move_shots(
         for fault in faults[:count]:
             chain.counts[fault] = 0
         offsets[shot + 1] = offsets[shot] + count
-    return SetTable(offsets, all_faults[: offsets[-1]]), weights
+    return offsets, all_faults[: offsets[-1]], weights

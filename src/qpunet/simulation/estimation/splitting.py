@@ -21,6 +21,7 @@ from qpunet.simulation.estimation.single_moves import MatchingRangeError, Pertur
 from qpunet.simulation.estimation.timelines import Timelines
 from qpunet.support.arrays import Array
 
+_MAX_BATCH_FAULT_COUNT = 1 << 18
 _RETEST_INTERVAL = 8
 """Of the start's shots that the real decoder corrects, a perturbed one tests one in this many."""
 
@@ -39,13 +40,13 @@ def sample_failures(sampler: Sampler, settings: RunSettings, min_rate: float = 0
 
     They stay at a higher scale if the rate there is already below `min_rate`.
     """
-    noise = sampler.build_noise(settings.start_scale)
+    noise, sampler.matcher = sampler.build_noise(settings.start_scale), None
     if can_move_single_faults(sampler) and settings.start_scale > 1:
         with contextlib.suppress(MatchingRangeError):
             matcher = PerturbedMatcher(sampler.generator, noise, sampler.decoder_model)
             start = _sample_start(sampler, settings, noise, matcher)
             population = _run_levels(sampler, settings, start, matcher.lower_scale, min_rate)
-            del matcher
+            sampler.matcher = matcher
             return _remove_perturbation(sampler, population)
     lower_scale = functools.partial(block_moves.lower_scale, sampler)
     start = _sample_start(sampler, settings, noise, None)
@@ -84,7 +85,12 @@ def _sample_start(
     """
     parts, weights, missing_count, shot_count = [], [], settings.start_failure_count, 0
     while missing_count >= 0 and shot_count < settings.max_start_count:
-        shots = sampler.draw_shots(noise, 4 * settings.particle_count)
+        # About half of the shots that are still needed, since those after the last are wasted.
+        count = (
+            shot_count * missing_count // (2 * (settings.start_failure_count - missing_count + 1))
+        )
+        count = min(count, shot_count, int(_MAX_BATCH_FAULT_COUNT / (noise.total + 32)))
+        shots = sampler.draw_shots(noise, max(count, 4 * settings.particle_count))
         failures = np.flatnonzero(is_failing := sampler.find_failures(shots))
         count = int(failures[missing_count]) if len(failures) > missing_count else shots.shot_count
         is_retested = draw_integers(sampler.generator, count, _RETEST_INTERVAL) < bool(matcher)

@@ -154,6 +154,9 @@ def _search_shell(balls: Balls, source: int, level: int, node_count: int) -> Non
             target, extended = balls.arcs[index].target, _join_paths(path, balls.arcs[index].path)
             if extended < paths[target]:
                 paths[target] = extended
+                prefetch(balls.arcs, balls.arc_offsets[target])
+                prefetch(balls.arcs, balls.arc_offsets[target] + LINE_LANES)
+                prefetch(balls.boundary_arcs, target)
                 heap_size += 1
                 _push_key(heap, heap_size, extended << 32 | target)
                 balls.reached[reached_count] = target

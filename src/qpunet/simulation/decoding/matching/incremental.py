@@ -1,7 +1,7 @@
 """Keeps a minimum-weight matching exact while single defects appear and disappear.
 
 The radii and blossoms of the state module stay between changes, so a change only grows trees from
-the few regions that it leaves unmatched.
+the few regions that it leaves unmatched. These trees grow together, and so meet halfway.
 
 - A new vertex gets the largest radius that overlaps no other, which may be negative.
 - A removed vertex loses its candidates. If it is in a blossom, it stays there and gets a *pendant*:
@@ -72,6 +72,8 @@ _NO_VERTEX = -1
 _CONTINUE, _AUGMENT, _SUSPEND = range(3)
 _INFINITE_REACH = 2 * INFINITE_DISTANCE
 _SPARE_VERTEX_COUNT = 64
+_MAX_FOREST_ROOT_COUNT, _UNLIMITED_PASS = 4, 26
+"""Each augmentation ends all trees of a forest, so more roots grow one at a time, in passes."""
 _PROGRESS = np.dtype(
     [
         ("label", "i8"),  # the XOR of the labels of the matched paths
@@ -277,15 +279,24 @@ def _replace_match(matching: IncrementalMatching, edge: Edge) -> int:
 
 @int64_kernel
 def _augment_matching(matching: IncrementalMatching, edge: Edge) -> None:
-    """Match through `edge` from an outer region, and flip the tree's path to the root."""
+    """Match through `edge`, and flip the path from each of its ends to that tree's root."""
     state = matching.state
-    while True:
-        if edge[1] != BOUNDARY:
-            _replace_match(matching, reverse_edge(edge))
-        mate = _replace_match(matching, edge)
-        if mate == UNMATCHED:
-            return
-        edge = reverse_edge(load_edge(state.regions[get_top(state, mate)].parent))
+    for side in range(1 + (edge[1] != BOUNDARY)):
+        mate = _replace_match(matching, reverse_edge(edge) if side else edge)
+        while mate >= 0:
+            parent_edge = load_edge(state.regions[get_top(state, mate)].parent)
+            _replace_match(matching, parent_edge)
+            mate = _replace_match(matching, reverse_edge(parent_edge))
+
+
+@inline_int64_kernel
+def _find_root(state: State, vertex: int) -> int:
+    """Return the root of the tree in which `vertex` is outer."""
+    index = get_top(state, vertex)
+    while state.matches[index].target != UNMATCHED:
+        inner = state.regions[get_top(state, state.matches[index].target)]
+        index = get_top(state, inner.parent.target)
+    return index
 
 
 @inline_int64_kernel
@@ -299,6 +310,8 @@ def _follow_edge(state: State, edge: Edge, time: int, max_members: int) -> int:
     if not is_event_due(state, edge, time):
         return _CONTINUE
     if get_rate(state, edge[1]) == OUTER:
+        if _find_root(state, edge[0]) != _find_root(state, edge[1]):
+            return _AUGMENT
         form_blossom(state, edge, time)
         return _CONTINUE
     inner = get_top(state, edge[1])
@@ -317,14 +330,30 @@ def _follow_edge(state: State, edge: Edge, time: int, max_members: int) -> int:
 
 
 @inline_int64_kernel
-def _grow_tree(matching: IncrementalMatching, root: int, pass_index: int) -> None:
-    """Grow a tree until its root is matched, or it would exceed the limits of the pass."""
+def _label_roots(state: State, roots: Array, first: int, stop: int) -> None:
+    """Outer radii need equal parities. A vertex can shrink for that, and a blossom must wait."""
+    parity = get_radius(state, roots[first]) & 1
+    for position in range(first + 1, stop):
+        if get_top(state, roots[position]) != roots[position]:
+            parity = get_radius(state, roots[position]) & 1
+    for position in range(first, stop):
+        vertex = roots[position]
+        root, radius = get_top(state, vertex), get_radius(state, vertex)
+        if root == vertex and radius & 1 != parity:
+            set_growth(state, vertex, radius - 1, NEUTRAL)
+        if get_rate(state, root) == NEUTRAL and get_radius(state, vertex) & 1 == parity:
+            label_region(state, root, OUTER, 0)
+
+
+@inline_int64_kernel
+def _grow_trees(matching: IncrementalMatching, first: int, stop: int, pass_index: int) -> None:
+    """Grow the trees of `roots[first:stop]` until one is matched or the pass's limits end them."""
     state, counters = matching.state, matching.state.counters
     time, action, max_members = 0, _CONTINUE, 8 << 2 * pass_index
-    if _get_size(state, root) > max_members:
+    if _get_size(state, get_top(state, matching.roots[first])) > max_members:
         return
     start_tree(state)
-    label_region(state, root, OUTER, 0)
+    _label_roots(state, matching.roots, first, stop)
     while action == _CONTINUE and counters.search_budget >= 0:
         time, index = get_first_event(state)
         if index >= counters.vertex_count:
@@ -377,6 +406,16 @@ def _apply_toggles(matching: IncrementalMatching) -> None:
         _set_first_radius(matching.state, vertex)
 
 
+@inline_int64_kernel
+def _keep_unmatched(state: State, roots: Array, root_count: int) -> int:
+    """Move the vertices of unmatched regions to the start of `roots`, and return their number."""
+    count = 0
+    for position in range(root_count):
+        vertex = roots[count] = roots[position]
+        count += state.matches[get_top(state, vertex)].target == UNMATCHED
+    return count
+
+
 @int64_kernel
 def update_matching(matching: IncrementalMatching) -> int:
     """Match the current defects, and return the XOR of the labels of the matched paths."""
@@ -386,13 +425,13 @@ def update_matching(matching: IncrementalMatching) -> int:
         _restart_matching(matching)
     progress.root_count = pass_index = 0
     _apply_toggles(matching)
-    while progress.root_count and state.counters.search_budget >= 0:
-        root_count, progress.root_count = progress.root_count, 0
-        for position in range(root_count):
-            vertex = matching.roots[position]
-            if state.matches[get_top(state, vertex)].target == UNMATCHED:
-                _grow_tree(matching, get_top(state, vertex), pass_index)
-                _add_root(matching, vertex)
-        pass_index += 1
+    root_count = _keep_unmatched(state, matching.roots, progress.root_count)
+    while root_count and state.counters.search_budget >= 0:
+        is_forest = root_count <= _MAX_FOREST_ROOT_COUNT
+        size, limit = (root_count, _UNLIMITED_PASS) if is_forest else (1, pass_index)
+        for first in range(0, root_count, size):
+            if state.matches[get_top(state, matching.roots[first])].target == UNMATCHED:
+                _grow_trees(matching, first, first + size, limit)
+        root_count, pass_index = _keep_unmatched(state, matching.roots, root_count), pass_index + 1
     label: int = progress.label
     return label
