@@ -6,7 +6,7 @@ import os
 import socket
 import subprocess
 import sys
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -40,9 +40,13 @@ class Worker:
         is_running = self.process.poll() is None
         return list_process_tree(psutil.Process(self.process.pid)) if is_running else []
 
-    def wait_for_exit(self) -> int:
-        """Return the exit code."""
-        wait_until(lambda: self.process.poll() is not None, f"worker {self.name} does not exit")
+    def wait_for_exit(self, get_step_count: Callable[[], int] = lambda: 0) -> int:
+        """Return the exit code. See `Deadline` for `get_step_count`."""
+        wait_until(
+            lambda: self.process.poll() is not None,
+            f"worker {self.name} does not exit",
+            get_step_count=get_step_count,
+        )
         return self.process.returncode
 
 

@@ -49,6 +49,8 @@ WORKER_ACTIONS = (
 _NETWORK_ACTIONS = (*(f"cut {direction}" for direction in DIRECTIONS), "lose packets of")
 _WORKER_COUNT = 2
 _REFUSED_EXIT_CODE = 3
+_LATER_SWEEP_COUNT = 12
+"""A copy's fault may need plans or batches, which exist only once the writers' estimates end."""
 
 _Wait = Callable[[], None]
 
@@ -97,13 +99,16 @@ def _stop_workers(run: Run, pool: WorkerPool, workers: Sequence[Worker], is_kill
     wait_until(lambda: all(map(has_exited, processes)), "a process outlives its worker")
 
 
-def _run_faulty_copy(pool: WorkerPool, worker: Worker, action: str, hold_fault: _Wait) -> None:
+def _run_faulty_copy(
+    run: Run, pool: WorkerPool, worker: Worker, action: str, hold_fault: _Wait
+) -> None:
     """The copy stays connected during `hold_fault`. A duplicate also has the worker's name."""
     name = {NAME_VARIABLE: worker.name} if action == "duplicate" else {}
     with pool.run_copy(worker, {FAULT_VARIABLE: action} | name) as copy:
         wait_until(
             lambda: copy.log_file.read_text().count(LOG_MARKER) > 1,
             f"the worker of {copy.log_file} gets no work",
+            get_step_count=run.workload.create_step_counter(_LATER_SWEEP_COUNT),
         )
         hold_fault()
 
@@ -113,7 +118,7 @@ def _run_miscomputing_copy(run: Run, pool: WorkerPool, worker: Worker, action: s
     if action == INTERMITTENT_FAULT:
         worker = replace(worker, worker_file=pool.create_worker_file("all"))
     with pool.run_copy(worker, {FAULT_VARIABLE: action}) as copy:
-        exit_code = copy.wait_for_exit()
+        exit_code = copy.wait_for_exit(run.workload.create_step_counter(_LATER_SWEEP_COUNT))
         has_sent_wrong_result = LOG_MARKER in copy.log_file.read_text()
         run.require(
             has_sent_wrong_result and exit_code == _REFUSED_EXIT_CODE,
@@ -161,7 +166,7 @@ def _inject_fault(
                 _run_miscomputing_copy(run, pool, worker, action)
                 hold_fault()
             elif action in REPORT_FAULTS:
-                _run_faulty_copy(pool, worker, action, hold_fault)
+                _run_faulty_copy(run, pool, worker, action, hold_fault)
             else:
                 workers = list(pool.workers) if action == "kill every" else [worker]
                 _stop_workers(run, pool, workers, is_killed=action != "terminate")
@@ -205,12 +210,9 @@ def _run_unaudited_copy(run: Run, pool: WorkerPool) -> None:
         run.injector.record_fault(UNAUDITED_FAULT, worker.name),
         pool.run_copy(worker, {FAULT_VARIABLE: INTERMITTENT_FAULT}) as copy,
     ):
-        wait_until(
-            lambda: copy.process.poll() is not None,
-            f"the worker of {copy.log_file} is not excluded",
-            get_step_count=lambda: copy.log_file.read_text().count(LOG_MARKER) * MISCOUNT_PERIOD,
+        exit_code = copy.wait_for_exit(
+            lambda: copy.log_file.read_text().count(LOG_MARKER) * MISCOUNT_PERIOD
         )
-        exit_code = copy.wait_for_exit()
         run.require(exit_code == _REFUSED_EXIT_CODE, f"{copy.log_file}: exit code {exit_code}")
 
 

@@ -90,16 +90,21 @@ class Workload:
             for thread in threads:
                 thread.join()
 
+    def create_step_counter(self, later_sweep_count: int = 0) -> Callable[[], int]:
+        """Return the progress of the sweeps so far, and of the next `later_sweep_count`."""
+        sweep_count = len(self._list_finite_sweeps()) + later_sweep_count
+        return lambda: sum(sweep.step_count for sweep in self._list_finite_sweeps()[:sweep_count])
+
     def wait_for_new_sweep(self) -> None:
         """Return once a sweep that was submitted after this call began has a committed batch.
 
         The writers first wait for their open sweeps, whose progress therefore counts.
         """
-        start_s, sweeps = self.history.get_time(), self._list_finite_sweeps()
+        start_s = self.history.get_time()
         wait_until(
             lambda: any(s.submitted_at_s > start_s and s.shot_count for s in self._sweeps),
             "no new sweep commits a batch",
-            get_step_count=lambda: sum(sweep.step_count for sweep in sweeps),
+            get_step_count=self.create_step_counter(),
         )
 
     def wait_for_open_sweeps(self) -> None:

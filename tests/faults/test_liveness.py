@@ -57,3 +57,18 @@ def test_stalled_sweep_times_out_while_another_advances(clock, get_step_count, e
     with pytest.raises(LivenessError, match="sweep-1 does not end"):
         wait_for_sweeps(clock, lambda time_s: time_s // 10, get_step_count)
     assert clock.now_s == expected_time_s + 1
+
+
+def test_wait_for_a_new_sweep_counts_only_the_progress_of_earlier_ones(clock):
+    history = SimpleNamespace(get_time=clock.monotonic)
+    clients = workload.Workload(None, history, seed=0, has_sharing=False)
+    clients._sweeps.append(earlier := workload._Sweep("earlier", [], "", 0))
+
+    def add_sweep_without_batches():
+        earlier.step_count = min(clock.now_s, 50)
+        clients._sweeps.append(workload._Sweep("later", [], "", clock.now_s, step_count=1))
+
+    clock.handle_tick = add_sweep_without_batches
+    with pytest.raises(LivenessError, match="no new sweep"):
+        clients.wait_for_new_sweep()
+    assert clock.now_s == 50 + LIVENESS_TIMEOUT_S + 1

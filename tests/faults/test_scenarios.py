@@ -5,6 +5,7 @@ import sys
 from dataclasses import replace
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from faults.history import Call, History, read_history
@@ -39,6 +40,7 @@ def test_promises_hold_under_random_faults(tmp_path, expected_results_by_name):
     ],
 )
 def test_promises_hold_on_a_network(tmp_path, expected_results_by_name, name, expected_faults):
+    (tmp_path / "expected_results.json").write_bytes(msgspec.json.encode(expected_results_by_name))
     command = [sys.executable, "-m", "faults", "run", name, "--output", tmp_path]
     subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
     report = build_report(

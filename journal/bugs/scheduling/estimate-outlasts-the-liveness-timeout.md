@@ -24,7 +24,7 @@ The last two rows are one run each, at a load of about 50 after the fix. They in
 **Not built.** Without the windows that close early to show progress, 3 of the 47 runs would go. Decoding before weighting would save about 0.1 s a run here,
 but costs slow decoders the shots that the weight rejects.
 
-**Open.** The wait still grows with the CPU time of a run, and with other load on the worker's core. After the fix:
+**Remaining margin**, which [deadlines that count progress](../tests/fixed-timeouts-on-cpu-bound-work.md) have since made irrelevant. The wait still grows with the CPU time of a run, and with other load on the worker's core. After the fix:
 
 | Run | Load about 55, with other clusters on the same 8 vCPUs | Load about 37 |
 |---|--:|--:|
