@@ -40,7 +40,9 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Less scatter in the planner](planner-scatter.md)
 - [Free slots, gate order and annealed cuts](planner-slots.md)
 - [Hardware effects in the planner](planner-hardware.md)
+- [Three ranges of fidelity, and rival searches](planner-ranges.md)
 - [The time of a reference plan](planner-time.md)
+- [Six cuts in the time of a compilation](compilation-time.md)
 - [Refinement: one annealer at several levels](refinement.md)
 - [One router for every strategy](router.md)
 - [The plan file format](plan-files.md)
