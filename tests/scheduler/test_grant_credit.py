@@ -7,7 +7,7 @@ import pytest
 from qpunet.control.scheduler import grant_credit
 
 
-@pytest.mark.parametrize(("other_fraction", "expected"), [(0, 0.8), (0.5, 0.3), (0.9, 0.1)])
+@pytest.mark.parametrize(("other_fraction", "expected"), [(0, 0.8), (0.5, 0.3), (0.75, 0.2)])
 def test_grants_get_the_time_that_other_work_leaves(monkeypatch, other_fraction, expected):
     clock = SimpleNamespace(now=0.0, cpu_s=0.0, other_s=0.0)
     clock.monotonic, clock.thread_time = lambda: clock.now, lambda: clock.cpu_s

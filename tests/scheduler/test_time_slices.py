@@ -3,6 +3,7 @@
 import asyncio
 import time
 from functools import partial
+from itertools import groupby
 
 import pytest
 
@@ -22,7 +23,17 @@ def test_calls_run_in_order_and_leave_the_loop_a_turn_after_each_slice():
             await asyncio.sleep(0)
             tasks[3].cancel()
             events.append("turn")
-        assert events[:8] == [0, "turn", 1, "turn", 2, "turn", 4, "turn"]
+        assert [event for event, _ in groupby(events)][:8] == [
+            0,
+            "turn",
+            1,
+            "turn",
+            2,
+            "turn",
+            4,
+            "turn",
+        ]
+        assert events[1:6] == ["turn"] * 5  # A chain of short steps advances between two slices.
         assert tasks[4].result() == 0.5
         with pytest.raises(ZeroDivisionError):
             tasks[2].result()

@@ -49,10 +49,12 @@ class Plan(msgspec.Struct, frozen=True):
         return None if self.is_model_portable else self.decoder_digest
 
 
-class _PlanCosts(msgspec.Struct):
+class PlanCosts(msgspec.Struct):
+    """The part of `Plan.summary_json` that predicts CPU time."""
+
     cpu_s_per_shot: dict[str, Annotated[float, msgspec.Meta(ge=0, le=1e9)] | None] = {}
 
 
 def get_shot_costs(plan: Plan) -> dict[str, float | None]:
     """Return the predicted CPU seconds of a shot for `sampling` and `decoding`, where known."""
-    return msgspec.json.decode(plan.summary_json, type=_PlanCosts).cpu_s_per_shot
+    return msgspec.json.decode(plan.summary_json, type=PlanCosts).cpu_s_per_shot

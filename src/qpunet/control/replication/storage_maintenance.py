@@ -15,7 +15,9 @@ from qpunet.support.errors import UnavailableError
 
 _INTERVAL_S = 1.0
 _CHECKPOINT_ROWS_PER_S = 100
-_MAX_BUFFERED_ROW_COUNT = 4000
+_MAX_BUFFERED_ROW_COUNT = 500
+"""Writing a checkpoint holds up the log, and with it reads, for about 60 us a row."""
+
 _ROWS_PER_CONFIGURATION = 3
 _MAX_CHECKPOINT_INTERVAL_S = 15.0
 _PURGE_INTERVAL_S = 0.05

@@ -29,7 +29,7 @@ from qpunet.control.scheduler.protocol import (
 from qpunet.control.scheduler.repetitions import Repetitions
 from qpunet.control.scheduler.scheduler import Scheduler
 from qpunet.control.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
-from qpunet.control.scheduler.time_slices import SLICE_S
+from qpunet.control.scheduler.time_slices import SLICE_S, pause_bulk_work
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.support.errors import UnavailableError
 from qpunet.support.leases.reports import Prepared
@@ -242,7 +242,7 @@ class Dispatcher:
                         term.feed.update_key(key)
             scheduler.handle_event(update.host, session_id, event, now)
             if time.monotonic() > now + SLICE_S:
-                await asyncio.sleep(0)
+                await pause_bulk_work()
                 if self._term is not term or term.streams.get(update.host) is not stream:
                     return
                 now = time.monotonic()

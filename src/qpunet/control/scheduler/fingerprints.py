@@ -72,10 +72,15 @@ def compute_result_fingerprint(
     return Fingerprint(_hash_result(undecoded), _hash_result(result))
 
 
+def _is_portable_decoder(decoder: object) -> bool:
+    return decoder in DECODER_NAMES and decoder != "chromobius"  # Stim builds the others.
+
+
 def has_portable_model(plan: Plan) -> bool:
     """Return whether every machine builds the same decoder model for a checked `plan`."""
-    decoder = msgspec.json.decode(plan.summary_json, type=_DecoderSummary).decoder
-    return decoder in DECODER_NAMES and decoder != "chromobius"  # Stim builds the others.
+    return _is_portable_decoder(
+        msgspec.json.decode(plan.summary_json, type=_DecoderSummary).decoder
+    )
 
 
 def compute_plan_fingerprint(plan: Plan) -> Fingerprint:
@@ -95,6 +100,7 @@ def compute_plan_fingerprint(plan: Plan) -> Fingerprint:
         plan.stream_key,
         plan.batch_size,
         plan.timeline_digest,
-        has_portable_model(plan) and plan.decoder_digest,
+        _is_portable_decoder(msgspec.json.decode(summary.get("decoder", b"null")))
+        and plan.decoder_digest,
     )
     return Fingerprint(exact_digest, _hash_values(rounded, plan.decoder_digest))

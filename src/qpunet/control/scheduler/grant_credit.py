@@ -8,7 +8,7 @@ _SLICE_S = 0.005
 _TARGET_UTILIZATION = 0.8
 """Of the event loop. The rest keeps its queue short for heartbeats and reads."""
 
-_MIN_FRACTION = 0.1
+_MIN_FRACTION = 0.2
 """Of the time, for grants, however much the other work takes."""
 
 

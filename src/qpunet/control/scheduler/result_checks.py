@@ -8,7 +8,6 @@ import msgspec
 import zstandard
 
 from qpunet.control.ledger.errors import RejectionError
-from qpunet.control.scheduler.traits import predict_shot_seconds
 from qpunet.spec.batch_sums import PackedResult
 from qpunet.spec.batches import COST_NAMES
 from qpunet.spec.configuration import MAX_BATCH_SIZE
@@ -16,7 +15,7 @@ from qpunet.spec.counters import list_counters
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.plan_summary import PlanSummary
-from qpunet.spec.plans import Plan
+from qpunet.spec.plans import Plan, PlanCosts
 from qpunet.support.network.compression import MAX_BLOB_BYTES
 
 _MAX_DIGEST_LENGTH = 64
@@ -40,7 +39,7 @@ def _require_range(name: str, value: float, minimum: float, maximum: float) -> N
         raise RejectionError(f"{name} = {value} is not in [{minimum}, {maximum}]")
 
 
-class _Summary(msgspec.Struct):
+class _Summary(PlanCosts, kw_only=True):
     links: list[msgspec.Raw]
     observable_count: int
     measurement_count: int
@@ -67,7 +66,6 @@ def check_plan(plan: Plan, configuration_json: str) -> None:
         if (digest := getattr(plan, name)) is not None and not _DIGEST_PATTERN.fullmatch(digest):
             raise RejectionError(f"{name} = {digest!r:.80} is not a digest")
     try:
-        predict_shot_seconds(plan)
         list_expected_lengths(plan)
     except msgspec.DecodeError as error:
         raise RejectionError(f"summary_json is invalid: {error}") from error

@@ -9,26 +9,35 @@ from typing import Any, TypeVar
 _Result = TypeVar("_Result")
 
 SLICE_S = 0.001
-"""A read, a commit or a heartbeat takes many iterations, and waits for every slice of each."""
+"""A read, a commit or a heartbeat takes a chain of many iterations, and waits for their slices."""
+
+_PAUSE_ITERATION_COUNT = 8
+"""Between two slices. An empty iteration takes microseconds, and lets such a chain advance."""
+
+
+async def pause_bulk_work() -> None:
+    """Return once the event loop's other work has had its turns."""
+    for _ in range(_PAUSE_ITERATION_COUNT):
+        await asyncio.sleep(0)
 
 
 async def iterate_in_slices(items: Iterable[_Result]) -> AsyncIterator[_Result]:
-    """Yield `items`, for `SLICE_S` in each iteration."""
+    """Yield `items`, in slices of `SLICE_S`."""
     deadline = time.perf_counter() + SLICE_S
     for item in items:
         if time.perf_counter() > deadline:
-            await asyncio.sleep(0)
+            await pause_bulk_work()
             deadline = time.perf_counter() + SLICE_S
         yield item
 
 
 class TimeSlices:
-    """Runs calls in order, for `SLICE_S` in each iteration. One call may exceed that."""
+    """Runs calls in order, in slices of `SLICE_S`. One call may exceed that."""
 
     def __init__(self) -> None:
         self._calls: deque[tuple[Callable[[], Any], asyncio.Future[Any]]] = deque()
         self._used_s: float | None = None
-        """In this iteration. While it is not None, `_begin_slice` is scheduled."""
+        """In this slice. While it is not None, `_begin_slice` is scheduled."""
 
     async def run(self, function: Callable[[], _Result]) -> _Result:
         """Return or raise as `function` does. It is skipped if the caller is cancelled first."""
@@ -37,7 +46,10 @@ class TimeSlices:
         self._run_calls()
         return await result
 
-    def _begin_slice(self) -> None:
+    def _begin_slice(self, iteration_count: int = 1) -> None:
+        if self._calls and iteration_count < _PAUSE_ITERATION_COUNT:
+            asyncio.get_running_loop().call_soon(self._begin_slice, iteration_count + 1)
+            return
         self._used_s = None
         if self._calls:
             self._run_calls()

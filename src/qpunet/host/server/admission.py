@@ -9,7 +9,7 @@ import contextlib
 import math
 import time
 from collections import Counter
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
 from typing import Literal
 
@@ -71,7 +71,8 @@ class _SlotQueue:
     """One user's slots for one kind of request.
 
     A few slots can still saturate the event loop. So while reads queue, a released slot stays
-    unused for a multiple of the CPU time that the loop spent while the slot was held.
+    unused for a multiple of the CPU time that the loop spent while the slot was held, apart from
+    the wait for the ledger's confirmation.
     """
 
     def __init__(self, kind: _RequestKind) -> None:
@@ -80,18 +81,17 @@ class _SlotQueue:
         self._waiter_count = 0
 
     @contextlib.asynccontextmanager
-    async def hold_slot(self) -> AsyncIterator[None]:
+    async def hold_slot(self, get_start_cpu_s: Callable[[], float]) -> AsyncIterator[None]:
         self._waiter_count += 1
         try:
             await self._semaphore.acquire()
         finally:
             self._waiter_count -= 1
-        start_cpu_s = time.thread_time()
         try:
             yield
         finally:
             factor = min(self._factor_per_waiter * self._waiter_count, _MAX_PAUSE_FACTOR)
-            pause_s = min(factor * (time.thread_time() - start_cpu_s), _MAX_PAUSE_S)
+            pause_s = min(factor * (time.thread_time() - get_start_cpu_s()), _MAX_PAUSE_S)
             asyncio.get_running_loop().call_later(pause_s, self._semaphore.release)
 
 
@@ -101,12 +101,14 @@ class OpenRequest:
 
     Attributes:
         needs_ledger: whether it still waits for a confirmation or a commit by other hosts.
+        start_cpu_s: the loop's CPU time when the request got its slot, or later its confirmation.
     """
 
     connection: HttpConnection
     queue: _SlotQueue
     has_heartbeat: bool
     needs_ledger: bool
+    start_cpu_s: float = 0.0
     unready_interval_count: int = 0
     decline_reason: str | None = None
 
@@ -125,8 +127,8 @@ class OpenRequest:
     async def acquire_slot(self) -> None:
         """Wait for the user's turn."""
         self.is_queued = True
-        await self._slot.enter_async_context(self.queue.hold_slot())
-        self.is_queued = False
+        await self._slot.enter_async_context(self.queue.hold_slot(lambda: self.start_cpu_s))
+        self.is_queued, self.start_cpu_s = False, time.thread_time()
 
     async def release_slot(self) -> None:
         """Let the user's next request run."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import secrets
+import time
 from collections.abc import AsyncIterator
 from typing import Annotated
 
@@ -76,6 +77,7 @@ async def _authenticate_user(
     await agent.host.synchronize(minimum := Position.parse(position), since=since)
     request.state.checked_position = minimum
     request.state.open_request.needs_ledger = request.method != "GET"
+    request.state.open_request.start_cpu_s = time.thread_time()
     state = agent.host.state
     try:
         yield _identify_user(request, agent, token)
