@@ -192,9 +192,11 @@ async def test_estimate_without_its_decoder_can_be_requested_again(tmp_path):
 
 @run_async
 async def test_a_leader_leaves_most_workers_of_a_large_cluster_to_its_followers(tmp_path):
-    async with start_leader(tmp_path) as (host, dispatcher):
-        assert not dispatcher.has_share_of_workers(1000)
-        infos = (ExecutorInfo(f"{x}:1", f"{x}:1", 1, 1, 1) for x in range(400))
+    async with start_leader(tmp_path) as (host, _):
+        infos = (ExecutorInfo(f"{x}:1", f"{x}:1", 1, 1, 1) for x in range(1000))
         events = [(index, SessionOpened(info, is_worker=True)) for index, info in enumerate(infos)]
-        await host.call_leader(UPDATE, HostUpdate("other", 0, 0, events))
-        assert [dispatcher.has_share_of_workers(x) for x in (55, 100)] == [False, True]
+        for name in ("b", host.name):
+            await host.call_leader(UPDATE, HostUpdate(name, 9, 0, []))
+        follower = await host.call_leader(UPDATE, HostUpdate("a", 0, 0, events))
+        leader = await host.call_leader(UPDATE, HostUpdate(host.name, 9, 1, []))
+        assert 50 < leader.worker_limit < 200 and 400 < follower.worker_limit < 550

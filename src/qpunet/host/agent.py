@@ -104,7 +104,7 @@ class Agent:
         self._dispatcher = Dispatcher(self.host)
         self._forecaster = Forecaster(self.host, self._dispatcher.get_scheduler)
         self._gateway = Gateway(self.host)
-        self.workers = WorkerEndpoint(self.host, self._gateway, self.runtime, self._dispatcher)
+        self.workers = WorkerEndpoint(self.host, self._gateway, self.runtime)
         self.host.register(_GET_STATUS, self._handle_get_status)
         self.host.register(_LIST_NODES, self._handle_list_nodes)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import heapq
 import logging
 import resource
 import secrets
@@ -22,7 +23,6 @@ from qpunet.compute.worker.runtime import ComputeRuntime
 from qpunet.control.ledger.model import hash_token
 from qpunet.control.ledger.worker_credentials import WorkerCredential
 from qpunet.control.replication.host import LedgerHost
-from qpunet.control.scheduler.dispatcher import Dispatcher
 from qpunet.control.scheduler.gateway import Gateway
 from qpunet.control.scheduler.session import Session
 from qpunet.control.scheduler.time_slices import iterate_in_slices
@@ -42,6 +42,9 @@ _MAX_UNREADY_S = 5.0
 
 _FILE_REQUESTS_PER_ITERATION = 16
 """More would delay the heartbeats between hosts, each of which takes several iterations."""
+
+_SATURATED_UTILIZATION, _MAX_MOVED_COUNT = 0.8, 5
+"""In each heartbeat interval. A worker that changes hosts loses its running batches."""
 
 _MAX_NAME_LENGTH = 128
 _MAX_DECODER_COUNT = 64
@@ -72,6 +75,7 @@ class _Worker:
     session: Session
     messages: MessageStream
     files: MessageStream | None = None
+    has_alternatives: bool = False
     connected_at: float = field(default_factory=time.time)
 
     def close(self) -> None:
@@ -88,14 +92,11 @@ class WorkerEndpoint:
         event_counts: how many workers were `connected`, `disconnected` and `refused`.
     """
 
-    def __init__(
-        self, host: LedgerHost, gateway: Gateway, runtime: ComputeRuntime, dispatcher: Dispatcher
-    ) -> None:
+    def __init__(self, host: LedgerHost, gateway: Gateway, runtime: ComputeRuntime) -> None:
         self.event_counts = Counter(dict.fromkeys(("connected", "disconnected", "refused"), 0))
         self._host = host
         self._gateway = gateway
         self._runtime = runtime
-        self._dispatcher = dispatcher
         self._versions = protocol.collect_versions()
         self._known_batch: asyncio.Task[str] | None = None
         self._workers: dict[str, _Worker] = {}
@@ -123,10 +124,14 @@ class WorkerEndpoint:
     async def serve(self) -> NoReturn:
         """Send heartbeats while this host can serve. Cancellation closes every connection."""
         ready_at = started_at = time.monotonic()
+        cpu_s = time.thread_time()
         try:
             while True:
                 await asyncio.sleep(started_at + protocol.HEARTBEAT_INTERVAL_S - time.monotonic())
-                started_at = time.monotonic()
+                busy_s, elapsed_s = time.thread_time() - cpu_s, time.monotonic() - started_at
+                started_at, cpu_s = started_at + elapsed_s, cpu_s + busy_s
+                if busy_s > _SATURATED_UTILIZATION * elapsed_s:
+                    self._move_excess_workers()
                 if self._host.get_status().is_ready:
                     ready_at = time.monotonic()
                 if self._known_batch is None and self._host.state.accepts_workers(time.time()):
@@ -139,6 +144,13 @@ class WorkerEndpoint:
                     worker.messages.send(progress_interval_s)
         finally:
             await self._tasks.cancel()
+
+    def _move_excess_workers(self) -> None:
+        """Disconnect a few workers beyond the limit, as after an election or a host's return."""
+        count = min(len(self._workers) - self._gateway.worker_limit, _MAX_MOVED_COUNT)
+        movable = (worker for worker in self._workers.values() if worker.has_alternatives)
+        for worker in heapq.nsmallest(count, movable, lambda x: x.session.lease_count):
+            worker.close()
 
     def accept_upgrade(
         self, headers: Mapping[str, str], release_connection: Callable[[], None]
@@ -176,6 +188,7 @@ class WorkerEndpoint:
             if isinstance(request := await stream.receive(_HANDSHAKE), protocol.OpenSession):
                 await self._serve_session(stream, request, credential)
             elif (worker := self._workers.get(request.session_secret)) and not worker.files:
+                worker.has_alternatives = protocol.ALTERNATIVES_HEADER in headers
                 await self._serve_files(stream, worker)
 
     async def _admit_worker(self, headers: Mapping[str, str]) -> WorkerCredential:
@@ -200,10 +213,9 @@ class WorkerEndpoint:
             raise RefusalError(
                 f"the worker lacks the cluster's version: it has {', '.join(differences)}"
             )
-        if protocol.ALTERNATIVES_HEADER in headers and self._dispatcher.has_share_of_workers(
-            len(self._streams) // 2
-        ):
-            raise UnavailableError(f"host {status.name} leads, so it leaves this worker to another")
+        is_full = len(self._streams) // 2 >= self._gateway.worker_limit
+        if is_full and protocol.ALTERNATIVES_HEADER in headers:
+            raise UnavailableError(f"host {status.name} leaves this worker to a less busy host")
         if len(self._streams) >= WORKER_FILE_FRACTION * get_limit(resource.RLIMIT_NOFILE):
             raise UnavailableError(
                 f"host {status.name} has {len(self._workers)} workers, which is as many as its "

@@ -39,7 +39,7 @@ _MAX_SILENCE_S = 1.2
 """After this long without a heartbeat, a worker asks another host whether its own has failed."""
 
 _ALTERNATIVE_ATTEMPT_COUNT = 2
-"""Of each other host, before a busy leader must accept. One may time out among many new workers."""
+"""Of each other host, before a full host must accept. One may time out among many new workers."""
 
 _MIN_BACKOFF_S = 0.25
 _MAX_BACKOFF_S = 4.0

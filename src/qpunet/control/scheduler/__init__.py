@@ -28,8 +28,9 @@ They divide its plans, and audit each other. While workers live under 5 minutes 
 replaced, they keep their programs, and new workers serve the users who lag.
 
 The leader grants leases only with the CPU time that its other work leaves of 80% of a core, or with
-10% in any case. Beyond its capacity, machines therefore wait in turn for their next leases. Beyond
-50 workers of its own, it sends most new ones on to the other hosts.
+20% in any case. Beyond its capacity, machines therefore wait in turn for their next leases. It
+gives each host a limit of at least 50 workers, and itself the lowest. Beyond that a host sends new
+workers on to the others, and also 10 connected ones a second while its loop is saturated.
 
 The planner searches once in a cluster for all configurations that share the search and any optional
 decoder, and once more to audit a worker's search. Hosts keep the latest 32 MiB of confirmed search

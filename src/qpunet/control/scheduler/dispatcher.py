@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import math
 import secrets
 import time
 from dataclasses import dataclass, field
@@ -30,6 +29,7 @@ from qpunet.control.scheduler.repetitions import Repetitions
 from qpunet.control.scheduler.scheduler import Scheduler
 from qpunet.control.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
 from qpunet.control.scheduler.time_slices import SLICE_S, pause_bulk_work
+from qpunet.control.scheduler.worker_balance import compute_worker_limit
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.support.errors import UnavailableError
 from qpunet.support.leases.reports import Prepared
@@ -46,9 +46,6 @@ _OFFER_DUTY_CYCLE = 0.2
 _REVIEW_INTERVAL_S = 0.5
 _ADOPTION_TIMEOUT_S = 0.3
 """How long a new leader waits for the other hosts' leases before it grants any."""
-
-_MIN_DEFERRING_SESSION_COUNT, _LEADER_SESSION_RATIO = 50, 0.15
-"""Scheduling takes the rest of the time that a follower has for workers."""
 
 _SILENT_HOST_TIMEOUT_S = 1.5
 """Replaces `HOST_TIMEOUT_S` for a host that answers no heartbeat either."""
@@ -111,14 +108,6 @@ class Dispatcher:
                     await asyncio.sleep((time.thread_time() - started_at) / _OFFER_DUTY_CYCLE)
         finally:
             await self._tasks.cancel()
-
-    def has_share_of_workers(self, worker_count: int) -> bool:
-        """Return whether this host leads, and another one should take the next worker."""
-        if self._term is None or worker_count < _MIN_DEFERRING_SESSION_COUNT:
-            return False
-        names = self._term.streams.keys() - {self._host.name}
-        max_count = max(map(self._term.scheduler.count_sessions, names), default=math.inf)
-        return worker_count > _LEADER_SESSION_RATIO * max_count
 
     def _load_slice(self) -> None:
         """Load deferred configurations for one time slice."""
@@ -278,6 +267,9 @@ class Dispatcher:
             raise UnavailableError(f"the stream of {host} has ended during its update")
         grant = scheduler.grants.pop(host, None) or Grant()
         grant.position = self._host.state.position
+        session_count = sum(map(scheduler.count_sessions, term.streams))
+        is_leader = host == self._host.name
+        grant.worker_limit = compute_worker_limit(session_count, len(term.streams), is_leader)
         return grant
 
     async def _get_status(self, _: Empty) -> SchedulerStatus:

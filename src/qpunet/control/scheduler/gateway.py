@@ -48,11 +48,13 @@ class Gateway(SessionServices):
 
     Attributes:
         exclusions: by worker ID, why that worker may not compute any more.
+        worker_limit: that of the last `Grant`.
     """
 
     def __init__(self, host: LedgerHost) -> None:
         super().__init__(host)
         self.exclusions: dict[str, str] = {}
+        self.worker_limit = Grant().worker_limit
         self._sessions: dict[int, Session] = {}
         self._session_ids = itertools.count(secrets.randbits(24))
         self._stream_ids = itertools.count(secrets.randbits(62))
@@ -145,6 +147,7 @@ class Gateway(SessionServices):
 
     def _handle_grant(self, grant: Grant) -> None:
         self.search_results.update(grant.search_results)
+        self.worker_limit = grant.worker_limit
         for session_id, assignment in grant.assignments:
             if session := self._sessions.get(session_id):
                 lease = session.leases[assignment.lease_id] = SessionLease(

@@ -4,6 +4,7 @@ A gateway numbers its updates. After any failed call it starts a new stream with
 so a lost message, a restarted host and a new leader need no code of their own.
 """
 
+import sys
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -245,6 +246,7 @@ class Grant(msgspec.Struct, array_like=True):
             this leader.
         withdraws_trust: every earlier item of `verifications` is void.
         verifications: the IDs of sessions, each with what its worker is now verified for.
+        worker_limit: beyond this many workers, the host leaves others to the other hosts.
     """
 
     assignments: list[tuple[int, Assignment]] = []
@@ -257,6 +259,7 @@ class Grant(msgspec.Struct, array_like=True):
     suspect_ids: list[str] = []
     withdraws_trust: bool = False
     verifications: list[tuple[int, Capability]] = []
+    worker_limit: int = sys.maxsize
 
 
 UPDATE = Method("update_sessions", HostUpdate, Grant)

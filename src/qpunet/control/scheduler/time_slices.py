@@ -8,7 +8,7 @@ from typing import Any, TypeVar
 
 _Result = TypeVar("_Result")
 
-SLICE_S = 0.001
+SLICE_S = 0.002
 """A read, a commit or a heartbeat takes a chain of many iterations, and waits for their slices."""
 
 _PAUSE_ITERATION_COUNT = 8
