@@ -101,7 +101,8 @@ class Dispatcher:
                         async with asyncio.timeout(_TICK_S if has_work else _IDLE_TICK_S):
                             await self._changed.wait()
                     self._changed.clear()
-                    self._load_slice()
+                    if self._load_slice():
+                        self._tasks.start_once("load", self._load_remainder)
                     started_at = time.thread_time()
                     if self._term:
                         self._advance_term(self._term, waited_at)
@@ -109,16 +110,22 @@ class Dispatcher:
         finally:
             await self._tasks.cancel()
 
-    def _load_slice(self) -> None:
-        """Load deferred configurations for one time slice."""
+    def _load_slice(self) -> bool:
+        """Load deferred configurations for one time slice, and return whether any are left."""
         deadline = time.monotonic() + SLICE_S
         try:
             while self._term and self._term.feed.update_next():
                 if time.monotonic() > deadline:
                     self._changed.set()
-                    return
+                    return True
         except UnavailableError:  # The replica is damaged. The next update starts a new queue.
             self._term = None
+        return False
+
+    async def _load_remainder(self) -> None:
+        """One slice for each round of offers would take a new leader minutes."""
+        while self._load_slice():
+            await pause_bulk_work()
 
     def _advance_term(self, term: _Term, waited_at: float) -> None:
         try:
