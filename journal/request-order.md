@@ -37,7 +37,12 @@ The first remaining request of the circuit can then always start. The verifier c
 ## Open
 
 Four ready requests of 1 s take both qubits of a QPU, and a code on a fast link then ends after 2.3 s instead of 0.8 s. A dynamic arbiter does the same, and all qubits together wait
-3% longer than in circuit order (19% with prefetching). Release 0.4 happened to get this case right. Its test is an expected failure.
+3% longer than in circuit order (19% with prefetching). Release 0.4 happened to get this case right.
 
 Circuit order as a further candidate for links of unequal speed did not fix it. Its total wait is 21.08 s against 20.80 s, and its shots take 3.25 s instead of 2.69 s,
 because the slow gates' qubits then wait. The code's gain is their loss, so only the planner's objective could prefer it.
+
+That conclusion was wrong, because neither order is the best. With one slow request first and the other three after the code, the code ends after 0.81 s, and waiting causes 0.82 errors a shot,
+against 0.96 with the arbiter's order and 0.93 in circuit order. With prefetching the figures are 0.78, 0.94 and 0.79. A further run of the order simulation finds that order:
+a request that is over four times slower than another of its pool waits for one more free slot. It runs only where such requests exist, so the reference plans are unchanged.
+On 48 surface-code memories with two fast or slow links (distances 5 and 9, three topologies), it changed no plan's waiting errors, and planning took a median of 1.06 times as long.

@@ -22,7 +22,16 @@ If the switch has every link's share, no analyzer ever changes its link, and eac
 
 An expired pair needs its analyzer again, when a later request may have it. Holding it until the consumption would forbid a buffer behind one source.
 Exact preemption needs an unbounded list of intervals for each analyzer. A *recall* instead lasts from the first expiry until all earlier requests of that analyzer
-are consumed, which is two numbers. After a recall a request always reconfigures, because whether a later request changed the link is not known in order.
+are consumed, which is two numbers. At first an expired request always reconfigured, because whether a later request changed the link is not known in order.
+That broke the rule that an analyzer which last served the same link needs no reconfiguration. Only the last of these remedies was built:
+
+| Remedy | Verdict |
+|---|---|
+| An analyzer keeps its link until its stored pairs are consumed | Exact, but one analyzer could buffer pairs of only one link, although expiries are rare. |
+| Guess, and run the lanes again after a wrong guess | Exact, but up to one run for each expiry. |
+| **The recall starts one reconfiguration time before the expiry** | The analyzer is then configured at the expiry, whoever used it. Later requests see the recall's link, a third number. |
+
+Its cost is that a pair which is consumed in that last interval interrupts the later requests needlessly. The simulator now keeps each analyzer's configured link, and has no formula for the wait.
 
 A borrower must know an owner's start one `notice` ahead, and an analyzer becomes free without notice. So a request waits for its analyzer after its start, not before.
 
@@ -64,7 +73,7 @@ also checks, apart from the rules, that no analyzer serves two links less than a
 | An attempt that a deadline cut short was one tick of 100 ps too long, from float32 | Compiler: with a deadline, the tick is no longer refined that far |
 | A route that `min_pair_fidelity` restarted had already freed its analyzers | Simulator and page |
 
-`python -m tests.physics.compare_timing --switches` then found no difference in 4,260 compared circuits, of seeds 0 to 4,499. Late pairs are compared too.
+`python -m tests.physics.compare_timing --cases switches` then found no difference in 4,260 compared circuits, of seeds 0 to 4,499. Late pairs are compared too.
 
 ## Cost
 
@@ -87,6 +96,33 @@ The search is linear in the analyzers. Fixed banks of 16 would cap it, but would
 The final code takes 160 us without a switch, 195 with a deadline, 201 with one analyzer, 260 with 8, 317 with the five switches, 584 with 64, 242 with 1,000, and 490 with 8 and prefetching.
 These are medians of five, and the runs with 1 and 8 analyzers have coherence times that grow with the shot. The QPU programs add 16. So the target of 1.5 times holds only below 8 analyzers, or with a pool for each link.
 Requests that can be recalled still take the general path. AVX2 code gives the same bits.
+
+## A search that is not linear
+
+With the scan, 20 to 36 vector instructions for each analyzer took 9 ns. Three changes replaced it, and left every sampled bit as it was, with AVX-512 and with AVX2:
+
+- **Lists and a watermark.** An analyzer that changes its link has the least free time of the pool, and returns with a later one. A link's list of its analyzers is therefore stale exactly up to the last such time,
+  and the pool needs no column of links. This removes one pass over the pool and one write for each lane.
+- **Blocks.** Over 64 analyzers, each lane keeps the minimum of each 16. The update is about 20 instructions for each lane, whatever the size.
+- **No list in a pool of one link.** The first version had one, which raised 1,000 analyzers from 227 to 295 us.
+
+Link program alone, microseconds a shot of the baseline plan on 52 QPUs with reconfigurations of 1 ms. Each figure is the median of three alternating runs at a load of 80 on 32 threads,
+except in the middle column, which is one run of a version with slower loops and blocks only over 96 analyzers.
+
+| Analyzers | Scan | Lists, and blocks at 128 and 300 | Final | Times the 152 us without a switch |
+|---|---|---|---|---|
+| 8 | 280 | 286 | 277 | 1.8 |
+| 64 | 522 | 487 | 418 | 2.8 |
+| 128 | 926 | 443 | 424 | 2.8 |
+| 300 | 1,830 | 504 | 460 | 3.0 |
+| 1,000, so a pool for each link | 227 | 295 | 225 | 1.5 |
+| 8, with prefetching | 526 | 549 | 482 | 2.4 times 200 |
+
+The lists alone thus gain 7% at 64 analyzers, and the blocks most of the factor of 4 at 300. The rest came from searching lists 16 lanes at a time and from a `max` that makes LLVM emit a masked move:
+alone, they took the search of 64 analyzers from 214 to 146 us and from 165 to 136 us in a noisy microbenchmark. The sign bit as a mask gained nothing.
+
+**The target of 1.5 is still missed from 8 shared analyzers on.** It leaves 76 us, or about 560 instructions for a request's 64 lanes at this load. One write for each lane takes 250 of them, and the blocks' update about 1,200.
+With 8 analyzers, about 50 us are no search at all: the shot is nine times as long, and has eight times the waiting errors. A fixed queue of analyzers would be constant in cost, but leaves free ones idle, and so was not built.
 
 ## Where the timeline's time goes
 
