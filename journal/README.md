@@ -148,6 +148,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 ## Tests and layout
 
 - [What belongs in the manual](manual.md)
+- [A first use of the rewritten manual and the dashboard](newcomer-0.5.0.md)
 - [Package layout, and writing each mechanism once](package-layout.md)
 - [Checking the promises from outside](fault-harness.md)
 - [Fault testing of workers and shared timelines](worker-fault-testing.md)
