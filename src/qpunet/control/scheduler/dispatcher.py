@@ -43,6 +43,9 @@ _TICK_S, _IDLE_TICK_S = 0.05, 0.5
 _OFFER_DUTY_CYCLE = 0.2
 """The largest fraction of the leader's time for the offers that no update has asked for."""
 
+_STATE_SLICE_S = 0.01
+"""For the first events of a stream, which every lease waits for."""
+
 _REVIEW_INTERVAL_S = 0.5
 _ADOPTION_TIMEOUT_S = 0.3
 """How long a new leader waits for the other hosts' leases before it grants any."""
@@ -111,7 +114,12 @@ class Dispatcher:
             await self._tasks.cancel()
 
     def _load_slice(self) -> bool:
-        """Load deferred configurations for one time slice, and return whether any are left."""
+        """Load deferred configurations for one time slice, and return whether to go on.
+
+        The hosts' states come first, since commits wait for them.
+        """
+        if self._term is None or any(x.is_partial for x in self._term.streams.values()):
+            return False
         deadline = time.monotonic() + SLICE_S
         try:
             while self._term and self._term.feed.update_next():
@@ -237,8 +245,8 @@ class Dispatcher:
                     if key not in scheduler.queue.works:
                         term.feed.update_key(key)
             scheduler.handle_event(update.host, session_id, event, now)
-            if time.monotonic() > now + SLICE_S:
-                await pause_bulk_work()
+            if time.monotonic() > now + (_STATE_SLICE_S if stream.is_partial else SLICE_S):
+                await (asyncio.sleep(0) if stream.is_partial else pause_bulk_work())
                 if self._term is not term or term.streams.get(update.host) is not stream:
                     return
                 now = time.monotonic()

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
 _Result = TypeVar("_Result")
@@ -11,13 +11,23 @@ _Result = TypeVar("_Result")
 SLICE_S = 0.002
 """A read, a commit or a heartbeat takes a chain of many iterations, and waits for their slices."""
 
-_PAUSE_ITERATION_COUNT = 8
+_PAUSE_ITERATION_COUNT, _MAX_PAUSE_S = 8, 2 * SLICE_S
 """Between two slices. An empty iteration takes microseconds, and lets such a chain advance."""
+
+
+def _iterate_pause() -> Iterator[bool]:
+    """Yield once for each iteration to skip. Long ones end the pause, so nothing starves."""
+    deadline = time.perf_counter() + _MAX_PAUSE_S
+    yield True
+    for _ in range(_PAUSE_ITERATION_COUNT - 1):
+        if time.perf_counter() > deadline:
+            return
+        yield True
 
 
 async def pause_bulk_work() -> None:
     """Return once the event loop's other work has had its turns."""
-    for _ in range(_PAUSE_ITERATION_COUNT):
+    for _ in _iterate_pause():
         await asyncio.sleep(0)
 
 
@@ -46,9 +56,9 @@ class TimeSlices:
         self._run_calls()
         return await result
 
-    def _begin_slice(self, iteration_count: int = 1) -> None:
-        if self._calls and iteration_count < _PAUSE_ITERATION_COUNT:
-            asyncio.get_running_loop().call_soon(self._begin_slice, iteration_count + 1)
+    def _begin_slice(self, pause: Iterator[bool]) -> None:
+        if next(pause, False) and self._calls:
+            asyncio.get_running_loop().call_soon(self._begin_slice, pause)
             return
         self._used_s = None
         if self._calls:
@@ -57,7 +67,7 @@ class TimeSlices:
     def _run_calls(self) -> None:
         if self._used_s is None:
             self._used_s = 0.0
-            asyncio.get_running_loop().call_soon(self._begin_slice)
+            asyncio.get_running_loop().call_soon(self._begin_slice, _iterate_pause())
         while self._calls and self._used_s < SLICE_S:
             (function, result), started_at = self._calls.popleft(), time.perf_counter()
             if not result.cancelled():
