@@ -20,7 +20,7 @@ from qpunet.control.scheduler.protocol import Grant, SessionOpened
 from qpunet.control.scheduler.scheduler import Scheduler
 from qpunet.spec.estimates import RunResult
 from qpunet.support.leases.reports import Availability, ExecutorInfo, LeaseEnded, Prepared
-from tests.support.ledger_entries import create_batch, create_plan, create_sweep
+from tests.support.ledger_entries import create_batch, create_large_sweep, create_plan, create_sweep
 
 
 class Cluster:
@@ -114,6 +114,18 @@ def test_all_work_ends_despite_cancellations_requests_and_elections(ledger, monk
         > 0
         == ledger.state.sweeps.state_counts["failed"]
     )
+
+
+def test_few_large_configurations_are_added_in_several_steps(ledger):
+    """In one step, 300 configurations of 2,016 link overrides delayed heartbeats for seconds."""
+    cluster = Cluster(ledger, seed=0)
+    sweep = create_large_sweep("large", 100_000)
+    ledger.apply(replace(sweep, configurations=sweep.configurations * 100))
+    cluster.feed.handle_change(ledger.state.changed_keys)
+    assert 0 < len(cluster.scheduler.queue.works) < 20
+    while cluster.feed.update_next():
+        pass
+    assert len(cluster.scheduler.queue.works) == 100
 
 
 def test_batches_that_are_dropped_with_a_plan_are_leased_again(ledger):

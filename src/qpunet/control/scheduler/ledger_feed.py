@@ -20,6 +20,8 @@ _logger = logging.getLogger(__name__)
 _MIN_RUN_SECONDS = 0.3
 _MAX_PREFIX_GROWTH = 8
 _MAX_IMMEDIATE_KEY_COUNT = 1000
+_MAX_IMMEDIATE_BYTES = 2 << 20
+"""Adding a configuration parses and hashes its JSON, while the leader sends no heartbeat."""
 
 
 def get_batch_limit(status: ConfigurationStatus, error_count: int) -> int:
@@ -44,17 +46,20 @@ class LedgerFeed:
         self._scheduler = scheduler
         self._queue = scheduler.queue
         self._state = state
+        self._added_bytes = 0
         self._backlogs = deque(map(self._iterate_keys, state.sweeps.queued_counts))
 
     def handle_change(self, keys: set[ConfigurationKey]) -> None:
-        """Update the configurations `keys`. Of many, only those with a plan are updated now."""
-        ordered_keys = sorted(keys)
-        if len(keys) > _MAX_IMMEDIATE_KEY_COUNT:
-            self._backlogs.append(iter(ordered_keys))
-            works = filter(None, map(self._queue.works.get, ordered_keys))
-            ordered_keys = [work.key for work in works if work.batch_size]
-        for key in ordered_keys:
-            self.update_key(key)
+        """Update the configurations `keys`. Of many or large ones, unplanned ones are deferred."""
+        remaining_keys, self._added_bytes = deque(sorted(keys)), 0
+        if len(keys) <= _MAX_IMMEDIATE_KEY_COUNT:
+            while remaining_keys and self._added_bytes < _MAX_IMMEDIATE_BYTES:
+                self.update_key(remaining_keys.popleft())
+        if remaining_keys:
+            self._backlogs.append(iter(remaining_keys))
+            works = filter(None, map(self._queue.works.get, remaining_keys))
+            for key in [work.key for work in works if work.batch_size]:
+                self.update_key(key)
 
     def update_next(self) -> bool:
         """Update one deferred configuration, and return False if none is left."""
@@ -108,6 +113,7 @@ class LedgerFeed:
 
     def _add_work(self, key: ConfigurationKey, phase: Phase) -> Work:
         traits = derive_traits(self._state, key)
+        self._added_bytes += len(self._state.get_spec(key).configuration_json)
         sweep = self._state.sweeps[key.sweep_id]
         request_index = max(sweep.submission_index, sweep.estimate_request_index)
         if key.sweep_id not in self._queue.sweeps:
