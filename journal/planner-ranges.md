@@ -24,6 +24,7 @@ a move by a copy, and so breaks the pattern that annealing had found. A candidat
 | **`state` and `gate`** | 4.3e-3, 3.4e-3, 2.0e-3 | 1.43 |
 
 The other distances moved by 10% at most. A better plan at one distance thus raises the measure of scatter.
+These runs started from [quick cuts](compilation-time.md), which small circuits no longer use.
 
 ## The range from 0.9 to 0.95
 
