@@ -73,6 +73,11 @@ The request's loop has a chain of about 65 dependent cycles for 16 lanes, and ru
 
 So twice the time of release 0.4 is the measured limit of exact 32-bit times. Ten configurations share a timeline in the reference sweep, which makes it 27 to 29 us for each.
 
+A third attempt split the request's loop into three passes, so that the chains of its four vectors could overlap (`experiments/engine/request_passes.patch`, for 3addae11). As AVX2 code on a busy Xeon,
+with the versions sharing one core, the default plan took 317 and 327 us as it is, 327 and 344 with three passes of 16 lanes, and 322 and 320 with the middle pass on 64 lanes. With both hardware threads busy
+only the number of instructions counts, and that is about a million a shot: three quarters in requests and their draws, counted from the disassembly.
+So a configuration that shares its timeline with no other stays slower than in release 0.4.
+
 The profile did find two faults away from the default values. Both fixes leave the bits equal. Microseconds a shot, best of five:
 
 | Case | Before | Masks of 64 lanes in two halves, which LLVM had moved lane by lane | Short vectors for every pool size |
