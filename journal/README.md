@@ -93,6 +93,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Forecasts, priorities and downloads](forecasts.md)
 - [Leases for shared timelines, long units and workers](leases.md). **Partly superseded** by [leases-at-scale.md](leases-at-scale.md).
 - [Leases for 1,000 workers of 8 cores](leases-at-scale.md)
+- [What blocks an agent's event loop](agent-event-loop.md)
 - [Preemption for first results](preemption.md)
 - [Audits before the commit](final-results-audits.md). **Partly superseded** by [audit-cost.md](audit-cost.md).
 - [The cost of audits](audit-cost.md)

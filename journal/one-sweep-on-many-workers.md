@@ -46,6 +46,24 @@ Each row adds to the previous ones. The times are means of 4 to 8 seeds, whose r
 - Taking the random batch from a family's cheapest member. It gains 1.4 s on all seeds, but would never sample the members with the most decoding.
 - Letting an idle machine join only if each core has 2.5 compilations' worth of work left, instead of 1. It saves 1,500 CPU seconds and takes 2.1 s longer.
 
+## The last audits
+
+The [second real run](where-the-time-goes.md#second-table-at-08aef21a) still ended with 12 s of audits. The plan was to split those by member. A trace of the virtual sweep
+showed another cause: nearly all of the last leases had **one** member, the one with the random batch. Its two batches ran in sequence, on a quarter of an idle machine.
+
+These are means of seeds 0 to 5, whose range is about 4 s to each side. None was measured on real machines.
+
+| Change, added to the previous ones | Seconds | Audits, CPU s |
+|---|--:|--:|
+| Before | 96.8 | 9,760 |
+| The random batch has a lease of its own on the same auditor, and the latest one shares the family's timeline. The vote needs both. | 94.1 | 9,210 |
+| If several machines run a family, its auditor takes only the members that it has compiled | 92.8 | 8,950 |
+| Rejected: a family's audit is divided among the idle machines that have its programs | 93.4 | 9,080 |
+| Rejected: an idle auditor's compilations are priced by the family's size | 93.8 | 9,110 |
+
+The second step is within the noise in time, and is kept for its CPU time. Dividing gains nothing, because ten members take 4.4 s on 8 cores and the costliest
+one takes 4.2 s by itself. Both rejected changes are in `experiments/split_audits.patch`.
+
 ## Open
 
 - **Committed shots still come late**: 10% after 70 s and 85 to 95% after 90 s. A worker runs only 15 batches of each member, and every window repeats its latest one.

@@ -87,8 +87,11 @@ The full suite then had two failures: a test that filtered a profile by director
 The digest that governs reuse had covered everything except eight packages, so an edit of the HTTP server ended all reuse. It now lists what can change a result.
 A worker and its host still compare all code that a worker runs.
 
-Three of the five import cycles are gone. Two remain in the scheduler. The launcher still branches on the text of a host's `reason`: an enum would have to pass through the
-replication protocol's errors, which carry only text.
+Four of the five import cycles are gone. The gateway's ended when its sessions got `SessionServices` instead of the gateway itself. The last one exists only in annotations:
+the leader's works, sweeps, machines, leases and windows refer to each other. One module for them would have over 1,000 lines, and protocols would repeat each class, so it stays.
+
+The launcher used to branch on the text of a host's `reason`. A `ReadinessCause` now travels beside it, in the election's errors and in `/health`. No cause crosses between hosts:
+one whose own etcd member fails says so itself, and a join that only lacks a majority is an `UnavailableError` instead of a rejection.
 
 Of the 138 regression scripts from earlier testers, 120 passed after the move, those on physics included. None reported its bug. The other 18 stopped before their verdict:
 one timed out on the overloaded machine, and the rest appear to rely on what 0.5 removes (the former `cluster init` and `restore`, plug-ins that change while a machine runs, and
