@@ -60,7 +60,7 @@ Y error then counted as a hyperedge, planted paths bounded no wait, and the sear
 At distance 31, 115 s of the pilot's 135 s decode each of a million single faults, since propagation costs the same for an empty shot. Late strata now reuse those results.
 
 The advertised cost, 100 s a run times the squared decades of the rate times the decoder's seconds to the power 0.6, is fitted to six estimates from distance 7 to 31.
-It is under a third of the extrapolated cost at 3e-13, where a run's relative variance was 2.3 instead of the planned 1. It missed a color code under `bp-ensemble` by 4 times, so hypergraph decoders get no figure.
+It is under a third of the extrapolated cost at 3e-13, where a run's relative variance was 2.3 instead of the planned 1. [Better moves](estimator-cost.md#whole-shots) have since cut that cost to a third. It missed a color code under `bp-ensemble` by 4 times, so hypergraph decoders get no figure.
 
 ## Advertised decoding time
 

@@ -97,3 +97,68 @@ Planted paths and chains have most of these rates, so only four of them test spl
 
 On a local cluster with 8 cores, a distance-21 estimate ran 9 runs at once, in two rounds of 18 runs in all, and ended 12 s after its pilot.
 The pilot uses one core, and each machine repeats it.
+
+## A second attempt
+
+**The target was missed again: a reference run became about 1.2 times as fast.** Small codes and `matching-correlated` gained more.
+Times are CPU seconds on a Xeon (Emerald Rapids) at a load of 60 to 100, and vary by a fifth. The table has means of 20 runs, once for each version.
+
+| Reference index | Levels | Start | Moves from planted paths | Planting | Whole run |
+|---|---|---|---|---|---|
+| 144, before | 4.1 | 1.9 | 1.8 | 0.7 | 8.9 |
+| 164, before and after | 4.0, 3.4 | 1.0, 0.8 | 3.0, 2.4 | 0.7, 0.35 | 8.9, 7.2 |
+| 199, before and after | 7.4, 6.1 | 1.7, 1.5 | 1.0, 1.4 | 0.75, 0.44 | 11.1, 9.7 |
+
+| Change | Its own gain |
+|---|---|
+| The trees of up to four roots grow together, without passes | A replayed sweep takes 0.90 to 0.93 of its time, and labels 55,000 members instead of 74,000. The bits are equal. |
+| A ball's search prefetches the arcs of each node that it queues | Not measured alone. These loads were a quarter of the search, and the search a seventh of the kernel. |
+| Path sums in one pass, up to the last length with 1% of its peak's share | A weight takes 1.2 to 1.6 ms instead of 3.0 to 3.5. |
+| The moves from planted paths reuse splitting's matcher and its cached searches | Not separable from their number of steps, which varies more. |
+| Kernels select and replace shots, and return plain tuples | The fault workload's runs, which are mostly such calls, take half of their time. |
+| The start's batches grow with the shots that it still needs | For small codes only: one of distance 5 had made 250 batches a run. |
+
+### Limits
+
+A replayed sweep has 2,380 moves and takes 24 million cycles. The 150 moves whose trees have over 64 members take 60% of that, the others 29%, and the first matching 11%.
+Only 31 moves are undone, and only those change the weight. They take 16%, so an oracle for the others would gain 6 times. I found no exact one: a matching proves
+nothing about the other logical class. What remains of the kernel has no instruction above 2%.
+
+With every cost but the levels and the start at 0, an estimate would take another 0.6 to 0.8 of its time. The moves from planted paths are most of the rest, and they guard against hidden modes.
+
+| Tried | Outcome |
+|---|---|
+| Leave a removed pair in its blossom, if it forms a triangle that no other cycle touches | 4%. Only an eighth of the expensive removals qualify. |
+| Match a new vertex to a tight free neighbour without a tree | Within noise, although it halves the number of trees |
+| Prefetch the rows of the path sums | None |
+| Levels whose width follows their cost, which differs tenfold | By calculation 5 to 7%, because the expensive levels also have more variance. Not built. |
+| Larger runs, to spread their fixed cost | Equal by calculation: 12 runs are then more than enough. |
+
+`experiments/matcher/incremental_variants.patch` has the first two, for 2994ad41.
+
+### Whole shots
+
+A level had 8 moves and 4 thinnings for each particle. The table has the variance of a run's logarithm times its decodes, in thousands, for `matching-correlated` at distance 19,
+3 rounds and a rate of 2.5e-10. Each cell has 54 to 137 runs, so it is uncertain by about 15%.
+
+| Thinnings | 4 moves | 8 | 16 | 32 |
+|---|---|---|---|---|
+| 2 | | 14.0 | | |
+| 4 | 8.1 | 9.7 | 9.9 | |
+| 8 | | 7.1 | **5.5, 5.7** | |
+| 16 | | | 5.2 | 6.8 |
+
+Other shares of hops gained nothing clear. The levels' variances multiply, so a run with a predicted variance above 0.5 may now take up to the limit of 60 s.
+Reference index 24 with that decoder has the rate 7e-13. Its 32 runs had a relative variance of 0.76 and took 25 s each, which extrapolates to **0.5 core-hours**, with the pilot's 170 s.
+An earlier plan on 40 QPUs at that fidelity had a variance of 2.3, and 1.5 core-hours. The pilot still decodes each of a million single faults.
+
+**A needless stratum.** At index 152, a late pair raised 99 faults of the other basis. They are on no planted path, so no bound dismissed them. Their stratum had a probability of 3e-4,
+and took 170 s of the pilot's 337 s and about 24 s of a run's 40 s. Such a fault now counts as each Y error that contains it, which raises the path bounds by 1.3% there.
+
+### Coverage
+
+With new seeds, all 34 intervals of `exact --seed 81001 --indices 0:34` cover (mean ratio 1.001), and all 8 of `hyperedges --seed 81004 --indices 1:10` (1.001).
+Index 2 has no reference: the enumeration decodes syndromes that a toric code cannot have. `hidden --seed 81002` gives 1.23 and 0.93 of the sums for distances 11 and 15 beside 25.
+
+At index 199, 20 runs gave 6.9e-11 before and 3.8e-11 after, which looked like a bias. Further runs gave 5.2e-11 (21) and 4.5e-11 (25). With the old batches, splitting's bits
+are equal, and both sizes of batch give the same start rate within 1.3%. So it was chance, and a sample of 20 had understated a variance of about 0.35.

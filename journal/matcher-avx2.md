@@ -109,3 +109,15 @@ interleaving that follows, no longer recognizes it, and moves each lane through 
 Together that is about 0.73, 0.66, 0.64 and 0.53, or 1.65 to 1.75 times release 0.4. The code for AVX2 is as fast as before, and gives equal weights and predictions.
 The timeline, the frames and the readout were checked for the same kind of loss, by compiling them for both instruction sets on that Xeon, and have none.
 The lesson is to read the generated code on both kinds of processor whenever a kernel relies on LLVM's pattern matching.
+
+### An independent check
+
+A tester (a model) that wrote none of the matcher used its own generators and its own PyMatching graphs, on that Xeon. No shot needed the fallback.
+
+| Graphs | Count | Shots | Weights that differ from PyMatching's |
+|---|--:|--:|--:|
+| Stim's memories, distances 3 to 13 | 45 | 459,000 | 0 |
+| Grids, nearest neighbours, complete graphs and trees with chords, up to 600 nodes and weights from 0 | 2,400 | 720,000 | 0 |
+| Cuts of the reference circuit | 4 | 6,144 | 0 |
+
+Of these 1,185,144 shots, 1,040,785 had a defect. Code for AVX-512 and for AVX2 gave identical predictions and weights on all of them.
