@@ -21,7 +21,7 @@ Errors of a distance-3 memory on three QPUs, with every pair of one link erased.
 erased qubit, and loops of erased edges. A basis has none, but its long paths cost too much, and exceed Tesseract's beam. Elimination is exact, and also adds up the priors of
 columns that become equal. `experiments/shot_priors.py` has both options with priors.
 
-A herald stays a detector if it makes a fault likelier than not, or shares one with another herald. On 60 random small circuits with heralded channels,
+A herald stays a detector unless it is an erasure. A first, wider rule [mispredicted single faults](bugs/decoders/heralds-eliminated-as-erasures.md). With it, on 60 random small circuits with heralded channels,
 the error counts of all four libraries were those of before, within sampling error or lower.
 
 ## Cost

@@ -23,8 +23,7 @@ FindFaults = Callable[[Array], Any]
 
 _SILENT_PRIOR = 1e-12
 """Of a fault whose herald is silent. Two channels of one herald can cancel."""
-_MIN_ERASED_PRIOR, _MAX_ERASED_PRIOR = 0.24, 0.51
-"""A herald gives each Pauli error of an erased qubit 1/4, and two with equal effects 1/2."""
+_SHARE_TOLERANCE = 0.01
 
 
 class CheckMatrix(NamedTuple):
@@ -45,16 +44,15 @@ def wrap_library(model: ArrayBundle, create: Callable[[CheckMatrix], FindFaults]
     faults = _load_faults(model)
     is_herald = np.zeros(node_count + faults.observable_count, np.bool_)
     is_herald[:node_count] = model.get("node_is_herald", False)
-    is_herald, fault_heralds, priors = _assign_heralds(faults, is_herald)
+    is_herald, fault_heralds = _assign_heralds(faults, is_herald)
     herald_words = np.packbits(np.pad(is_herald, (0, 64)), bitorder="little")
     herald_words = herald_words[: 8 * -(-node_count // 64)].view(np.uint64)
 
     @functools.lru_cache(1)
     def build_decoder(fired: bytes) -> Callable[[Array], Array]:
-        is_announced = np.isin(fault_heralds, np.frombuffer(fired, np.int64))
-        erased = np.flatnonzero(is_announced & (priors > _MIN_ERASED_PRIOR))
+        erased = np.flatnonzero(np.isin(fault_heralds, np.frombuffer(fired, np.int64)))
         images = _eliminate_columns(faults.select(erased), is_herald)
-        shot_priors = np.where(is_announced | (fault_heralds < 0), priors, _SILENT_PRIOR)
+        shot_priors = np.where(fault_heralds < 0, faults.probabilities, _SILENT_PRIOR)
         return _bind_decoder(faults._replace(probabilities=shot_priors), images, create)
 
     def predict(syndromes: Array) -> Array:
@@ -82,21 +80,28 @@ def _load_faults(model: ArrayBundle) -> ErrorModel:
     return ErrorModel(node_count, 64 * words.shape[1], table, model["column_probabilities"])
 
 
-def _assign_heralds(model: ErrorModel, is_herald: Array) -> tuple[Array, Array, Array]:
-    """Return the heralds to apply, each fault's herald or -1, and its prior once that has fired.
+def _assign_heralds(model: ErrorModel, is_herald: Array) -> tuple[Array, Array]:
+    """Return the heralds of erased qubits, and each fault's such herald or -1.
 
-    A herald stays a detector if it shares a fault with another, or makes one likelier than not.
+    Elimination is exact only if a herald's faults are a group, and equally likely. Those of a qubit
+    are 1, 2 or 4 faults, one of which flips only the herald, and half of which flip each other
+    target of theirs. Any other herald stays a detector, like one that shares a fault with another.
     """
-    faults, rows = model.faults, model.faults.list_rows()
-    probabilities = model.probabilities[rows]
-    shares = probabilities / np.bincount(faults.elements, probabilities)[faults.elements]
-    is_shared = (faults.count_marked(is_herald[faults.elements]) > 1)[rows]
-    is_implied = (faults.sizes > 1)[rows] & (shares > _MAX_ERASED_PRIOR)
-    is_herald[faults.elements[is_shared | is_implied]] = False
-    entries = np.flatnonzero(is_herald[faults.elements])
-    fault_heralds, priors = np.full(faults.set_count, -1), model.probabilities.copy()
-    fault_heralds[rows[entries]], priors[rows[entries]] = faults.elements[entries], shares[entries]
-    return is_herald, fault_heralds, priors
+    faults, rows, count = model.faults, model.faults.list_rows(), len(is_herald)
+    elements, probabilities = faults.elements, model.probabilities[rows]
+    shares = probabilities / np.bincount(elements, probabilities)[elements]
+    is_shared = (faults.count_marked(is_herald[elements]) > 1)[rows]
+    is_herald[elements[is_shared | (shares < 0.25 - _SHARE_TOLERANCE)]] = False
+    is_herald &= np.bincount(elements[(faults.sizes == 1)[rows]], minlength=count) > 0
+    entries = np.flatnonzero(is_herald[elements])
+    fault_heralds, fault_shares = np.full(faults.set_count, -1), np.zeros(faults.set_count)
+    fault_heralds[rows[entries]], fault_shares[rows[entries]] = elements[entries], shares[entries]
+    entries = np.flatnonzero((fault_heralds[rows] >= 0) & ~is_herald[elements])
+    keys = fault_heralds[rows[entries]] * count + elements[entries]
+    keys, groups = np.unique(keys, return_inverse=True)
+    is_biased = abs(np.bincount(groups, fault_shares[rows[entries]]) - 0.5) > _SHARE_TOLERANCE
+    is_herald[keys[is_biased] // count] = False
+    return is_herald, np.where(is_herald[fault_heralds], fault_heralds, -1)
 
 
 def _eliminate_columns(erased: ErrorModel, is_herald: Array) -> SetTable:
