@@ -34,8 +34,11 @@ leader for grants; and the final slice of 2 ms, which halves the empty iteration
 | The first five rows, 6 shared vCPUs | 94% | 87% | 0.43 and 1.53 s | 1.4 s | 1,107 MiB |
 | The same on a quiet Zen 3 with 32 vCPUs (c0123f17) | 97% | 105% | 0.31 and 1.46 s | 1.6 s | 1,143 MiB |
 | The first seven rows, 6 shared vCPUs, with agents waiting for a core for 15% of the time | 85% | 71% | 0.17 and 0.59 s | 0.7 s | 1,096 MiB |
+| All rows (20d60ef3), 6 shared vCPUs at a load average of 75 to 90 | 90% | 81% | 0.39 and 0.94 s | 1.4 s | 1,128 MiB |
 
-The families of a cold start end together, so committed shots exceed their long-run mean in that minute.
+The families of a cold start end together, so that minute is better than the mean. Minutes 2 to 6 of the last run had a use of 68, 92, 90, 84 and 76%,
+committed 1, 26, 81, 84 and 60%, and a read p99 of 0.8 to 1.5 s. **The targets are still missed.** Its reads were slower than those of the run before. The bound on a pause and
+the machine's load both changed between them, and were not separated.
 
 ## Wrong guesses
 
@@ -52,5 +55,6 @@ The families of a cold start end together, so committed shots exceed their long-
 - A result document of 300 running configurations takes up to 0.3 s of CPU time, and those are 15% of this benchmark's reads. A p99 of 0.2 s needs a cheaper encoding, or a process of its own.
 - In the fifth minute all workers plan at once again, and use fell to 63% in the run of the first five rows. A follower takes about 6 ms for a plan, a third of it in scans of its summary.
 - A new leader grants only audits for about 14 s, until it has all 60,000 events of the hosts' states. Most are holds, which a host could merge by window.
+- While 1,000 workers connect at once, clients wait in the same queue of TLS handshakes. One submission of the last run timed out there; its client knew only one host.
 - A follower holds about 1.1 GiB, and 1.3 GiB after a failover.
 - A confirmation still waits behind the log's writes. Confirming the leader's term by separate calls would change the replication protocol, so it was not tried.
