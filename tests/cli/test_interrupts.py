@@ -58,3 +58,32 @@ qpunet.Sweep(circuit={SURFACE_CODE!r}, network=dict(qpu_count=2)).plan()
 """
     process = subprocess.run([sys.executable, "-c", program], check=False, timeout=60)
     assert process.returncode == -signal.SIGINT
+
+
+@pytest.mark.parametrize(("method", "event"), [("__enter__", "return"), ("__exit__", "call")])
+def test_interrupt_at_the_edge_of_the_guard_is_not_repeated_after_it(method, event):
+    """A notebook keeps the traceback, and with it the guard's suspended generator."""
+    program = f"""
+import signal
+import sys
+
+from qpunet.support.interrupts import enforce_interrupts
+
+
+def call_handler(frame, event, _):
+    if (frame.f_code.co_name, event) == {(method, event)}:
+        sys.setprofile(None)
+        signal.getsignal(signal.SIGINT)(signal.SIGINT, frame)
+
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+guard = enforce_interrupts()
+try:
+    sys.setprofile(call_handler)
+    with guard:
+        pass
+except KeyboardInterrupt:
+    sys.exit(signal.getsignal(signal.SIGINT) is not signal.default_int_handler)
+sys.exit("the interrupt is lost")
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)

@@ -48,7 +48,9 @@ def enforce_interrupts() -> Iterator[None]:
             # `Thread.start` takes locks that the interrupted code may hold.
             _thread.start_new_thread(repeat_signal, (threading.get_ident(), number))
         names = {caller.f_code.co_name for caller, _ in traceback.walk_stack(frame)}
-        if not is_finished and "_numba_unpickle" not in names:
+        # An exception in `__enter__` or `__exit__` would skip the `finally` block below.
+        is_in_contextlib = frame is not None and frame.f_globals is vars(contextlib)
+        if not (is_finished or is_in_contextlib or "_numba_unpickle" in names):
             raise KeyboardInterrupt
 
     try:
