@@ -5,7 +5,10 @@ from collections.abc import Callable
 
 LIVENESS_TIMEOUT_S = 120
 STEP_ALLOWANCE_S = 10
-"""What a committed batch or run adds to a deadline. A stalled lease is replaced only after 30 s."""
+"""What a committed run of an estimate adds to a deadline. Batches take too little CPU time."""
+
+MAX_WAIT_S = 600
+"""Ends a livelock, whose steps never end."""
 
 
 class LivenessError(Exception):
@@ -15,11 +18,11 @@ class LivenessError(Exception):
 class Deadline:
     """Expires after `LIVENESS_TIMEOUT_S`, plus `STEP_ALLOWANCE_S` for each step of progress.
 
-    It is never more than `LIVENESS_TIMEOUT_S` away. CPU-bound work thus meets it on a busy machine,
-    but work that stops, or that advances only whenever a lease times out, does not.
+    It is never more than `LIVENESS_TIMEOUT_S` away, nor later than `MAX_WAIT_S`. CPU-bound work
+    thus meets it on a busy machine, but work that stops or never ends does not.
 
     Args:
-        get_step_count: returns the finite progress of the awaited work.
+        get_step_count: returns the progress of the awaited work. Only its maximum counts.
     """
 
     def __init__(self, description: str, get_step_count: Callable[[], int] = lambda: 0) -> None:
@@ -34,7 +37,7 @@ class Deadline:
         extension_s = STEP_ALLOWANCE_S * (step_count - self._step_count)
         self._expiry_s = min(self._expiry_s + extension_s, now_s + LIVENESS_TIMEOUT_S)
         self._step_count = step_count
-        if now_s > self._expiry_s:
+        if now_s > min(self._expiry_s, self._start_s + MAX_WAIT_S):
             raise LivenessError(
                 f"timeout after {now_s - self._start_s:.0f} s and "
                 f"{step_count - self._initial_count} steps: {self._description}"

@@ -118,7 +118,10 @@ def _run_miscomputing_copy(run: Run, pool: WorkerPool, worker: Worker, action: s
     if action == INTERMITTENT_FAULT:
         worker = replace(worker, worker_file=pool.create_worker_file("all"))
     with pool.run_copy(worker, {FAULT_VARIABLE: action}) as copy:
-        exit_code = copy.wait_for_exit(run.workload.create_step_counter(_LATER_SWEEP_COUNT))
+        get_step_count = run.workload.create_step_counter(_LATER_SWEEP_COUNT)
+        exit_code = copy.wait_for_exit(  # After the first wrong result, nothing extends the wait.
+            lambda: 0 if LOG_MARKER in copy.log_file.read_text() else get_step_count()
+        )
         has_sent_wrong_result = LOG_MARKER in copy.log_file.read_text()
         run.require(
             has_sent_wrong_result and exit_code == _REFUSED_EXIT_CODE,

@@ -52,7 +52,7 @@ class _Sweep:
     step_count: int = 0
 
     def get_step_count(self) -> int:
-        """Return the most committed batches and estimate runs that any reply has shown."""
+        """Return the most committed runs of estimates that any reply has shown."""
         return self.step_count
 
 
@@ -98,13 +98,17 @@ class Workload:
     def wait_for_new_sweep(self) -> None:
         """Return once a sweep that was submitted after this call began has a committed batch.
 
-        The writers first wait for their open sweeps, whose progress therefore counts.
+        The writers first wait for their open sweeps, whose progress counts until one submits.
         """
-        start_s = self.history.get_time()
+        start_s, get_step_count = self.history.get_time(), self.create_step_counter()
+
+        def list_new_sweeps() -> list[_Sweep]:
+            return [sweep for sweep in self._sweeps if sweep.submitted_at_s > start_s]
+
         wait_until(
-            lambda: any(s.submitted_at_s > start_s and s.shot_count for s in self._sweeps),
+            lambda: any(sweep.shot_count for sweep in list_new_sweeps()),
             "no new sweep commits a batch",
-            get_step_count=self.create_step_counter(),
+            get_step_count=lambda: 0 if list_new_sweeps() else get_step_count(),
         )
 
     def wait_for_open_sweeps(self) -> None:
@@ -341,8 +345,7 @@ class Workload:
         if call.is_successful:
             counts = [row.get("counts", row) for row in call.reply]
             sweep.shot_count = sum(row.get("committed_shots", 0) for row in counts)
-            step_count = sum(row.get("committed_batches", 0) for row in counts)
-            step_count += sum(row["estimate"]["run_count"] for row in call.reply if row["estimate"])
+            step_count = sum(row["estimate"]["run_count"] for row in call.reply if row["estimate"])
             sweep.step_count = max(sweep.step_count, step_count)
             sweep.is_finished |= all(
                 row["state"] in FINAL_STATES

@@ -59,14 +59,32 @@ def test_stalled_sweep_times_out_while_another_advances(clock, get_step_count, e
     assert clock.now_s == expected_time_s + 1
 
 
-def test_wait_for_a_new_sweep_counts_only_the_progress_of_earlier_ones(clock):
+def test_endless_progress_times_out(clock):
+    clock.handle_tick = lambda: None
+    with pytest.raises(LivenessError):
+        liveness.wait_until(lambda: clock.now_s > 10_000, "livelock", 1, clock.monotonic)
+    assert clock.now_s == liveness.MAX_WAIT_S + 1
+
+
+@pytest.mark.parametrize(("estimate", "expected"), [(None, 0), ({"run_count": 3}, 3)])
+def test_only_the_runs_of_estimates_are_steps(estimate, expected):
+    row = {"state": "running", "counts": {"committed_batches": 12}, "estimate": estimate}
+    call = SimpleNamespace(is_successful=True, status=200, reply=[row])
+    clients = workload.Workload(None, None, seed=0, has_sharing=False)
+    sweep = workload._Sweep("sweep", [], "", 0)
+    clients._read_sweep(SimpleNamespace(call=lambda *_: call), "", "results", sweep)
+    assert sweep.get_step_count() == expected
+
+
+def test_earlier_sweeps_extend_the_wait_for_a_new_one_only_until_its_submission(clock):
     history = SimpleNamespace(get_time=clock.monotonic)
     clients = workload.Workload(None, history, seed=0, has_sharing=False)
     clients._sweeps.append(earlier := workload._Sweep("earlier", [], "", 0))
 
     def add_sweep_without_batches():
-        earlier.step_count = min(clock.now_s, 50)
-        clients._sweeps.append(workload._Sweep("later", [], "", clock.now_s, step_count=1))
+        earlier.step_count = clock.now_s
+        if clock.now_s > 50:
+            clients._sweeps.append(workload._Sweep("later", [], "", clock.now_s, step_count=1))
 
     clock.handle_tick = add_sweep_without_batches
     with pytest.raises(LivenessError, match="no new sweep"):

@@ -26,6 +26,8 @@ failed on the same estimate, and each had committed runs within the last 70 s. W
 **Fix.** Each awaited sweep has its own `Deadline` of 120 s. A committed batch or run adds 10 s, but the deadline is never more than 120 s away. A hang is found as soon as before, and so is,
 after 170 s, a sweep with one step every 30 s. What it newly accepts is a sweep that takes over 120 s at an average of about 10 s a step or less. Workloads, seeds and `LIVENESS_TIMEOUT_S` are unchanged.
 
+A [later check](../../control-check-0.5.0.md) narrowed this: only the runs of estimates count, and no wait exceeds 600 s.
+
 **The same kind.** Four other waits could be behind an estimate.
 
 | Wait | What counts as progress |
