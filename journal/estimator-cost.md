@@ -100,7 +100,7 @@ The pilot uses one core, and each machine repeats it.
 
 ## A second attempt
 
-**The target was missed again: a reference run became about 1.2 times as fast.** Small codes and `matching-correlated` gained more.
+**The target was missed again: a reference run became about 1.2 times as fast, but four whole estimates were only 1.1 times cheaper than 0.4's.** Small codes and `matching-correlated` gained more.
 Times are CPU seconds on a Xeon (Emerald Rapids) at a load of 60 to 100, and vary by a fifth. The table has means of 20 runs, once for each version.
 
 | Reference index | Levels | Start | Moves from planted paths | Planting | Whole run |
@@ -117,6 +117,19 @@ Times are CPU seconds on a Xeon (Emerald Rapids) at a load of 60 to 100, and var
 | The moves from planted paths reuse splitting's matcher and its cached searches | Not separable from their number of steps, which varies more. |
 | Kernels select and replace shots, and return plain tuples | The fault workload's runs, which are mostly such calls, take half of their time. |
 | The start's batches grow with the shots that it still needs | For small codes only: one of distance 5 had made 250 batches a run. |
+
+Whole estimates of `reference --indices 52:300:58`, as CPU seconds and runs. Both versions ran at the same time, once, each with its own plans.
+
+| Index | 52 | 110 | 168 | 284 | Sum | 226 |
+|---|---|---|---|---|---|---|
+| Release 0.4 | 206, 14 | 208, 15 | 157, 12 | 284, 20 | 855, 61 | Stopped unfinished |
+| Now | 267, 27 | 134, 16 | 182, 24 | 196, 39 | 778, 106 | 218, 20 |
+
+A run takes 6.9 s instead of 13 s, but it is smaller, and more are needed. So the gain of 1.4 to 1.8 above was not reproduced, and the limit of 14 s for a run probably loses.
+That was seen after the release's bits were fixed. One estimate's cost varies by a third with its seed, so a fair comparison needs dozens.
+
+Small estimates, before and after these changes, in three simultaneous pairs: the fault workload's 12 runs took 6.7 to 7.7 s and 3.6 to 3.9 s,
+those of distance 5 took 4.7 to 4.9 s and 2.5 to 2.9 s, and those of distance 9 took 11.5 to 12.5 s and 7.9 to 8.5 s. Distance 15 showed no gain in one pair.
 
 ### Limits
 
