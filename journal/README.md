@@ -157,6 +157,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [The size of the fault workload's estimate](fault-workload-estimate-size.md)
 - [Expected failures are strict and name their exception](strict-expected-failures.md)
 - [Audit of 0.2.0](audit.md)
+- [Checks of release 0.5.0](release-0.5.0.md)
 
 ## Measurements
 
