@@ -11,16 +11,23 @@ import msgspec
 import pytest
 from pydantic import TypeAdapter
 
-from qpunet import Client, Sweep
+from qpunet import Client, Results, Sweep
+from qpunet.compute.worker.worker_file import read_worker_file
 from qpunet.operations.backup import restore_backup
+from qpunet.operations.client_file import read_client_file
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.parameters import get_parameters
 from qpunet.spec.results import RESULTS_VERSION
 from qpunet.spec.submission import Submission
 from qpunet.support.errors import QpunetError
-from qpunet.support.network.identity import JOIN_FILE_NAME, list_identities
+from qpunet.support.network.identity import AUTHORITY_FILE_NAME, JOIN_FILE_NAME, list_identities
 from qpunet.support.network.tls import create_authority, issue_host_certificate
-from tests.stored_data.create_archive import ADMINISTRATOR_TOKEN, hash_samples
+from tests.stored_data.create_archive import (
+    ADMINISTRATOR_TOKEN,
+    hash_samples,
+    list_labels,
+    list_worker_files,
+)
 from tests.support.cluster import (
     SMALL_SIZE,
     RunningCluster,
@@ -37,6 +44,7 @@ ENGINE_VERSIONS = {
     "release-0.2": 2,
     "release-0.3": 3,
     "release-0.4": 7,
+    "release-0.5": 8,
 }
 
 
@@ -53,11 +61,12 @@ def expected(request, tmp_path):
         yield stored | {"engine_version": ENGINE_VERSIONS[request.param]}
 
 
-def write_keys(data_directory, seeds):
+def write_keys(data_directory, expected):
     """Add the secrets, which the archive omits."""
-    authority = create_authority()
-    join_file = {"authority": authority, "seeds": seeds, "version": 1}
-    (data_directory / JOIN_FILE_NAME).write_bytes(msgspec.json.encode(join_file))
+    authority, version = create_authority(), expected.get("authority_version", 1)
+    document = {"authority": authority, "seeds": expected["seeds"], "version": version}
+    name = JOIN_FILE_NAME if version == 1 else AUTHORITY_FILE_NAME
+    (data_directory / name).write_bytes(msgspec.json.encode(document))
     (data_directory / "administrator.token").write_text(ADMINISTRATOR_TOKEN)
     for host in list_identities(data_directory):
         key_pair = issue_host_certificate(authority, host.name, host.address, [])
@@ -80,9 +89,12 @@ def assert_includes(actual, stored, path="results"):
         assert actual == (pytest.approx(stored) if isinstance(stored, float) else stored), path
 
 
-def wait_for_successor(client, sweep):
-    [successor_id] = client.get_results(sweep["sweep_id"])["successor_ids"]
-    return client.wait_for_results(successor_id)
+def wait_for_half_run_sweep(client, expected):
+    """Return its final results, which another engine version gives in one successor."""
+    sweep_id = expected["half_run"]["sweep_id"]
+    successor_ids = client.get_results(sweep_id)["successor_ids"]
+    assert len(successor_ids) == (expected["engine_version"] != ENGINE_VERSION)
+    return client.wait_for_results([sweep_id, *successor_ids][-1])
 
 
 def assert_replay(client, expected):
@@ -103,11 +115,17 @@ def assert_complete(cluster, expected):
         with Client(settings) as client:
             for stored in expected["results"]:
                 assert_includes(client.get_results(stored["sweep_id"]), stored)
+            [final] = wait_for_half_run_sweep(client, expected).configurations
             [kept] = client.get_results(half_run["sweep_id"]).configurations
-            assert (kept["state"], kept["engine_version"]) == ("superseded", version)
+            state = "completed" if version == ENGINE_VERSION else "superseded"
+            assert (kept["state"], kept["engine_version"]) == (state, version)
             assert kept["committed_shots"] >= half_run["committed_shots"]
             assert not kept["disputed"]
-            [final] = wait_for_successor(client, half_run).configurations
+            assert_includes(list_labels(client), expected.get("labels", {}))
+            if "worker_files" in expected:
+                assert_includes(list_worker_files(client), expected["worker_files"])
+        if deleted_id := expected.get("deleted_id"):
+            assert cluster.open_session(index).get(f"/v1/sweeps/{deleted_id}").status_code == 410
         assert (final["state"], final["engine_version"]) == ("completed", ENGINE_VERSION)
         assert (final["committed_shots"], final["reason"]) == (kept["requested_shots"], None)
         assert final["parameters"] == kept["parameters"]
@@ -134,7 +152,7 @@ def assert_queue_survives(cluster, expected):
     assert rerun.configurations[0]["parameters"] == fresh.configurations[0]["parameters"]
     submission = TypeAdapter(Submission).validate_json(json.dumps(half_run["body"]))
     [circuit_text] = half_run["body"]["circuits"].values()
-    resumed = wait_for_successor(cluster.client, half_run)
+    resumed = wait_for_half_run_sweep(cluster.client, expected)
     assert get_outcomes(resumed) == get_outcomes(fresh)
     assert get_outcomes(resumed) == compute_outcomes(submission, circuit_text)
 
@@ -153,7 +171,7 @@ def assert_downloads(client, expected, directory):
 
 
 def test_stored_data_directory_resumes(tmp_path, expected):
-    write_keys(tmp_path / "cluster", expected["seeds"])
+    write_keys(tmp_path / "cluster", expected)
     with RunningCluster(tmp_path / "cluster") as cluster:
         assert_complete(cluster, expected)
         assert_downloads(cluster.client, expected, tmp_path / "downloads")
@@ -173,7 +191,7 @@ def test_stored_data_directory_resumes(tmp_path, expected):
 
 
 @pytest.mark.parametrize(
-    "expected", ["format-1", "format-2", "release-0.2", "release-0.3", "release-0.4"], indirect=True
+    "expected", [name for name in ENGINE_VERSIONS if name != "release-0.1"], indirect=True
 )
 @pytest.mark.parametrize("source", ["backup", "cluster/host-2/ledger"])
 def test_stored_ledger_is_restored(tmp_path, expected, source):
@@ -185,3 +203,19 @@ def test_stored_ledger_is_restored(tmp_path, expected, source):
         for user in cluster.client.request("GET", "/v1/users").json()["users"]:
             cluster.client.enable_user(user["name"])
         assert_complete(cluster, expected)
+
+
+@pytest.mark.parametrize("expected", ["release-0.5"], indirect=True)
+def test_stored_files_open(tmp_path, expected):
+    directory = tmp_path / "files"
+    stored = json.loads((directory / "results.json").read_text())
+    assert_includes(dict(Results.from_file(directory / "results.json")), stored)
+    sweep = Sweep.from_file(directory / "hardware.toml")
+    for configuration, result in zip(sweep.configurations, stored["configurations"], strict=True):
+        assert_includes(get_parameters(configuration), result["parameters"])
+    plan_file = json.loads((directory / "plan.json").read_text())
+    del plan_file["version"]
+    assert_includes(json.loads(sweep.export_plan(resolve_policy=True)), plan_file, "plan")
+    assert read_client_file(directory / "client.toml").token == expected["user_token"]
+    worker_file_ids = [row["id"] for row in expected["worker_files"]]
+    assert read_worker_file(directory / "worker.toml").id in worker_file_ids
