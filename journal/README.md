@@ -17,6 +17,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Dephasing during attempts](attempt-dephasing.md)
 - [Raw pairs](raw-pairs.md)
 - [Checking the engine and the plans](physics-checks.md)
+- [An independent check of the last changes before 0.5.0](physics-check-0.5.0.md)
 - [Frame programs as bit-level dataflow](frame-dataflow.md)
 - [Sampling and applying noise on QPU nodes](frame-noise.md)
 - [Frames as a local part and a correction part](frame-parts.md)
