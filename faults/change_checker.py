@@ -38,12 +38,12 @@ def _check_deletion(
     successes = [call for call in calls if call.is_successful]
     known_s = _find_first_end(successes)
     absent = [call for call in calls if call.status == GONE]
-    absent += [call for call in successes if call.operation == "delete"]
+    absent += [call for call in successes if call.is_deletion]
     for call in absent:
         if call.end_s < earliest_s:
             yield "wrong_deletion", call, f"{key} is gone, but no accepted request has deleted it"
     if earliest_s < math.inf:
-        present = [call for call in successes if call.operation != "delete"]
+        present = [call for call in successes if not call.is_deletion]
         present += [call for call, keys in lists if key in keys]
         absent += [call for call, keys in lists if call.start_s > known_s and key not in keys]
         deleted_s = _find_first_end(absent)
@@ -75,7 +75,7 @@ def _check_endless_sweep(key: str, calls: Sequence[Call]) -> Iterator[Finding]:
     """The sweep is active until a cancellation, so no deletion can succeed before one begins."""
     cancelled_s = min((x.start_s for x in calls if x.operation == "cancel"), default=math.inf)
     for call in calls:
-        is_gone = call.status == GONE or (call.operation == "delete" and call.is_successful)
+        is_gone = call.status == GONE or (call.is_deletion and call.is_successful)
         if is_gone and call.end_s < cancelled_s:
             yield "premature_deletion", call, f"{key} is deleted while it is active"
 

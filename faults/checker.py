@@ -80,6 +80,8 @@ def _check_protocol(calls: Sequence[Call]) -> Iterator[Violation]:
             continue
         if call.status == GONE or (call.operation, call.status) == ("delete", CONFLICT):
             continue  # `check_changes` decides.
+        if call.is_deletion and call.is_successful:
+            continue  # The same: only the owner's request may have deleted the sweep.
         if call.operation.startswith(FOREIGN_PREFIX) and call.status != 404:
             if call.status != 403 and not call.is_retryable:
                 yield _report("credential", call, f"{call.status} for another user's sweep")

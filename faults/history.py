@@ -63,6 +63,11 @@ class Call(msgspec.Struct, tag=True, omit_defaults=True):
         return 200 <= self.status < 300
 
     @property
+    def is_deletion(self) -> bool:
+        """Whether a success shows that the sweep is gone. Anyone may repeat a deletion."""
+        return self.operation.removeprefix(FOREIGN_PREFIX) == "delete"
+
+    @property
     def is_retryable(self) -> bool:
         """Whether the host declined or did not reply. A write may still have taken effect."""
         return self.status in (NO_REPLY, 429, 503, 507)
