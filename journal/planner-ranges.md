@@ -52,6 +52,20 @@ It would double its searches and its timelines, and was not tried.
 
 The variants differ only in `SEARCH_FIDELITIES`, `has_noisy_links` and `_list_rival_configurations`, which the experiments replaced.
 
+## Results
+
+These are single runs of `planning.planner`. The random cases and shuffles were drawn after the last change of plans.
+
+| Benchmark | Measured | Target |
+|---|---|---|
+| `regimes --seed 90417 --case-count 100 --max-seconds 1 --max-errors 400` | 1.04 ±0.02 times the best of 17 restricted options. **Missed** in one case, with 1.87 at fidelity 0.998. Three more are above 1.3, but not significantly: 1.44, and two bicycle codes with under 5 errors | 1.05, and never significantly above 1.3 |
+| The cases of `shuffle` and `state-shuffle` with seed 90417, by `predicted_error_rate` | 1.11 for the default. **Missed** for `graph` with `state`: 2.24. The planner before these changes gives the same two extremes | 1.2 |
+| `sweep --cases 0 5 10 15 20 --max-seconds 50 --max-errors 200`, with 0.4 as `--earlier` | **Missed**: 0.4 has 0.71, 1.38, 1.25, 0.94 and 0.93 times the errors on 40 to 64 QPUs, each ±8 to 20%, or 1.01 in the mean. An export favours it by up to 1.2 | 1.3 |
+| `threshold --max-seconds 2 --max-errors 1000` | **Missed**: 1.69, for distance 7 at fidelity 0.84 | 1.5 |
+
+In five of the 100 cases, the default or the best option has under 100 errors and no estimate. The third row was 1.15 before. The quick cuts raise the objective
+by 1.09 on those five sizes, but by 0.96 ±0.04 on fourteen from 40 to 66 QPUs, so that is the search's scatter.
+
 ## What remains
 
 `graph` with `state` on full QPUs still scatters. Six orders of the gates span 1.3 to 1.8 times in four small cases. With another start from Mt-KaHyPar, twelve seeds of the case in
