@@ -1,13 +1,18 @@
 """The decoders of other packages. Each loader imports its package, and returns a `Predict`."""
 
-from typing import Any
+from __future__ import annotations
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from qpunet.simulation.decoding.bundles import Predict, get_options, load_error_model
-from qpunet.simulation.decoding.erasure_elimination import CheckMatrix, FindFaults, wrap_library
 from qpunet.simulation.decoding.packed_rows import convert_to_bytes, convert_to_words
 from qpunet.support.arrays import Array, ArrayBundle
+
+if TYPE_CHECKING:
+    from qpunet.simulation.decoding.erasure_elimination import CheckMatrix, FindFaults
 
 MAX_SWEEP_COLUMNS = 1 << 13
 """ldpc's combination sweep (OSD-CS) takes memory and time quadratic in the number of columns."""
@@ -57,6 +62,13 @@ def _get_library_options(model: ArrayBundle) -> dict[str, Any]:
     return {key: value for key, value in get_options(model).items() if key != "detectors"}
 
 
+def _wrap_library(model: ArrayBundle, create: Callable[[CheckMatrix], FindFaults]) -> Predict:
+    # That module imports Stim, which a node that only matches does not load.
+    from qpunet.simulation.decoding.erasure_elimination import wrap_library
+
+    return wrap_library(model, create)
+
+
 def _create_ldpc(decoder_class: Any, matrix: CheckMatrix, options: dict[str, Any]) -> FindFaults:
     decoder = decoder_class(matrix.to_sparse(), error_channel=matrix.priors.tolist(), **options)
 
@@ -82,7 +94,7 @@ def load_bposd(model: ArrayBundle, _observable_count: int) -> Predict:
         max_order = max(len(matrix.priors) - matrix.row_count, 0)
         return _create_ldpc(BpOsdDecoder, matrix, options | {"osd_order": min(order, max_order)})
 
-    return wrap_library(model, create)
+    return _wrap_library(model, create)
 
 
 def load_bplsd(model: ArrayBundle, _observable_count: int) -> Predict:
@@ -90,7 +102,7 @@ def load_bplsd(model: ArrayBundle, _observable_count: int) -> Predict:
 
     # ldpc's combination sweep writes out of bounds in a cluster that is smaller than the order.
     options = _get_library_options(model) | {"lsd_method": "lsd_e"}
-    return wrap_library(model, lambda matrix: _create_ldpc(BpLsdDecoder, matrix, options))
+    return _wrap_library(model, lambda matrix: _create_ldpc(BpLsdDecoder, matrix, options))
 
 
 def load_relay_bp(model: ArrayBundle, _observable_count: int) -> Predict:
@@ -107,7 +119,7 @@ def load_relay_bp(model: ArrayBundle, _observable_count: int) -> Predict:
         decoder = RelayDecoderF32(checks, matrix.priors, explicit_gammas=gammas, **options)
         return lambda syndrome: decoder.decode(syndrome) != 0
 
-    return wrap_library(model, create)
+    return _wrap_library(model, create)
 
 
 def _format_errors(matrix: CheckMatrix) -> str:
@@ -134,4 +146,4 @@ def load_tesseract(model: ArrayBundle, _observable_count: int) -> Predict:
         ).compile_decoder()
         return lambda syndrome: decoder.decode_to_errors(syndrome != 0)
 
-    return wrap_library(model, create)
+    return _wrap_library(model, create)
