@@ -163,6 +163,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 
 ## Measurements
 
+- [The runs behind the figures of 0.5.0](figures-0.5.0.md)
 - [Figures from the manual, before its rewrite for 0.5.0](manual-figures.md)
 - [Where the main job's time goes](where-the-time-goes.md)
 - [A backlog and faults on 200 real workers](real-workers-with-faults.md)
