@@ -153,6 +153,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [A first use of the rewritten manual and the dashboard](newcomer-0.5.0.md)
 - [Package layout, and writing each mechanism once](package-layout.md)
 - [Checking the promises from outside](fault-harness.md)
+- [The promises of 0.5.0 under 1,378 faults](promise-check-0.5.0.md)
 - [Checking the fault tests and the control plane of 0.5.0](control-check-0.5.0.md)
 - [Fault testing of workers and shared timelines](worker-fault-testing.md)
 - [Planted defects](planted-defects.md)
