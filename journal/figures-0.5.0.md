@@ -6,6 +6,37 @@ summed, waited for the physical host. Rates are from a Xeon under a load of 60 t
 
 ## The main job, at 3addae11
 
+`throughput.sweeps fifth`, with 1,000,000 shots and an empty plan cache, on a Zen 3:
+
+| Run | Wall time, s | First result, s | Links, QPUs, decoders, CPU us a shot | Cores on shots | Errors | Wait, s |
+|---|--:|--:|---|--:|--:|--:|
+| 0.4.0 | 506.5 | 15.3 | 34, 51, 155 | 28.4 | 9,143 | 7.7 |
+| New | 372.2 | 10.8 | 47, 29, 104 | 29.1 | 6,644 | 2.0 |
+| 0.4.0 | 458.9 | 12.1 | 30, 47, 139 | 28.2 | 9,143 | 1.8 |
+| New | 364.3 | 11.9 | 46, 29, 101 | 28.9 | 6,644 | 1.6 |
+| 0.4.0 | 450.4 | 12.1 | 29, 46, 137 | 28.4 | 9,143 | 1.4 |
+| New | 348.7 | 9.4 | 44, 28, 97 | 29.0 | 6,644 | 5.9 |
+
+The gain is 1.26 between the medians, and 1.36, 1.26 and 1.29 in the pairs. The machine became faster during the hour, which favours the version that ran second.
+A shot's CPU time gains 1.23, so the rest of the system has little left to give here: 29 of 32 vCPUs compute shots. With links at 0.4.0's cost, the gain would be about 1.4.
+
+These followed on the same machine:
+
+| Command | 0.4.0 | New |
+|---|---|---|
+| `first_result --distances 31 --trials 3`, the new version first, s | 13.06, 12.33, 13.15 | 9.54, 9.31, 9.85 |
+| `commands`: `run`, s | 6.42, 6.28, 7.06 | 5.32, 6.86, 5.46 |
+| `plan` | 4.63, 4.74, 4.90 | 4.53, 6.49, 5.04 |
+| `plan` again | 0.61, 0.59, 0.61 | 0.44, 0.62, 0.43 |
+| `run` after `plan` | 5.02, 5.79, 4.65 | 3.26, 4.46, 4.14 |
+| `run` again | 0.75, 0.89, 0.67 | 0.64, 1.17, 0.65 |
+| `export` | 1.74, 2.52, 1.58 | 1.00, 1.54, 1.51 |
+| `results` | 0.57, 0.61, 0.53 | 0.49, 0.66, 0.46 |
+| `preparation --fidelities 0.97 0.96`, three at once: a new plan, CPU s | | 10.03, 10.19, 10.18 |
+| Another fidelity | | 3.13, 3.18, 3.17 |
+| A first rebuild | | 2.23, 2.23, 2.17 |
+| A further rebuild | | 1.79, 1.80, 1.81 |
+
 The day before, at 2994ad41 and with `--max-shots 196608`, the fifth took 105.5, 99.5 and 96.3 s, against 142.2, 131.4 and 122.8 s. `throughput.sinter_sweeps fifth` gave 2,919 us a shot
 on a Zen 3 with 32 vCPUs, in one run.
 
