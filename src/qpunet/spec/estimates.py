@@ -17,7 +17,7 @@ import scipy
 from qpunet.spec.aliases import Document
 from qpunet.spec.rates import compute_confidence_interval
 
-ESTIMATOR_VERSION = 6
+ESTIMATOR_VERSION = 7
 """Raised by every change that alters a run's bits."""
 
 MIN_RUN_COUNT = 12
