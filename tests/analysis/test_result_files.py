@@ -75,3 +75,15 @@ def test_edit_that_could_change_a_figure_is_refused(part, key, value, tmp_path):
         (tmp_path / "results.json").write_text(results.to_json())
     with pytest.raises(InvalidInputError, match=rf"results.json: (?=.*configurations\[1\]).*{key}"):
         Results.from_file(tmp_path)
+
+
+@pytest.mark.parametrize("prediction", [-0.092, 1.09])
+def test_stored_prediction_that_is_no_probability_is_read_as_null(prediction, tmp_path):
+    document = json.loads(run_seed(0).merge(run_seed(1)).to_json())
+    result = document["configurations"][0]
+    for part in (result, result["plan"], *result["pooled_from"]):
+        part["predicted_error_rate"] = prediction
+    (tmp_path / "results.json").write_text(json.dumps(document))
+    read = Results.from_file(tmp_path).configurations[0]
+    assert read["predicted_error_rate"] is read["plan"]["predicted_error_rate"] is None
+    assert read["errors"] == result["errors"]

@@ -26,12 +26,14 @@ IS_ODD = np.arange(len(LADDER)) < 2
 WEIGHTS = np.random.default_rng(0).uniform(0.05, 0.3, len(LADDER))
 
 
-def enumerate_walks(node, last_edge, parity, remaining_length):
+def enumerate_walks(node, last_edge, parity, remaining_length, weights=WEIGHTS):
     if node == 0 and last_edge is not None:
         return parity
     return sum(
-        WEIGHTS[edge]
-        * enumerate_walks(sum(ends) - node, edge, parity ^ IS_ODD[edge], remaining_length - 1)
+        weights[edge]
+        * enumerate_walks(
+            sum(ends) - node, edge, parity ^ IS_ODD[edge], remaining_length - 1, weights
+        )
         for edge, ends in enumerate(LADDER.tolist())
         if remaining_length and node in ends and edge != last_edge
     )
@@ -43,6 +45,23 @@ def test_walk_sum_equals_the_enumeration_for_any_representative(added_detector):
     logical_class = build_logical_class(find_logical_graph(LADDER.T, is_odd), 1000)
     assert logical_class.distance == 3
     assert 2 * logical_class.sum_walks(WEIGHTS) == pytest.approx(enumerate_walks(0, None, False, 8))
+
+
+@pytest.mark.parametrize("negative_edge", [0, 3, 9])
+def test_walk_sum_with_a_negative_weight_equals_the_enumeration(negative_edge):
+    weights = np.where(np.arange(len(WEIGHTS)) == negative_edge, -WEIGHTS, WEIGHTS)
+    logical_class = build_logical_class(find_logical_graph(LADDER.T, IS_ODD), 1000)
+    expected = enumerate_walks(0, None, False, 8, weights)
+    assert 2 * logical_class.sum_walks(weights) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(("fidelity", "round_count"), [(0.5, 3), (0.45, 3), (0.5, 10), (0.3, 3)])
+def test_prediction_with_very_noisy_pairs_is_a_probability_near_the_rate(fidelity, round_count):
+    text = generate_circuit_text("surface_code:rotated_memory_z", 3, round_count, 0.001)
+    plan = {"partition": "columns", "remote_gate": "gate", "packing": "none"}
+    sections = {"network": {"qpu_count": 2}, "link": {"fidelity": fidelity}, "plan": plan}
+    compiled = compile_text(text, sections)
+    assert sample_error_rate(compiled) / 10 < compiled.summary["predicted_error_rate"] <= 0.5
 
 
 def test_cycle_without_a_boundary_counts_once():

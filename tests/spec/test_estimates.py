@@ -80,6 +80,8 @@ def test_rate_below_the_floor_stops_with_an_upper_bound():
         (1e-4, {"errors": 0, "kept_shots": 10**6}, "0 errors in 1,000,000"),
         (1e-13, {"predicted_error_rate": 1e-5}, "predicted_error_rate = 1.00e-05"),
         (1e-13, {"predicted_error_rate": 1e-6}, "predicted_error_rate = 1.00e-06"),
+        (1e-4, {"predicted_error_rate": -0.092}, None),
+        (1e-4, {"predicted_error_rate": 1.09}, None),
         (1e-7, {"errors": 1, "kept_shots": 10**6, "predicted_error_rate": 1e-6}, None),
         (1e-4, {"errors": 10, "kept_shots": 10**5, "predicted_error_rate": 0.1}, None),
         (1e-4, {"errors": 9, "kept_shots": 10**5, "predicted_error_rate": 0.1}, "far below"),

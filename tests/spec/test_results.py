@@ -95,6 +95,13 @@ def test_prediction_is_given_only_where_its_model_holds(keys, expected):
     assert result["predicted_error_rate"] == expected
 
 
+@pytest.mark.parametrize("prediction", [-0.092, 1.09])
+def test_stored_plan_whose_prediction_is_no_probability_gives_null(prediction):
+    plan = build_plan(predicted_error_rate=prediction)
+    result = build_configuration_result(0, CONFIGURATION, "completed", plan=plan)
+    assert result["predicted_error_rate"] is result["plan"]["predicted_error_rate"] is None
+
+
 def test_outcomes_list_the_first_measurement_first():
     totals = CommittedTotals(Tally(10, outcome_counts={0b001: 7, 0b110: 3}, impossible_shots=3))
     plan = build_plan(observable_count=0)

@@ -9,6 +9,7 @@ import msgspec
 from qpunet.analysis.identity import Result, count_kept_shots, get_engine_version
 from qpunet.analysis.keys import DEFAULT_PARAMETERS
 from qpunet.spec.aliases import Document
+from qpunet.spec.estimates import validate_prediction
 from qpunet.spec.plan_summary import Digest
 from qpunet.spec.result_schema import Count, PositiveCount, Quantity, Rate, SweepResults
 from qpunet.spec.series import CONTINUOUS_KEYS
@@ -129,6 +130,18 @@ def _check_results(results: list[Result]) -> None:
                 raise ValueError(f"`{run_path}.{key}` {problem}")
 
 
+def _clear_invalid_predictions(part: object) -> None:
+    """Apply `validate_prediction` in a document whose schema has not been checked yet."""
+    if isinstance(part, list):
+        for item in part:
+            _clear_invalid_predictions(item)
+    elif isinstance(part, dict):
+        if isinstance(rate := part.get("predicted_error_rate"), float):
+            part["predicted_error_rate"] = validate_prediction(rate)
+        for key in ("configurations", "pooled_from", "plan"):
+            _clear_invalid_predictions(part.get(key))
+
+
 def read_results_file(path: Path) -> Document:
     """Return the results document at `path`, or in the output directory `path`."""
     if path.is_dir():
@@ -136,6 +149,7 @@ def read_results_file(path: Path) -> Document:
     text = read_text_file(path, _MAX_FILE_BYTES)
     try:
         document: Document = msgspec.json.decode(text)
+        _clear_invalid_predictions(document)
         msgspec.convert(document, SweepResults)
         msgspec.convert(document, _SweepParameters)
         _check_results(document["configurations"])

@@ -106,6 +106,11 @@ class _Interval(NamedTuple):
         return self.rate / self.factor, min(self.rate * self.factor, 1.0)
 
 
+def validate_prediction(rate: float | None) -> float | None:
+    """Return a stored `predicted_error_rate`, or None for one of 0.5.0 that is no probability."""
+    return rate if rate is not None and 0 <= rate <= 1 else None
+
+
 def needs_estimate(errors: int, kept_shots: int, precision: float) -> bool:
     """Return whether the sampled interval reaches beyond the factor `precision` on either side."""
     if not errors:
@@ -193,7 +198,7 @@ def predict_correlated_estimate_seconds(
         rate: the sampled logical error rate, if a shot has failed.
     """
     # The prediction is for plain matching. See journal/correlated-matching.md for the fit.
-    rate = rate or (plan_summary.get("predicted_error_rate") or 1e-9) ** 1.3
+    rate = rate or (validate_prediction(plan_summary.get("predicted_error_rate")) or 1e-9) ** 1.3
     decades = -math.log10(min(max(rate, RATE_FLOOR), 1e-3))
     decoding_s = plan_summary.get("cpu_s_per_shot", {}).get("decoding") or 0.0
     run_s: float = 100 * decades * decades * decoding_s**0.6
@@ -342,7 +347,7 @@ def _find_conflict(
             f"the runs give {interval.rate:.2e}, but that covers only part of a failure mode "
             "which raised noise hides"
         )
-    prediction = inputs.predicted_error_rate or 0.0
+    prediction = validate_prediction(inputs.predicted_error_rate) or 0.0
     # The prediction's logarithm is reliable only to a factor of 1.5.
     if prediction**1.5 > 100 * max(high, RATE_FLOOR) and not _is_confirmed(high, inputs):
         return (

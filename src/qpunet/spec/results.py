@@ -9,6 +9,7 @@ from typing import Any, Final, TypeVar, cast
 
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics, Tally
 from qpunet.spec.configuration import Configuration, count_generated_rounds
+from qpunet.spec.estimates import validate_prediction
 from qpunet.spec.parameters import get_parameters
 from qpunet.spec.plan_summary import DETAIL_KEYS, NETWORK_KEYS, PlanSummary
 from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
@@ -253,6 +254,8 @@ def build_configuration_result(
         is_detailed: whether to include the parts that grow with the network and the circuit.
     """
     plan, totals = plan or cast(PlanSummary, {}), totals or CommittedTotals()
+    if (prediction := plan.get("predicted_error_rate")) != validate_prediction(prediction):
+        plan = plan | {"predicted_error_rate": None}
     observable_count = plan.get("observable_count", 0)
     used_count = count_used_observables(plan, observable_count)
     parameters = get_parameters(configuration)

@@ -118,6 +118,11 @@ def _extend_walks(
         total += extended[2 * source + 1]
         for node in (source, BOUNDARY):
             extended[2 * node] = extended[2 * node + 1] = 0.0
+        if floor < 0:  # Otherwise the floor removes the walks that have ended.
+            for edge in range(len(weights)):
+                for end in range(2):
+                    if states[edge, end] >> 1 == source or states[edge, end] >> 1 == BOUNDARY:
+                        store(messages, 4 * edge + 2 * (1 - end), _broadcast_pair(0.0))
     return total
 
 

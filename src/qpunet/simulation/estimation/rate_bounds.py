@@ -48,7 +48,7 @@ def compute_union_bound(item: LogicalClass, probabilities: Array) -> float:
         tail = 2 / math.pi * math.exp(-math.pi * frequency)
         if tail < _TAIL_SHARE * integral:
             break
-    return walk_sum * float(f"{integral + tail:.{_SIGNIFICANT_DIGITS}g}")
+    return walk_sum * float(f"{max(integral, 0) + tail:.{_SIGNIFICANT_DIGITS}g}")
 
 
 def compute_cut_bound(item: LogicalClass, probabilities: Array) -> float:
