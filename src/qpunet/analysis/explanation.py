@@ -60,6 +60,9 @@ def _list_summary_fields(result: Result) -> Iterator[tuple[str, str]]:
     plan, predicted = result["plan"], result["plan"]["predicted"]
     ebits, faults = format_number(result["ebits_per_shot"]), sum_expected_faults(result) or 0
     styles, sources = (format_figure(k, plan[k]) for k in ("pairs_by_style", "expected_faults"))
+    if objective := plan.get("objective"):
+        requested = result["parameters"]["plan.objective"]
+        yield "Objective", objective + f" (instead of {requested})" * (objective != requested)
     yield "Budget", _describe_budget(result["parameters"])
     yield "Placement", f"{plan['qubit_count']:,} qubits on {plan['used_qpu_count']:,} QPUs"
     yield "Ebits per shot", f"{ebits} (pairs by style: {styles})"

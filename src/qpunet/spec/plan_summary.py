@@ -14,6 +14,7 @@ _BatchSize = Annotated[int, Meta(ge=1, le=1 << 40)]
 _Figure = Annotated[float, Meta(ge=0, le=1e30)]
 _Unit = Annotated[float, Meta(ge=1e-30, le=1e30)]
 QpuPair = Annotated[list[_Count], Meta(min_length=2, max_length=2)]
+AppliedObjective = Literal["accuracy", "measured", "faults", "ebits", "duration"]
 
 NETWORK_KEYS = ("qpus", "links")
 """The fields that a result extends with sampled figures, and lists beside its `plan`."""
@@ -23,6 +24,7 @@ DETAIL_KEYS = ("partition", "qubit_coordinates", "timeline", "alternatives")
 
 class QpuSummary(TypedDict, total=False):
     qubit_count: Required[_Count]
+    mean_qubit_count: _Figure
     data_qubits: _Count
     comm_qubits: Required[_Count]
     detector_count: Required[_Count]
@@ -70,12 +72,14 @@ class PlanSummary(BatchSizes, total=False):
     """A plan's cost, its predictions and what limits it.
 
     Attributes:
+        objective: what the planner minimised; None if it did not search, as for a plan file.
         predicted: the pilot's figures, under the names that results give to the sampled ones.
         alternatives: the plans that the search considered, as rows of a table.
         logical_operators: only in release 0.4.
         suggestions, circuit_distance: only from `qpunet plan`.
     """
 
+    objective: AppliedObjective | None
     tick_s: _Unit
     sum_unit_s: _Unit
     qubit_count: Required[_Count]

@@ -134,7 +134,7 @@ class _Source(TypedDict):
 
 
 class SweepResults(_Source):
-    version: Literal[1, 2]
+    version: Literal[1, 2, 3]
     state: _State
     predecessor_id: NotRequired[str | None]
     successor_ids: NotRequired[list[str]]

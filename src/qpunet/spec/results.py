@@ -27,7 +27,7 @@ from qpunet.spec.result_schema import (
 )
 from qpunet.spec.states import ACTIVE_STATES, get_sweep_state
 
-RESULTS_VERSION: Final = 2
+RESULTS_VERSION: Final = 3
 
 _Document = TypeVar("_Document", bound=Mapping[str, Any])
 

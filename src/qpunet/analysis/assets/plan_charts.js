@@ -197,7 +197,8 @@ const QPU_FIGURES = {
   stall_time_s: "Stall time per shot (s)",
   detection_fraction: "Detection fraction",
   pairs_per_shot: "Pairs per shot",
-  qubit_count: "Qubits",
+  qubit_count: "Qubits at the start",
+  mean_qubit_count: "Qubits on average",
 };
 
 function buildQpuChart({ qpus = [] }, key) {

@@ -8,26 +8,32 @@ import zstandard
 
 from qpunet.simulation.compiler.routing_actions import ACTION, Routing
 from qpunet.simulation.compiler.schedule import ScheduleOptions
+from qpunet.spec.plan_summary import AppliedObjective
 from qpunet.support.arrays import pack_arrays, unpack_arrays
 from qpunet.support.errors import QpunetError
 
-SERIALIZED_PLAN_VERSION = 2
+SERIALIZED_PLAN_VERSION = 3
 
 _DELTA_FIELDS = ("position",)
 """Stored as differences, which repeat from round to round and therefore compress."""
 
 
-def serialize_plan(routing: Routing, options: ScheduleOptions) -> bytes:
+def serialize_plan(
+    routing: Routing, options: ScheduleOptions, objective: AppliedObjective | None = None
+) -> bytes:
     """Return one byte of `SERIALIZED_PLAN_VERSION`, then a compressed array bundle."""
     arrays = {name: routing.actions[name] for name in ACTION.names or ()}
     arrays |= {name: np.diff(arrays[name], prepend=np.int32(0)) for name in _DELTA_FIELDS}
     arrays |= {"placement": routing.placement, "purification": routing.purification}
     arrays["options"] = np.frombuffer(msgspec.json.encode(options), np.uint8)
+    arrays["objective"] = np.frombuffer(msgspec.json.encode(objective), np.uint8)
     return bytes([SERIALIZED_PLAN_VERSION]) + zstandard.compress(pack_arrays(arrays), 12)
 
 
-def deserialize_plan(serialized_plan: bytes) -> tuple[Routing, ScheduleOptions]:
-    """Invert `serialize_plan`. The array `purification` is optional."""
+def deserialize_plan(
+    serialized_plan: bytes,
+) -> tuple[Routing, ScheduleOptions, AppliedObjective | None]:
+    """Invert `serialize_plan`. The arrays `purification` and `objective` are optional."""
     if not 1 <= serialized_plan[0] <= SERIALIZED_PLAN_VERSION:
         raise QpunetError(
             f"the plan has format version {serialized_plan[0]}, expected 1 to "
@@ -42,4 +48,5 @@ def deserialize_plan(serialized_plan: bytes) -> tuple[Routing, ScheduleOptions]:
         values = {"prefetch_depth": None if values["prefetch"] else 0}
     options = msgspec.convert(values, ScheduleOptions)
     purification = arrays.get("purification", np.zeros((0, 3), np.int32))
-    return Routing(arrays["placement"], actions, purification), options
+    objective = json.loads(bytes(arrays.get("objective", b"null")))
+    return Routing(arrays["placement"], actions, purification), options, objective

@@ -9,6 +9,7 @@ from qpunet.simulation.circuit.model import Circuit
 from qpunet.simulation.compiler import routing_actions
 from qpunet.simulation.compiler.bottleneck import find_bottleneck
 from qpunet.simulation.compiler.evaluation import Evaluation
+from qpunet.simulation.compiler.loads import compute_mean_loads
 from qpunet.simulation.compiler.schedule import ScheduleOptions
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS
 from qpunet.simulation.compiler.schedule.policy import NO_TIMER
@@ -130,6 +131,8 @@ def summarize_plan(
     bottleneck = find_bottleneck(evaluation)
     detector_qpus = get_detector_qpus(circuit, protocols.record_qpus)
     qubit_counts = np.bincount(placement, minlength=qpu_count)
+    gate_positions = np.flatnonzero(evaluation.circuit.operations["kind"] == model.GATE2)
+    mean_loads = compute_mean_loads(evaluation.routing, gate_positions, qpu_count)
     detector_counts = np.bincount(detector_qpus, minlength=qpu_count)
     summary: PlanSummary = {
         "tick_s": pilot.tick_s,
@@ -153,6 +156,7 @@ def summarize_plan(
         "qpus": [
             QpuSummary(
                 qubit_count=int(qubit_counts[qpu]),
+                mean_qubit_count=float(mean_loads[qpu]),
                 data_qubits=int(hardware.data_qubits[qpu]),
                 comm_qubits=int(hardware.comm_qubits[qpu]),
                 detector_count=int(detector_counts[qpu]),

@@ -97,6 +97,7 @@ class CompiledConfiguration:
         """The plan's cost and predictions, as JSON values."""
         evaluation, cost = self.plan.evaluation, self._decoder_cost
         return self._plan_summary | {
+            "objective": self.plan.objective,
             "predicted_error_rate": self._prediction.error_rate,
             "lowered_distance": self._prediction.lowered_distance,
             "decoder_requested": self.configuration.decoder,
@@ -116,7 +117,7 @@ class CompiledConfiguration:
     @locked_property
     def serialized_plan(self) -> bytes:
         """The decisions that `compile_configuration` needs to rebuild the same programs."""
-        return serialize_plan(self.plan.routing, self.plan.options)
+        return serialize_plan(self.plan.routing, self.plan.options, self.plan.objective)
 
     @locked_property
     def program_digest(self) -> str:
@@ -381,12 +382,12 @@ def compile_configuration(
         plan = planner.choose_plan(configuration)
         used_search_result = planner.search_results.serialize()
     else:
-        routing, options = deserialize_plan(serialized_plan)
+        routing, options, objective = deserialize_plan(serialized_plan)
         sorted_circuit = sort_products(circuit, routing.placement)
         evaluation = evaluate_routing(
             sorted_circuit, routing, hardware, options, call_cache_directory, pool
         )
-        plan = SelectedPlan(routing, options, evaluation, [])
+        plan = SelectedPlan(routing, options, evaluation, [], objective)
     if should_verify:
         verify_plan(plan.evaluation)
     return CompiledConfiguration(

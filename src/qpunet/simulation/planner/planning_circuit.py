@@ -55,6 +55,7 @@ class PlanningCircuit:
         skipped_gate_count: how many gates of the input it lacks; a multiple of `period`.
         operation_indices: the index of each operation, in the input's order.
         window: the rounds that refinement takes as typical; None for all.
+        has_all_classes: whether its observables are all protected classes, not the input's own.
         coordinates: shape (qubit_count, 2): the input's `QUBIT_COORDS`, if every qubit has them.
     """
 
@@ -63,6 +64,7 @@ class PlanningCircuit:
     skipped_gate_count: int
     operation_indices: Array
     window: Window | None = None
+    has_all_classes: bool = False
     coordinates: Array | None = None
 
     def compute_digest(self) -> str:
@@ -208,7 +210,9 @@ def _is_typical(circuit: Circuit, window: Window) -> bool:
     return bool(inner_counts[np.bincount(gates) > 1].all())
 
 
-def _remove_basis(circuit: Circuit, cache: StageCache) -> tuple[Circuit, Array, Window | None]:
+def _remove_basis(
+    circuit: Circuit, cache: StageCache
+) -> tuple[Circuit, Array, Window | None, bool]:
     """Return `sort_operations` of `circuit` with an observable for every class, and its window.
 
     Without any logical class that the detectors protect, it keeps its own observables.
@@ -218,9 +222,9 @@ def _remove_basis(circuit: Circuit, cache: StageCache) -> tuple[Circuit, Array, 
     arrays = cache.get_arrays(("targets",), lambda: _find_targets(opened, window))
     detectors, observables = Parities(arrays["0"], arrays["1"]), Parities(arrays["2"], arrays["3"])
     if not len(observables):
-        return *sort_operations(circuit), None
+        return *sort_operations(circuit), None, False
     opened = dataclasses.replace(opened, detectors=detectors, observables=observables)
-    return opened, indices, window if _is_typical(opened, window) else None
+    return opened, indices, window if _is_typical(opened, window) else None, True
 
 
 def build_planning_circuit(circuit: Circuit, objective: str, cache: StageCache) -> PlanningCircuit:
@@ -237,11 +241,11 @@ def build_planning_circuit(circuit: Circuit, objective: str, cache: StageCache) 
         circuit = _remove_operations(circuit, np.arange(len(circuit.operations)) < start)
     if objective == "accuracy" and len(circuit.detectors):
         try:
-            circuit, indices, window = _remove_basis(circuit, cache)
+            circuit, indices, window, has_all_classes = _remove_basis(circuit, cache)
         except RefusalError:
             pass  # Faults that flip this many detectors are all alike.
         else:
-            return PlanningCircuit(circuit, period, skipped_count, indices, window)
+            return PlanningCircuit(circuit, period, skipped_count, indices, window, has_all_classes)
     if objective != "measured":
         nothing = create_parities([])
         circuit = dataclasses.replace(circuit, detectors=nothing, observables=nothing)

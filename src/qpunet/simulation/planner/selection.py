@@ -32,6 +32,7 @@ from qpunet.simulation.planner.search_results import (
 )
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
+from qpunet.spec.plan_summary import AppliedObjective
 from qpunet.spec.search_keys import (
     NOISY_FIDELITY,
     SEARCH_FIDELITIES,
@@ -54,6 +55,7 @@ class SelectedPlan:
     options: ScheduleOptions
     evaluation: Evaluation
     alternatives: list[Document]
+    objective: AppliedObjective | None = None
 
     def __post_init__(self) -> None:
         options = replace(self.options, variant=self.evaluation.policy.variant)
@@ -95,6 +97,16 @@ def _list_rival_configurations(builder: CandidateBuilder) -> list[Configuration]
     if has_noisy_links(builder.hardware) and configuration.plan.remote_gate == "auto":
         return [update_section(configuration, "plan", remote_gate=x) for x in ("gate", "state")]
     return []
+
+
+def _get_applied_objective(builder: CandidateBuilder) -> AppliedObjective:
+    """Return what the search minimises, which is `plan.objective` wherever the circuit allows."""
+    objective, problem = builder.configuration.plan.objective, builder.problem
+    if objective in ("ebits", "duration"):
+        return objective
+    if problem.faults.edges is None and not problem.can_sample:
+        return "faults"
+    return "accuracy" if problem.planning.has_all_classes else "measured"
 
 
 class Planner:
@@ -285,4 +297,5 @@ class Planner:
         evaluation = evaluate_routing(
             circuit, routing, builder.hardware, options, directory, self._pool
         )
-        return SelectedPlan(routing, options, evaluation, rows)
+        objective = _get_applied_objective(builder) if self._has_gates else None
+        return SelectedPlan(routing, options, evaluation, rows, objective)
