@@ -1,4 +1,5 @@
 import numpy as np
+import psutil
 import pytest
 
 from qpunet.support.arrays import map_arrays, pack_arrays, unpack_arrays
@@ -25,3 +26,14 @@ def test_bundle_round_trips_through_a_file(tmp_path):
 def test_foreign_bundle_is_rejected(old, new, message):
     with pytest.raises(ValueError, match=message):
         unpack_arrays(bytearray(pack_arrays({"values": np.arange(3)}).replace(old, new)))
+
+
+def test_a_mapped_file_holds_no_descriptor_and_is_unmapped_with_its_last_array(tmp_path):
+    (path := tmp_path / "arrays.bin").write_bytes(pack_arrays({"values": np.arange(5)}))
+    process = psutil.Process()
+    values = map_arrays(path)["values"][1:]
+    assert values.tolist() == [1, 2, 3, 4]
+    assert str(path) not in [file.path for file in process.open_files()]
+    assert str(path) in [mapping.path for mapping in process.memory_maps()]
+    del values
+    assert str(path) not in [mapping.path for mapping in process.memory_maps()]

@@ -221,6 +221,7 @@ def test_a_correction_of_another_attempt_is_ignored(program, tmp_path):
         ("aborting", "a decoder node ended with exit code 7"),
         ("killed", "a decoder node ended with signal 10"),
         ("raising", "a decoder node raised ArithmeticError: no correction exists"),
+        ("opening", "plug-in raised FileNotFoundError"),
         ("allocating", "a decoder node exceeded its memory limit"),
     ],
 )
@@ -253,6 +254,43 @@ def test_killed_nodes_fail_no_configuration(build_plugin_program, tmp_path, monk
 
     with pytest.raises(UnavailableError, match="a decoder node ended with signal 9"):
         asyncio.run(run())
+
+
+def run_plugin_batch(program, directory, **pool_options):
+    async def run():
+        async with start_pool(directory / "sockets", **pool_options) as pool:
+            await pool.run_batch(program, 0, 128)
+
+    asyncio.run(run())
+
+
+def test_a_plugins_full_disk_is_no_fault_of_the_batch(build_plugin_program, tmp_path):
+    with pytest.raises(UnavailableError, match="cannot write"):
+        run_plugin_batch(build_plugin_program("filling"), tmp_path)
+
+
+def test_only_many_kills_at_one_size_show_a_lack_of_memory(
+    build_plugin_program, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("qpunet.compute.gangs.batch._MAX_KILLS", 5)
+    with pytest.raises(BatchFailedError, match=r"in 5 attempts.* needs more memory") as error:
+        run_plugin_batch(
+            build_plugin_program("growing"),
+            tmp_path,
+            counts=(1, 1, 1),
+            memory_limit_bytes=600 << 20,
+        )
+    assert 300 << 20 < error.value.required_memory_bytes < 900 << 20
+
+
+def test_nodes_whose_sockets_are_deleted_are_replaced(program, tmp_path):
+    async def run():
+        async with start_pool(tmp_path / "sockets") as pool:
+            for path in (tmp_path / "sockets").glob("*.sock"):
+                path.unlink()
+            return await pool.run_batch(program, 0, 4096)
+
+    assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, 4096)
 
 
 def test_the_memory_limit_is_for_each_batch_of_a_node(tmp_path):

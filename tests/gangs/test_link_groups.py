@@ -11,11 +11,12 @@ import time
 import pytest
 
 from qpunet.compute.gangs import node_blocking, node_pool
-from qpunet.compute.gangs.batch_program import BatchFailedError, ProgramUnavailableError
+from qpunet.compute.gangs.batch_program import BatchFailedError
 from qpunet.compute.gangs.node_directory import sample_process
 from qpunet.compute.gangs.node_handle import NodeHandle
 from qpunet.compute.nodes.messages import RunLinks
 from qpunet.support.arrays import unpack_arrays
+from qpunet.support.errors import UnavailableError
 from tests.support.decoder_plugins import install_plugins
 from tests.support.node_pools import (
     build_program,
@@ -96,7 +97,7 @@ def test_failing_and_hanging_members_leave_the_others_alone(tmp_path, monkeypatc
 
     unavailable, failed, *results = asyncio.run(run())
     assert group_sizes[0] == 6
-    assert isinstance(unavailable, ProgramUnavailableError)
+    assert isinstance(unavailable, UnavailableError)
     assert isinstance(failed, BatchFailedError)
     assert_lone_results(healthy, results, 9001)
 
@@ -185,7 +186,7 @@ def test_members_beyond_the_memory_share_the_timeline_and_then_wait(
     two_batches_bytes = 2 * max(p.estimate_memory_bytes(9001) for p in (hanging, *healthy))
     monkeypatch.setattr(node_pool, "get_memory_bytes", lambda: 4 * two_batches_bytes)
     # After a kill, `second` would start again, and could block the healthy batches' decoder.
-    monkeypatch.setattr(node_blocking, "_kill_node", lambda node, reason: None)
+    monkeypatch.setattr(node_blocking, "kill_node", lambda node, reason: None)
 
     async def run():
         async with start_pool(tmp_path / "sockets", counts=(4, 1, 3)) as pool:

@@ -11,9 +11,10 @@ import psutil
 import pytest
 
 from qpunet.compute.gangs import batch_costs
-from qpunet.compute.gangs.batch_program import BatchFailedError, ProgramUnavailableError
+from qpunet.compute.gangs.batch_program import BatchFailedError
 from qpunet.compute.gangs.node_options import NodeCounts
 from qpunet.simulation.engine.streams import TILE_SHOTS
+from qpunet.support.errors import UnavailableError
 from tests.support.node_pools import (
     build_program,
     compute_expected_result,
@@ -185,7 +186,7 @@ def test_a_missing_program_is_not_the_configurations_fault(tmp_path):
         async with start_pool(tmp_path / "sockets") as pool:
             await pool.run_batch(program, 0, 100)
 
-    with pytest.raises(ProgramUnavailableError, match=r"qpu-2\.bin"):
+    with pytest.raises(UnavailableError, match=r"qpu-2\.bin"):
         asyncio.run(run())
 
 

@@ -378,9 +378,12 @@ def test_a_search_that_fails_on_a_host_keeps_no_other_configuration_waiting():
     for key in keys:
         scheduler.add_work(key, 1, "sample", WorkTraits(search_key="shared"))
     [lease] = exchange_events(scheduler, *list_opening_events())
-    failure = MemberFailed(lease.lease_id, lease.keys[0], "failed", "cannot compile")
-    granted = exchange_events(scheduler, failure, LeaseEnded(lease.lease_id))
-    assert {assignment.keys[0] for assignment in (lease, *granted)} == set(keys)
+    failed_key = lease.keys[0]
+    for _ in range(2):  # The only host repeats its attempt.
+        assert lease.keys == (failed_key,)
+        failure = MemberFailed(lease.lease_id, failed_key, "failed", "cannot compile")
+        [lease] = exchange_events(scheduler, failure, LeaseEnded(lease.lease_id))
+    assert {failed_key, *lease.keys} == set(keys)
 
 
 def test_one_users_uncommitted_results_keep_no_other_user_from_leases():

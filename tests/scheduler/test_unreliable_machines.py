@@ -4,11 +4,9 @@ import random
 
 import pytest
 
-from qpunet.control.scheduler.machines import MachineTable
-from qpunet.control.scheduler.protocol import SessionOpened
 from qpunet.control.scheduler.work import WorkTraits
 from qpunet.spec.states import SupersessionCause
-from qpunet.support.leases.reports import Availability, ExecutorInfo
+from qpunet.support.leases.reports import Availability
 from tests.support.scheduling import Simulation
 
 
@@ -242,15 +240,6 @@ def test_an_uninstalled_decoder_makes_no_plan_obsolete():
     simulation.run(60)
     [reason] = get_wait_reasons(simulation)
     assert 'decoder "tesseract" 1 is not installed' in reason and not job.verdict
-
-
-def test_a_machine_has_the_new_decoder_version_after_its_hosts_restart_in_turn():
-    table, executors = MachineTable(), []
-    for version in "12":
-        info = ExecutorInfo(version, "machine", 1, 1, 1, decoder_versions={"tesseract": version})
-        executors.append(table.add_executor(info.name, 0, SessionOpened(info, False)))
-    table.remove_executor(executors[0])
-    assert table.by_name["machine"].decoder_versions == {"tesseract": "2"}
 
 
 def test_an_endless_compilation_is_repeated():

@@ -1,5 +1,6 @@
 """Decoder plug-ins, most of which misbehave, and their installation for child processes."""
 
+import errno
 import os
 import signal
 import time
@@ -13,6 +14,9 @@ _ENTRY_POINTS = {
     "killed": "KilledDecoder",
     "raising": "RaisingDecoder",
     "allocating": "AllocatingDecoder",
+    "opening": "OpeningDecoder",
+    "filling": "FillingDecoder",
+    "growing": "GrowingDecoder",
     "terminated": "TerminatedDecoder",
     "sleeping": "SleepingDecoder",
     "spinning": "SpinningDecoder",
@@ -77,6 +81,24 @@ class RaisingDecoder(_NoFlipDecoder):
 class AllocatingDecoder(_NoFlipDecoder):
     def process_shots(self, shot_count):
         np.empty(1 << 32, np.uint8)
+
+
+class OpeningDecoder(_NoFlipDecoder):
+    def process_shots(self, shot_count):
+        os.open("/nonexistent/table.bin", os.O_RDONLY)
+
+
+class FillingDecoder(_NoFlipDecoder):
+    def process_shots(self, shot_count):
+        raise RuntimeError("cannot write") from OSError(errno.ENOSPC, "the disk is full")
+
+
+class GrowingDecoder(_NoFlipDecoder):
+    """Stands for an out-of-memory killer that ends each decoder node at one size."""
+
+    def process_shots(self, shot_count):
+        self.table = np.ones(300 << 20, np.uint8)
+        os.kill(os.getpid(), signal.SIGKILL)
 
 
 class SleepingDecoder(_NoFlipDecoder):

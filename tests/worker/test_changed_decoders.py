@@ -172,3 +172,28 @@ def test_work_waits_while_a_native_library_has_another_version(
         assert get_result(client, sweep_id)["committed_shots"] == 0
         install_library(0)
         assert wait_for_counts(client, sweep_id) == ("completed", SHOT_COUNT, 0)
+
+
+@pytest.mark.parametrize("kind", ["file", "module"])
+def test_no_count_mixes_two_versions_of_an_input_outside_the_package(
+    tmp_path, site_directory, submit_sweep, kind
+):
+    path = tmp_path / "outside" / "table.py"
+    statement = f"sys.path.append({str(path.parent)!r}); from table import VALUE"
+    if kind == "file":
+        statement = f"VALUE = int(Path({str(path)!r}).read_text().split()[-1])"
+    source = f"import sys\nfrom pathlib import Path\n{statement}"
+    install_distribution(site_directory, "library", {"library.py": source})
+    plugin_path = site_directory / "mine" / "__init__.py"
+    plugin_path.write_text(f"import library\n{plugin_path.read_text()}")
+    write_files(path.parent, {path.name: "VALUE = 0"})
+    with start_cluster(tmp_path) as cluster:
+        client = cluster.client
+        sweep_id = submit_sweep(client, shots=ENDLESS_SHOTS // 20)
+        wait_until(lambda: get_result(client, sweep_id)["committed_shots"])
+        path.write_text("VALUE =  1")
+        if kind == "file":  # Otherwise a node that has imported the old module remains.
+            kill_decoder_nodes(client)
+        assert wait_for_counts(client, submit_sweep(client)) == ("completed", *[SHOT_COUNT] * 2)
+        state, _, error_count = wait_for_counts(client, sweep_id)
+        assert error_count == 0 and state != "completed"

@@ -126,7 +126,7 @@ def test_samples_are_replayed_from_rebuilt_programs(computing_cluster, is_delete
     if is_deleted:
         delete_files(computing_cluster.directory.cache_directory)
     else:
-        for path in list_cached_files(computing_cluster, "reference.npy"):
+        for path in list_cached_files(computing_cluster, "reference.bin"):
             path.write_bytes(path.read_bytes()[:-1] + b"\x01")
     assert (client.get_samples(sweep_id, 0, 0, kind="measurements").unpack_bits() == expected).all()
 

@@ -4,7 +4,6 @@ import json
 import shutil
 import tracemalloc
 
-import numpy as np
 import pytest
 
 from qpunet.compute.worker import subprocess_operations
@@ -40,7 +39,7 @@ def replay_batch(directory, stream_key, batch_index, shot_count, kind):
 def test_a_replay_in_ranges_has_the_bits_of_the_whole_batch(tmp_path, monkeypatch, noise):
     monkeypatch.setattr(subprocess_operations, "_REPLAY_RANGE_BYTES", 1)
     stream_key, readout = compile_programs(tmp_path, noise), map_arrays(tmp_path / "readout.bin")
-    reference = np.load(tmp_path / "reference.npy")
+    reference = map_arrays(tmp_path / "reference.bin")["sample"]
     for shot_count in (1, 2 * TILE_SHOTS, 3 * TILE_SHOTS + 777):
         records, qpu_records, _ = run_batch(tmp_path, derive_batch_key(stream_key, 2), shot_count)
         for kind in SAMPLE_KINDS:

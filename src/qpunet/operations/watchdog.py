@@ -152,7 +152,7 @@ class Watchdog:
                     hang_times.append(time.monotonic())
                     os.kill(pid, signal.SIGKILL)
                     break
-            exit_code, _ = await child_exit
+            exit_code = (await child_exit).exit_code
         del self._agent_pids[name]
         _logger.warning("an agent exited", extra={"host": name, "exit_code": exit_code})
         with contextlib.suppress(OSError):

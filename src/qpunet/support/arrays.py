@@ -10,6 +10,8 @@ import numpy as np
 from numpy.lib.format import descr_to_dtype, dtype_to_descr
 from numpy.typing import NDArray
 
+from qpunet.support.processes.linux import map_file
+
 Array = NDArray[Any]
 Row = Any
 """One element of a structured array. Kernels read its fields as attributes."""
@@ -67,5 +69,4 @@ def unpack_arrays(buffer: bytearray | mmap.mmap) -> dict[str, Array]:
 
 def map_arrays(path: Path) -> dict[str, Array]:
     """Map a file of `pack_arrays` copy-on-write, so that processes share its pages."""
-    with path.open("rb") as file:
-        return unpack_arrays(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY))
+    return unpack_arrays(map_file(path))

@@ -6,9 +6,8 @@ import math
 from collections import Counter
 from collections.abc import Sequence
 
-from qpunet.compute.gangs.batch import Batch
+from qpunet.compute.gangs.batch import LOST_FRAME_REASON, Batch
 from qpunet.compute.gangs.batch_costs import BatchCostModel
-from qpunet.compute.gangs.batch_program import BatchFailedError, ProgramUnavailableError
 from qpunet.compute.gangs.node_handle import NodeHandle
 from qpunet.compute.gangs.placement import Gang
 from qpunet.compute.gangs.slices import assign_shots, count_units
@@ -16,7 +15,6 @@ from qpunet.compute.nodes import messages
 from qpunet.compute.nodes.messages import Report, ShotRange
 from qpunet.simulation.engine.frame_format import BLOCK_SHOTS
 from qpunet.spec.batches import LinkStatistics
-from qpunet.spec.optional_decoders import DecoderChangedError
 from qpunet.support.errors import UnavailableError
 
 _IDLE_TIMEOUT_TICKS = 15
@@ -108,10 +106,9 @@ class Attempt:
         if self._idle_ticks > _IDLE_TIMEOUT_TICKS << min(self._batch.timeout_count, 4):
             self.has_timed_out = True
             self._batch.timeout_count += 1
-            description = "its nodes waited for a frame that never arrived"
             if not self._gang.spans_machines:
-                self._batch.add_fault(self._header.attempt_id, description)
-            self.fail(description)
+                self._batch.add_lost_frame()
+            self.fail(LOST_FRAME_REASON)
 
     def is_waiting_for(self, node: NodeHandle) -> bool:
         """Return whether to probe `node`. QPU nodes are many, and idle until the links are done."""
@@ -139,7 +136,7 @@ class Attempt:
         self.add_costs(report.costs)
         try:
             self._apply_result(node, report.result)
-        except (BatchFailedError, UnavailableError) as error:
+        except UnavailableError as error:
             self._finish_attempt(error)
         if report.is_final and node in self._assigned_ns:
             self._remove_task(node)
@@ -187,10 +184,8 @@ class Attempt:
                 finished_ns = result.shots.shot_count * self._decoder_shot_ns
                 self._assigned_ns[node] -= finished_ns
                 node.assigned_ns -= finished_ns
-            case messages.TaskFailure(cause="program"):
-                raise ProgramUnavailableError(result.description)
-            case messages.TaskFailure(cause="decoder_version"):
-                raise DecoderChangedError(result.description)
+            case messages.TaskFailure(is_local=True):
+                raise UnavailableError(result.description)
             case messages.TaskFailure():
                 self._batch.add_fault(self._header.attempt_id, result.description)
                 self.fail(result.description)

@@ -11,6 +11,9 @@ from qpunet.compute.gangs.slices import subtract_range
 from qpunet.compute.nodes.messages import ROLES, Crash, DecoderResult, ShotRange, TaskHeader
 from qpunet.spec.batches import COST_NAMES, BatchResult, LinkStatistics, QpuRecord, Tally
 from qpunet.support.errors import UnavailableError
+from qpunet.support.processes import failure_causes
+
+LOST_FRAME_REASON = "its nodes waited for a frame that never arrived"
 
 _ATTEMPT_BITS = 16
 _MAX_FAULTS = 3
@@ -58,7 +61,8 @@ class Batch:
         self._tally = Tally()
         self._qpu_records: dict[int, QpuRecord] = {}
         self._faults: dict[int, str] = {}
-        self._kills: dict[int, str] = {}
+        self._kills: dict[int, Crash] = {}
+        self._lost_frame_count = 0
         self._fruitless_attempt_count = 0
 
     @property
@@ -111,7 +115,7 @@ class Batch:
     def add_qpu_records(self, records: dict[int, QpuRecord]) -> None:
         for qpu, record in records.items():
             if self._qpu_records.setdefault(qpu, record) != record:
-                raise BatchFailedError(
+                raise UnavailableError(
                     f"two attempts of batch {self._index} gave different records for QPU {qpu}"
                 )
 
@@ -119,26 +123,39 @@ class Batch:
         """Count an attempt that failed by the batch's own doing."""
         self._faults[attempt_id] = description
 
+    def add_lost_frame(self) -> None:
+        """Count an attempt whose nodes on one machine could not reach each other."""
+        self._lost_frame_count += 1
+
     def add_crash(self, crash: Crash) -> None:
         """Count a node's death. A signal from outside counts only until the batch progresses."""
-        (self._faults if crash.is_fault else self._kills)[crash.attempt_id] = crash.description
+        if failure_causes.is_external_kill(crash.exit.exit_code):
+            self._kills[crash.attempt_id] = crash
+        else:
+            self.add_fault(crash.attempt_id, crash.description)
 
     def check_failures(self) -> None:
-        """Raise if further attempts are pointless.
+        """Raise if further attempts on this machine are pointless.
 
         Raises:
-            BatchFailedError: on any machine.
-            UnavailableError: on this machine for now, because something keeps killing its nodes.
+            BatchFailedError: the batch keeps failing, or is always killed at one size.
+            UnavailableError: something else keeps killing its nodes, or they lose frames.
         """
-        for failures, max_count, error_type in (
-            (self._faults, _MAX_FAULTS, BatchFailedError),
-            (self._kills, _MAX_KILLS, UnavailableError),
-        ):
-            if len(failures) >= max_count:
-                raise error_type(
-                    f"batch {self._index} failed in {len(failures)} attempts, "
-                    f"last because {next(reversed(failures.values()))}"
-                )
+
+        def describe(count: int, cause: str) -> str:
+            return f"batch {self._index} failed in {count} attempts, last because {cause}"
+
+        if (count := len(self._faults)) >= _MAX_FAULTS:
+            raise BatchFailedError(describe(count, next(reversed(self._faults.values()))))
+        if self._lost_frame_count >= _MAX_FAULTS:
+            raise UnavailableError(describe(self._lost_frame_count, LOST_FRAME_REASON))
+        if len(kills := list(self._kills.values())) >= _MAX_KILLS:
+            message = describe(len(kills), kills[-1].description)
+            later_exits = [crash.exit for crash in kills[len(kills) // 2 :]]  # Of fresh nodes.
+            if size := failure_causes.find_memory_shortage(later_exits):
+                shortage = failure_causes.describe_memory_shortage(size)
+                raise BatchFailedError(f"{message}; {shortage}", size)
+            raise UnavailableError(message)
 
     def get_retry_delay(self) -> float:
         """Return the seconds before the next attempt, during which crash reports arrive."""

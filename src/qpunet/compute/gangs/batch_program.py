@@ -7,7 +7,15 @@ from qpunet.support.errors import QpunetError, UnavailableError
 
 
 class BatchFailedError(QpunetError):
-    """A batch cannot succeed on any gang. The message is the configuration's failure reason."""
+    """A batch keeps failing on this machine, and the message is the reason.
+
+    Attributes:
+        required_memory_bytes: a lower bound, if memory was the cause.
+    """
+
+    def __init__(self, message: str, required_memory_bytes: int = 0) -> None:
+        super().__init__(message)
+        self.required_memory_bytes = required_memory_bytes
 
 
 class ProgramUnavailableError(UnavailableError):

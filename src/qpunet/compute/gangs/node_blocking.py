@@ -57,10 +57,11 @@ def vacate_reserved_nodes(decoder_nodes: Sequence[NodeHandle]) -> None:
         if node.long_step and (attempt := node.attempts.get(node.long_step.attempt_id)):
             attempt.cost_model.has_blocked_node = True
             if attempt.cost_model.has_long_steps and node in _select_reserved_nodes(decoder_nodes):
-                _kill_node(node, "is reserved for fast decoders")
+                kill_node(node, "is reserved for fast decoders")
 
 
-def _kill_node(node: NodeHandle, reason: str) -> None:
+def kill_node(node: NodeHandle, reason: str) -> None:
+    """Kill a node of this machine. Its fork server starts another."""
     _logger.warning("killing node %s, which %s", node.address.id, reason)
     with contextlib.suppress(ProcessLookupError):
         os.kill(node.address.pid, signal.SIGKILL)
@@ -79,7 +80,7 @@ def resolve_long_steps(nodes: Sequence[NodeHandle], abandoned_tokens: Container[
         if node.long_step is None:
             continue
         if get_batch_token(node.long_step.attempt_id) in abandoned_tokens:
-            _kill_node(node, "is busy with a cancelled batch")
+            kill_node(node, "is busy with a cancelled batch")
             continue
         for attempt in list(node.attempts.values()):
             unblocked_nodes = _select_unblocked_nodes(nodes, attempt.program_key)

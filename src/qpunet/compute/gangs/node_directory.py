@@ -15,6 +15,7 @@ import cachetools
 import xxhash
 
 from qpunet.compute.gangs import stragglers
+from qpunet.compute.gangs.node_blocking import kill_node
 from qpunet.compute.gangs.node_handle import NodeHandle
 from qpunet.compute.gangs.node_options import NodeOptions
 from qpunet.compute.nodes.messages import ROLES, Crash, Hello, NodeAddress, Probe, Role
@@ -93,6 +94,11 @@ class NodeDirectory:
     def can_reach_remote_nodes(self) -> bool:
         return self._list_remote_nodes is not None and self._tls_context is not None
 
+    @property
+    def is_deleted(self) -> bool:
+        """Whether the socket directory has been deleted."""
+        return self._sockets.is_deleted
+
     def count_local_hosts(self) -> int:
         """Return the number of this machine's live hosts. Each has a link node."""
         return len({self._host, *(node.address.host for node in self._local_nodes["link"])})
@@ -143,13 +149,17 @@ class NodeDirectory:
         return [node for node in nodes if node.address.engine_version in versions]
 
     async def discover_local_nodes(self) -> None:
-        """Connect to new sockets, and remove those that dead nodes have left."""
+        """Connect to new sockets, remove those of dead nodes, and restart nodes without one."""
         modification_time = self._sockets.get_modification_time()
         if modification_time != self._modification_time:
             self._modification_time = modification_time
             self._request_rescan()
         if time.monotonic() < self._rescan_until_s:
-            names = self._sockets.list_sockets() - self._handles.keys()
+            listed_names = self._sockets.list_sockets()
+            for node in self.list_local_nodes():
+                if node.socket_name not in listed_names:  # No other node can connect to it.
+                    kill_node(node, "has lost its socket")
+            names = listed_names - self._handles.keys()
             await asyncio.gather(*(self._connect_local(name) for name in names))
 
     def check_health(self) -> None:

@@ -124,6 +124,11 @@ class NodePool:
         """Whether the machine has a usable node of every role."""
         return all(self._directory.list_usable_nodes(role, 1) for role in ROLES)
 
+    def require_socket_directory(self) -> None:
+        """Raise `QpunetError` if it has been deleted. Only a new pool can then start nodes."""
+        if self._directory.is_deleted:
+            raise QpunetError(f"the directory {self._options.socket_directory} has been deleted")
+
     async def start(self) -> None:
         """Start this host's nodes in the background."""
         raise_descriptor_limit()
@@ -233,8 +238,7 @@ class NodePool:
 
         Raises:
             BatchFailedError: the batch keeps failing by its own doing, or needs too much memory.
-            ProgramUnavailableError: the nodes cannot read `program.directory`.
-            UnavailableError: something keeps killing its nodes.
+            UnavailableError: its nodes keep being killed, or lack a file or another resource.
         """
         return await self.start_batches(batch_index, [(program, shot_count)], user=user)[0].task
 

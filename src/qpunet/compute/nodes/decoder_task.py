@@ -1,5 +1,7 @@
 """The work of a decoder node: the tally of some slices of a batch's shots."""
 
+import os
+import signal
 import time
 from collections import deque
 from functools import cached_property
@@ -12,6 +14,7 @@ from qpunet.compute.nodes.connection import retain_payload
 from qpunet.compute.nodes.messages import WORD_SHOTS, DecoderResult, Label, RunDecoder, ShotRange
 from qpunet.compute.nodes.task import AmortizingStepSizer, LoadedPrograms, StepSizer, Task
 from qpunet.compute.nodes.transport import Transport
+from qpunet.simulation.decoding.plugins import StalePluginError
 from qpunet.simulation.decoding.tally import ScannedChunk, Tallier
 from qpunet.simulation.engine.frame_format import BLOCK_SHOTS, BLOCK_WORDS
 from qpunet.simulation.kernels.simd import allocate_aligned
@@ -85,7 +88,11 @@ class DecoderTask(Task):
 
     def _load_tallier(self) -> tuple[Tallier, StepSizer]:
         paths = (Path(self.header.directory, name) for name in ("readout.bin", "decoder.bin"))
-        return Tallier(*map(map_arrays, paths)), AmortizingStepSizer(BLOCK_SHOTS)
+        try:
+            return Tallier(*map(map_arrays, paths)), AmortizingStepSizer(BLOCK_SHOTS)
+        except StalePluginError:  # The batch runs again on this node's replacement.
+            os.kill(os.getpid(), signal.SIGTERM)
+            raise
 
     def is_runnable(self) -> bool:
         return bool(self._complete_slices)

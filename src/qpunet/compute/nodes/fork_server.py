@@ -24,14 +24,13 @@ from qpunet.simulation.decoding import tally
 from qpunet.simulation.engine import frames, links
 from qpunet.support.logs import configure_logging
 from qpunet.support.processes.fork_server import fork_child, run_fork_server
-from qpunet.support.processes.supervisor import EXTERNAL_SIGNALS, ChildReaper, supervise_process
+from qpunet.support.processes.supervisor import ChildReaper, supervise_process
 
 _KERNEL_LOADERS = (links.load_kernels, frames.load_kernels, tally.load_kernels)
 _NICENESS = 3
 """Agents, etcd and compilation get the CPU first on a saturated machine."""
 
 _MIN_RESTART_INTERVAL_S = 0.5
-_OOM_MEMORY_FRACTION = 0.5
 _logger = logging.getLogger(__name__)
 
 
@@ -107,26 +106,17 @@ class _NodeGroup:
     async def _fork_node(self, slot: _Slot, reaper: ChildReaper) -> None:
         slot.marker.clear()
         pid = fork_child(functools.partial(self._run_node, slot))
-        exit_code, peak_memory_bytes = await reaper.watch_child(pid)
-        memory_fraction = peak_memory_bytes / self._settings.memory_limit_bytes
-        cause, is_fault = _describe_exit(exit_code, memory_fraction)
+        child_exit = await reaper.watch_child(pid)
+        cause = _describe_exit(child_exit.exit_code)
         _logger.warning("node %s (pid %d) ended with %s", slot.identity.id, pid, cause)
         description = f"a {slot.identity.role} node ended with {cause}"
-        slot.crash = Crash(slot.marker.read().attempt_id, description, is_fault)
+        slot.crash = Crash(slot.marker.read().attempt_id, description, child_exit)
 
 
-def _describe_exit(exit_code: int, memory_fraction: float) -> tuple[str, bool]:
-    """Return the cause of an exit, and whether the node's own work is to blame.
-
-    Args:
-        memory_fraction: the node's peak memory divided by its limit.
-    """
+def _describe_exit(exit_code: int) -> str:
     if exit_code >= 0:
-        return f"exit code {exit_code}", True
-    cause = f"signal {-exit_code} ({signal.strsignal(-exit_code)})"
-    if exit_code == -signal.SIGKILL and memory_fraction > _OOM_MEMORY_FRACTION:
-        return f"{cause} after using {memory_fraction:.0%} of its memory limit", True
-    return cause, -exit_code not in EXTERNAL_SIGNALS
+        return f"exit code {exit_code}"
+    return f"signal {-exit_code} ({signal.strsignal(-exit_code)})"
 
 
 def main() -> None:

@@ -10,8 +10,9 @@ from typing import Literal
 import msgspec
 
 from qpunet.spec.batches import LinkStatistics, QpuRecord, Tally
+from qpunet.support.processes.supervisor import ChildExit
 
-PROTOCOL_VERSION = 6
+PROTOCOL_VERSION = 7
 WORD_SHOTS = 64
 RESERVATION_TIMEOUT_S = 10.0
 
@@ -179,14 +180,11 @@ class Reservation(_Message, frozen=True):
 
 
 class Crash(msgspec.Struct, frozen=True):
-    """How a node ended while it executed `attempt_id`.
-
-    `is_fault` is false for a signal that an operator or the OOM killer may have sent.
-    """
+    """How a node ended while it executed `attempt_id`."""
 
     attempt_id: int
     description: str
-    is_fault: bool
+    exit: ChildExit
 
 
 class Hello(_Message, frozen=True):
@@ -239,8 +237,10 @@ class DecoderResult(_Message, frozen=True):
 
 
 class TaskFailure(_Message, frozen=True):
-    cause: Literal["exception", "program", "decoder_version"]
+    """A task's exception. With `is_local` it is one of `LOCAL_ERRORS`."""
+
     description: str
+    is_local: bool = False
 
 
 TaskResult = LinkResult | QpuResult | DecoderResult | TaskFailure

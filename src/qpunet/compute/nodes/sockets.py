@@ -21,6 +21,10 @@ class SocketDirectory:
         self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
         os.chmod(self._descriptor, 0o700)
 
+    @property
+    def is_deleted(self) -> bool:
+        return not os.stat(self._descriptor).st_nlink
+
     def get_path(self, name: str) -> str:
         """Return a path for `name` that fits the 108 bytes of a Unix socket address."""
         return f"/proc/self/fd/{self._descriptor}/{name}"

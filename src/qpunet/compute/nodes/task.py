@@ -20,8 +20,8 @@ from qpunet.compute.nodes.messages import (
 )
 from qpunet.compute.nodes.process import measure_data_bytes
 from qpunet.compute.nodes.transport import Transport
-from qpunet.spec.optional_decoders import DecoderChangedError
 from qpunet.support.arrays import Array
+from qpunet.support.processes.failure_causes import LOCAL_ERRORS
 
 STEP_NS = 50_000_000
 """The target duration of a step. It bounds how long one task delays another."""
@@ -90,14 +90,8 @@ class Task(ABC):
         _logger.warning("batch %d failed", self.header.batch_index, exc_info=error)
         description = f"a {self.role} node raised {type(error).__name__}: {error}"
         if isinstance(error, MemoryError):
-            failure = TaskFailure("exception", f"a {self.role} node exceeded its memory limit")
-        elif isinstance(error, DecoderChangedError):
-            failure = TaskFailure("decoder_version", str(error))
-        elif isinstance(error, OSError) and str(error.filename).startswith(self.header.directory):
-            failure = TaskFailure("program", description)
-        else:
-            failure = TaskFailure("exception", description)
-        self.results.append(failure)
+            description = f"a {self.role} node exceeded its memory limit"
+        self.results.append(TaskFailure(description, isinstance(error, LOCAL_ERRORS)))
         self.is_finished = True
         self.close()
 

@@ -16,6 +16,7 @@ from qpunet.compute.worker.prepared_programs import OpenPrograms, PreparedProgra
 from qpunet.compute.worker.programs import (
     ModelMismatchError,
     ProgramBuilder,
+    require_plugin_inputs,
 )
 from qpunet.compute.worker.subprocess_tasks import BatchTask, EstimateRun, EstimateTask, LocalBatch
 from qpunet.compute.worker.subprocesses import (
@@ -34,10 +35,9 @@ from qpunet.support.errors import RefusalError, UnavailableError
 from qpunet.support.leases import reports
 from qpunet.support.leases.channel import LeaseChannel
 from qpunet.support.leases.orders import Lease, PlanLease, PrepareLease, Programs, RunLease, Source
+from qpunet.support.processes.failure_causes import LOCAL_ERRORS
 
 _logger = logging.getLogger(__name__)
-
-_TRANSIENT_ERRORS = (OSError, UnavailableError)
 
 
 @dataclass(frozen=True)
@@ -163,12 +163,12 @@ class LeaseRunner:
             return create_report("unsupported", reason, error.required_memory_bytes)
         if isinstance(error, TaskFailedError):
             return create_report("failed", reason)
-        _logger.warning(
-            "returning a lease",
-            exc_info=None if isinstance(error, _TRANSIENT_ERRORS) else error,
-            extra={"configuration": key, "error": str(error)},
-        )
-        return create_report("transient", str(error))
+        fields = {"configuration": key, "error": str(error)}
+        if isinstance(error, LOCAL_ERRORS):
+            _logger.warning("returning a lease", extra=fields)
+            return create_report("transient", str(error))
+        _logger.error("a lease has failed", exc_info=error, extra=fields)
+        return create_report("failed", f"cannot {action}: {type(error).__name__}: {error}")
 
     def _require_decoder(self, source: Source) -> None:
         name = msgspec.json.decode(source.configuration_json, type=_DecoderChoice).decoder
@@ -244,10 +244,15 @@ class LeaseRunner:
                 entry.directory.delete()
                 prepared.release(key)
             raise
+        except UnavailableError:  # A plug-in's changed input does not pass like other causes.
+            await asyncio.to_thread(require_plugin_inputs, entry.directory.path)
+            raise
         except BatchFailedError as error:
             required_bytes = entry.program.estimate_memory_bytes(lease.shot_count)
             if required_bytes > self._resources.info.memory_bytes:
                 raise UnsupportedTaskError(str(error), required_bytes) from error
+            if error.required_memory_bytes:
+                raise UnsupportedTaskError(str(error), error.required_memory_bytes) from error
             raise
 
     async def _sample_batch(

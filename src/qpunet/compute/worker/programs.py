@@ -20,6 +20,8 @@ from qpunet.compute.worker.subprocess_tasks import (
 )
 from qpunet.compute.worker.subprocesses import CpuAccount, SubprocessPool, UnsupportedTaskError
 from qpunet.spec.plans import Phase, Plan
+from qpunet.spec.plugin_inputs import PluginInputs
+from qpunet.support.arrays import map_arrays
 from qpunet.support.errors import UnavailableError
 from qpunet.support.leases.orders import PlanLease, Programs, Source
 from qpunet.support.network.compression import compress_blob, compute_digest, decompress_blob
@@ -46,6 +48,12 @@ def read_compressed_model(directory: Path, digest: str) -> bytes:
     if compute_digest(model) != digest:
         raise create_damage_error(directory / MODEL_FILE_NAME)
     return compress_blob(model)
+
+
+def require_plugin_inputs(directory: Path) -> None:
+    """Raise `ModelMismatchError` if this machine has other inputs than the model. This blocks."""
+    if change := PluginInputs.from_model(map_arrays(directory / "decoder.bin")).describe_change():
+        raise ModelMismatchError(change)
 
 
 async def _read_file(fetch_file: FileFetcher, digest: str | None) -> bytes | None:

@@ -91,6 +91,8 @@ class ComputeRuntime:
                 self._are_nodes_ready = True
                 while True:
                     await asyncio.sleep(_EVICTION_INTERVAL_S)
+                    if self.executor.info.is_computing:
+                        self.nodes.require_socket_directory()
                     await asyncio.to_thread(self.cache.evict)
         finally:
             await self.nodes.stop()

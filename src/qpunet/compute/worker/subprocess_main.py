@@ -3,7 +3,7 @@
 A fork starts in milliseconds with every kernel loaded, and can be killed to cancel its task.
 
 The control socket carries one packet per event. The agent sends a memory file with a task. The
-server sends `null` once it is ready, `[pid, null]` for each task in order, and `[pid, exit_code]`.
+server sends `null` once it is ready, `[pid, null]` for each task in order, and `[pid, ChildExit]`.
 """
 
 import asyncio
@@ -29,8 +29,8 @@ from qpunet.compute.worker.subprocess_tasks import (
     Task,
 )
 from qpunet.simulation.estimation import model_file
-from qpunet.spec.optional_decoders import DecoderChangedError
 from qpunet.support.errors import InvalidInputError, QpunetError, RefusalError
+from qpunet.support.processes.failure_causes import LOCAL_ERRORS
 from qpunet.support.processes.fork_server import fork_child, run_fork_server
 from qpunet.support.processes.supervisor import ChildExit, ChildReaper
 
@@ -43,7 +43,7 @@ def _run_task(handle_task: TaskHandler, task: bytes) -> SubprocessReply[msgspec.
         return SubprocessReply(handle_task(task), time.process_time())
     except (RefusalError, InvalidInputError) as error:
         failure = Failure("refusal", str(error))
-    except (OSError, DecoderChangedError) as error:
+    except LOCAL_ERRORS as error:
         failure = Failure("host", str(error))
     except QpunetError as error:
         failure = Failure("error", str(error))
@@ -76,7 +76,7 @@ async def _serve_tasks(
 
     def report_exit(pid: int, child_exit: asyncio.Future[ChildExit]) -> None:
         with contextlib.suppress(ConnectionError):
-            control.send(json.dumps([pid, child_exit.result().exit_code]).encode())
+            control.send(json.dumps([pid, child_exit.result()]).encode())
 
     @cache
     def load_estimation_kernels() -> None:

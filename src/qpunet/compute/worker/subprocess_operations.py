@@ -15,7 +15,6 @@ from pathlib import Path
 from typing import BinaryIO
 
 import msgspec
-import numpy as np
 
 from qpunet.compute.nodes.kernel_lock import lock_kernel_compilation
 from qpunet.compute.worker.program_checksums import Checksums, create_damage_error
@@ -39,6 +38,7 @@ from qpunet.compute.worker.subprocess_tasks import (
 )
 from qpunet.simulation.compiler.program_files import list_program_files, read_program_digest
 from qpunet.simulation.compiler.verifier import verify_plan
+from qpunet.simulation.decoding.plugin_tracing import add_plugin_inputs
 from qpunet.simulation.decoding.readout import extract_samples, get_bit_count
 from qpunet.simulation.decoding.tally import Tallier
 from qpunet.simulation.engine.frames import FrameProgram
@@ -56,11 +56,11 @@ from qpunet.simulation.pipeline.example_plans import EXAMPLE_SETTINGS
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import Plan
-from qpunet.support.arrays import Array, map_arrays
+from qpunet.support.arrays import Array, map_arrays, write_arrays
 from qpunet.support.network.compression import compute_digest
 from qpunet.support.threads import ThreadPool
 
-_REFERENCE_FILE_NAME = "reference.npy"
+_REFERENCE_FILE_NAME = "reference.bin"
 _LAZY_MODULES = ("numpy.ma", "numpy.random", "scipy.special")
 """Each task would import them on first use."""
 _EVENT_BYTES = 4
@@ -149,7 +149,10 @@ class _ProgramWriter:
             write_estimation_file(compiled, directory)
             self.checksums.add_files(directory, [ESTIMATION_FILE])
         if "reference_sample" in task.extra_files:
-            np.save(directory / _REFERENCE_FILE_NAME, compiled.get_reference_sample())
+            with (directory / _REFERENCE_FILE_NAME).open(
+                "wb"
+            ) as file:  # `np.save` checks no write.
+                write_arrays(file, {"sample": compiled.get_reference_sample()})
             self.checksums.add_files(directory, [_REFERENCE_FILE_NAME])
         return compiled
 
@@ -193,6 +196,7 @@ class _ProgramWriter:
 
     def _write_new_model(self, compiled: CompiledConfiguration) -> None:
         model = compiled.build_decoder_model()
+        model = add_plugin_inputs(compiled.decoder_model) or model
         self.decoder_digest = compute_digest(model)
         (self._directory / MODEL_FILE_NAME).write_bytes(model)
         self._write_decoder_tables(model)
@@ -243,7 +247,9 @@ def _replay_batch(task: SampleTask) -> Samples:
     directory = Path(task.program_directory)
     batch_key = derive_batch_key(task.stream_key, task.batch_index)
     readout = map_arrays(directory / "readout.bin")
-    reference = np.load(directory / _REFERENCE_FILE_NAME) if task.kind == "measurements" else None
+    reference = None
+    if task.kind == "measurements":
+        reference = map_arrays(directory / _REFERENCE_FILE_NAME)["sample"]
     bit_count = get_bit_count(readout, task.kind)
     manifest = msgspec.json.decode((directory / MANIFEST_FILE_NAME).read_bytes(), type=Manifest)
     sample_bytes = math.ceil(bit_count / 8)

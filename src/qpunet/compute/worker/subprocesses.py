@@ -25,9 +25,10 @@ from qpunet.compute.worker.subprocess_tasks import (
     SubprocessReply,
 )
 from qpunet.support.errors import QpunetError, RefusalError, UnavailableError
-from qpunet.support.processes import supervisor
+from qpunet.support.processes import failure_causes, supervisor
 from qpunet.support.processes.linux import create_memory_file
 from qpunet.support.processes.resources import get_available_memory_fraction
+from qpunet.support.processes.supervisor import ChildExit
 
 _logger = logging.getLogger(__name__)
 
@@ -49,7 +50,7 @@ class SubprocessUnavailableError(UnavailableError):
 
 
 class TaskFailedError(QpunetError):
-    """The task fails on any host. The message is the reason."""
+    """The task raised or kept crashing. The message is the reason."""
 
 
 class UnsupportedTaskError(QpunetError):
@@ -80,7 +81,7 @@ class CpuAccount:
 
 @dataclass(eq=False)
 class _Subprocess:
-    exit_code: asyncio.Future[int]
+    exit: asyncio.Future[ChildExit]
     account: CpuAccount = field(default_factory=CpuAccount)
     cpu_seconds: float = 0.0
     keeps_priority: bool | None = None
@@ -105,8 +106,8 @@ class _Subprocess:
             self.has_priority_group = False
 
     def kill(self, error: Exception | None = None) -> None:
-        if error and not self.exit_code.done():
-            self.exit_code.set_exception(error)
+        if error and not self.exit.done():
+            self.exit.set_exception(error)
         if self.pid is not None:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(self.pid, signal.SIGKILL)
@@ -167,7 +168,7 @@ class SubprocessPool:
         Raises:
             RefusalError: the task's input is invalid or cannot run as specified.
             TaskFailedError: it raised or kept crashing.
-            UnsupportedTaskError: it exceeded the memory limit.
+            UnsupportedTaskError: it exceeded the memory limit, or was always killed at one size.
             SubprocessUnavailableError: it may succeed later or on another host.
         """
         match await self._run_until_reply(task, result_type, account or CpuAccount()):
@@ -186,23 +187,28 @@ class SubprocessPool:
     async def _run_until_reply(
         self, task: msgspec.Struct, result_type: Any, account: CpuAccount
     ) -> SubprocessReply[Any]:
-        crash_count = 0
+        crash_count, kills = 0, list[ChildExit]()
         marker = ESTIMATE_MARKER if isinstance(task, EstimateTask) else b"."
         for _ in range(_MAX_KILL_COUNT):
             with open(create_memory_file("task"), "r+b") as file:
                 file.write(msgspec.msgpack.encode(task))
                 file.seek(0)
                 subprocess = _Subprocess(asyncio.get_running_loop().create_future(), account)
-                if (exit_code := await self._run_subprocess(subprocess, file, marker)) == 0:
+                child_exit = await self._run_subprocess(subprocess, file, marker)
+                if (exit_code := child_exit.exit_code) == 0:
                     size = os.fstat(file.fileno()).st_size
                     content = mmap.mmap(file.fileno(), size, prot=mmap.PROT_READ)
                     reply = msgspec.msgpack.decode(content, type=SubprocessReply[result_type])
                     subprocess.update_cpu_time(reply.cpu_seconds)
                     return reply
             _logger.warning("a subprocess died", extra={"exit_code": exit_code})
-            crash_count += -exit_code not in supervisor.EXTERNAL_SIGNALS
-            if crash_count == _MAX_CRASH_COUNT:
+            if failure_causes.is_external_kill(exit_code):
+                kills.append(child_exit)
+            elif (crash_count := crash_count + 1) == _MAX_CRASH_COUNT:
                 break
+        else:
+            if size := failure_causes.find_memory_shortage(kills[len(kills) // 2 :]):
+                raise UnsupportedTaskError(failure_causes.describe_memory_shortage(size), size)
         cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit status {exit_code}"
         error_type = (
             TaskFailedError if crash_count == _MAX_CRASH_COUNT else SubprocessUnavailableError
@@ -211,7 +217,7 @@ class SubprocessPool:
 
     async def _run_subprocess(
         self, subprocess: _Subprocess, task_file: IO[bytes], marker: bytes
-    ) -> int:
+    ) -> ChildExit:
         if (server := self._server) is None:
             raise SubprocessUnavailableError("the compiler process is starting")
         try:
@@ -224,7 +230,7 @@ class SubprocessPool:
             ) from error
         server.starting.append(subprocess)
         try:
-            return await subprocess.exit_code
+            return await subprocess.exit
         finally:
             subprocess.account.pid = None
             if subprocess.pid in server.running:
@@ -251,7 +257,7 @@ class SubprocessPool:
         monitor = asyncio.create_task(self._monitor_subprocesses(server))
         try:
             with contextlib.suppress(ConnectionError):
-                while packet := await loop.sock_recv(control, 64):
+                while packet := await loop.sock_recv(control, 256):
                     _handle_event(server, *json.loads(packet))
         finally:
             self._server = None
@@ -294,11 +300,11 @@ class SubprocessPool:
             subprocess.kill(UnsupportedTaskError(message, memory_bytes))
 
 
-def _handle_event(server: _ForkServer, pid: int, exit_code: int | None) -> None:
-    if exit_code is None:
+def _handle_event(server: _ForkServer, pid: int, child_exit: list[int] | None) -> None:
+    if child_exit is None:
         server.running[pid] = subprocess = server.starting.popleft()
         subprocess.pid = pid
-        if subprocess.exit_code.cancelled():
+        if subprocess.exit.cancelled():
             subprocess.kill()
             return
         subprocess.account.pid = pid
@@ -307,5 +313,5 @@ def _handle_event(server: _ForkServer, pid: int, exit_code: int | None) -> None:
         return
     subprocess = server.running.pop(pid)
     subprocess.account.pid = None  # Its ID is free for any other process.
-    if not subprocess.exit_code.done():
-        subprocess.exit_code.set_result(exit_code)
+    if not subprocess.exit.done():
+        subprocess.exit.set_result(ChildExit(*child_exit))

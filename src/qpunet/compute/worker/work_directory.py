@@ -12,11 +12,13 @@ from qpunet.support.errors import InvalidInputError
 from qpunet.support.file_locks import FileLock
 
 _LOCK_FILE_NAME = "lock"
+_MARKER_FILE_NAME = "marker"
+"""A cleaner may skip the locked file."""
 
 
 def has_been_emptied(work_directory: Path) -> bool:
     """Return whether something has deleted the files of a result of `create_work_directory`."""
-    return not (work_directory / _LOCK_FILE_NAME).exists()
+    return not all((work_directory / x).exists() for x in (_LOCK_FILE_NAME, _MARKER_FILE_NAME))
 
 
 @contextlib.contextmanager
@@ -35,6 +37,7 @@ def create_work_directory(parent: Path | None) -> Iterator[Path]:
             cleanup.callback(shutil.rmtree, path, ignore_errors=True)
             cleanup.enter_context(FileLock(path / "new-lock", create_mode=0o600))
             os.rename(path / "new-lock", path / _LOCK_FILE_NAME)
+            (path / _MARKER_FILE_NAME).touch()
         except OSError as error:
             reason = error.strerror or error
             raise InvalidInputError(

@@ -43,10 +43,10 @@ Slow and failing machines:
 - If all leases of a machine stall, its other configurations move as well, and the timeout is 3 s
   until it computes again.
 - A malformed result counts as a worker's failure. Even a host with `--cores 0` compiles or runs one
-  batch for a verdict. An only worker tries twice.
-- A worker that fails 4 configurations of a sweep in a row leaves that sweep to other machines for
-  0.5 to 60 s, or until its next result. After a local failure, a machine waits as long before it
-  tries that work again.
+  batch for a verdict. The hosts of one machine count separately.
+- A worker that fails 4 configurations of a sweep in a row leaves that sweep to others for 0.5 to
+  60 s, and a host for up to 8 s, or until its next result. After a local failure, it waits as long
+  before it tries that work again.
 - When the leader changes, hosts keep their leases, held results and verified workers. Audits start
   again at once, and other leases once all hosts have reported theirs.
 - A configuration that predates a restore or a host's removal, and that no machine can run, waits

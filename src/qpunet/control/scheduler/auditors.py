@@ -63,11 +63,11 @@ def has_timed_out(lease: ActiveLease, window: Window, now: float) -> bool:
 
 def can_audit(executor: Executor, work: Work, now: float) -> bool:
     """Return whether nothing is known that keeps `executor` from repeating a result of `work`."""
-    machine, restriction, decoder = executor.machine, work.restriction, work.traits.decoder
+    restriction, decoder = work.restriction, work.traits.decoder
     return (
-        (decoder is None or decoder in machine.decoders)
-        and not (restriction and restriction.has_other_version(machine))
-        and (work.audit_restriction is None or work.audit_restriction.allows(machine, now))
+        (decoder is None or decoder in executor.info.decoders)
+        and not (restriction and restriction.has_other_version(executor))
+        and (work.audit_restriction is None or work.audit_restriction.allows(executor, now))
     )
 
 
@@ -229,7 +229,7 @@ class Auditors:
                 executor.identity,
                 work.traits.decoder,
             ) in work.sweep.audits.blocked_auditors
-            is_failing = restriction and restriction.has_lasting_failures(executor.machine, now)
+            is_failing = restriction and restriction.has_lasting_failures(executor, now)
             is_ready = executor.accepts_runs or not executor.machine.is_worker
             return is_ready and not (is_blocked or is_failing)
 

@@ -282,13 +282,15 @@ class AuditTable:
         work.audit_restriction = work.audit_restriction or Restriction()
         if failure.cause != "transient":
             failure = replace(failure, cause="unsupported")
-        work.audit_restriction.record_failure(lease.executor.machine, failure, now)
+        work.audit_restriction.record_failure(lease.executor, failure, now)
 
     def _lease_audit(self, window: Window, now: float) -> None:
         for lease in window.audit_leases:
             if not lease.has_timed_out and has_timed_out(lease, window, now):
                 self.auditors.record_timeout(lease, now)
         self._wait_reasons.pop(window, None)
+        if window.work.audit_restriction:
+            window.work.audit_restriction.expire_failures(now)
         if window.is_unanimous and (self._count_votes(window) or self._has_anchor_audit(window)):
             return
         if any(not lease.has_timed_out for lease in window.audit_leases):
@@ -328,7 +330,7 @@ class AuditTable:
         window.deadline, self.windows.changed[window] = math.inf, None
         work.sweep.audits.blocked_auditors.pop((executor.identity, work.traits.decoder), None)
         if work.audit_restriction:
-            work.audit_restriction.record_success(executor.machine)
+            work.audit_restriction.record_success(executor)
         if executor.identity not in self.auditors.exclusions:
             window.votes[executor.identity] = Vote(fingerprints, not executor.machine.is_worker)
             if window.fingerprints:

@@ -157,13 +157,14 @@ class Granter:
         return min(count, _MAX_THREAD_COUNT, machine.core_count)
 
     def _assign_task(self, machine: Machine, task: Task, is_urgent: bool = False) -> None:
-        executor = machine.executors[0]
-        if len(machine.executors) > 1 and task.indices:
-            executor = min(machine.executors, key=lambda x: (not x.accepts_runs, len(x.leases)))
-        elif len(machine.executors) > 1:
-            executor = min(
-                machine.executors, key=lambda x: (not x.accepts_compilations, x.compile_count)
-            )
+        def rank_executor(executor: Executor) -> tuple[int, bool, float]:
+            barred_count = sum(not executor.can_run(x, self._placement.now) for x in task.works)
+            if task.indices:
+                return barred_count, False, len(executor.leases)
+            return barred_count, not executor.accepts_compilations, executor.compile_count
+
+        executors = machine.list_active_executors()
+        executor = min(executors, key=rank_executor) if len(executors) > 1 else executors[0]
         self.add_lease(executor, task, is_urgent)
 
     def _fill_machine(self, machine: Machine) -> bool:

@@ -48,6 +48,8 @@ class Executor:
         prepared: its open programs. Its machine holds them only while it `accepts_runs`, and
             unless they are only for audits.
         next_audit_time: when a host next takes an audit that a worker could run.
+        failure_counts: by sweep ID, the works that have failed on it since its last result.
+        suspended_until: by sweep ID, the time before which it starts no work of that sweep.
     """
 
     host: str
@@ -60,11 +62,24 @@ class Executor:
     prepared: dict[Work, Prepared] = field(default_factory=dict)
     compile_count: float = 0
     next_audit_time: float = -math.inf
+    failure_counts: dict[str, int] = field(default_factory=dict)
+    suspended_until: dict[str, float] = field(default_factory=dict)
 
     @property
     def identity(self) -> str:
         """The ID of its worker or the name of its host, which outlives a session."""
         return self.machine.worker_id or self.host
+
+    def end_suspensions(self) -> None:
+        """Forget its failures, because it has been shown to work."""
+        self.failure_counts.clear()
+        self.suspended_until.clear()
+
+    def can_run(self, work: Work, now: float) -> bool:
+        """Return whether nothing is known that keeps `work` from running here."""
+        if now < self.suspended_until.get(work.key.sweep_id, now):
+            return False
+        return work.restriction is None or work.restriction.allows(self, now)
 
 
 @dataclass(eq=False, slots=True)
@@ -152,16 +167,12 @@ class Machine:
         has_window: whether this leader has seen any held batch or run of it.
         is_returning: its worker has had another session under this leader.
         is_hung: all of its leases have stalled, and none has used CPU time since.
-        failure_counts: by sweep ID, the works that have failed on it since its last result.
-        suspended_until: by sweep ID, the time before which it starts no work of that sweep.
     """
 
     name: str
     is_worker: bool
     core_count: int
     memory_bytes: int
-    decoders: frozenset[str]
-    decoder_versions: dict[str, str]
     worker_id: str | None
     executors: list[Executor] = field(default_factory=list)
     slot_count: int = 0
@@ -179,8 +190,6 @@ class Machine:
     has_window: bool = False
     is_returning: bool = False
     is_hung: bool = False
-    failure_counts: dict[str, int] = field(default_factory=dict)
-    suspended_until: dict[str, float] = field(default_factory=dict)
     next_priority_time: float = -math.inf
     next_overload_time: float = -math.inf
     overloaded_at: float = -math.inf
@@ -202,16 +211,15 @@ class Machine:
         max_count = _UNCOMMITTED_LEASES_PER_CORE * (self.core_count + len(self.executors))
         return self.uncommitted_counts.get(user, 0) * len(self.uncommitted_counts) < max_count
 
-    def end_suspensions(self) -> None:
-        """Forget its failures, because it has been shown to work."""
-        self.failure_counts.clear()
-        self.suspended_until.clear()
+    def list_active_executors(self) -> list[Executor]:
+        """Return the executors that accept leases, or all if none does."""
+        if 0 < self.runner_count < len(self.executors):
+            return [executor for executor in self.executors if executor.accepts_runs]
+        return self.executors
 
     def can_run(self, work: Work, now: float) -> bool:
-        """Return whether nothing is known that keeps `work` from running here."""
-        if now < self.suspended_until.get(work.key.sweep_id, now):
-            return False
-        return work.restriction is None or work.restriction.allows(self, now)
+        """Return whether any of its active executors can run `work`."""
+        return any(executor.can_run(work, now) for executor in self.list_active_executors())
 
     def can_sample(self, work: Work) -> bool:
         """Return whether it holds `work`, and not too many of its results await audits."""
@@ -314,8 +322,6 @@ class MachineTable:
                 event.is_worker,
                 info.core_count,
                 info.memory_bytes,
-                info.decoders,
-                info.decoder_versions,
                 info.machine if event.is_worker else None,
             )
             if info.is_computing or machine.is_worker:
@@ -334,8 +340,8 @@ class MachineTable:
         machine = executor.machine
         machine.executors.remove(executor)
         machine.update_capacity()
-        if machine.executors:  # Its hosts may restart in turn, with another decoder version.
-            machine.decoder_versions = machine.executors[0].info.decoder_versions
+        if machine.executors:  # Its hosts may restart in turn, with another limit.
+            machine.memory_bytes = machine.executors[0].info.memory_bytes
         else:
             if self.by_name.pop(machine.name, None):
                 self.core_count -= machine.core_count

@@ -48,7 +48,9 @@ _DECODER_VERSION_TIMEOUT_S = 30.0
 """How long a plan waits for its decoder's version while machines have another one."""
 
 _TOLERATED_FAILURE_COUNT = 3
-"""After more consecutive failures in a sweep, a worker leaves it to others for a growing time."""
+"""After more consecutive failures in a sweep, an executor leaves it to others for a time."""
+
+_MAX_HOST_SUSPENSION_S = 8.0
 
 _MAX_BACKLOG_FOR_PROGRESS = 32
 """While more machines await an offer, a lease's progress earns its machine none."""
@@ -154,7 +156,7 @@ class Scheduler:
             self.searches.plan_sources[work.traits.plan_key] = work.key
         for lease in [x for machine in work.machines for x in machine.compilations]:
             is_planner = lease.works[0] is work and not lease.assignment.is_audit
-            if is_planner and lease.executor.machine.can_run(work, math.inf):
+            if is_planner and lease.executor.can_run(work, math.inf):
                 task, is_urgent = Task("prepare", (work,)), lease.assignment.is_urgent
                 self._granter.add_lease(lease.executor, task, is_urgent).is_cached = True
 
@@ -236,7 +238,8 @@ class Scheduler:
         for work, restriction in self._restrictions.items():
             if restriction.is_retrying:
                 self._wait_reasons[work.key] = f"retrying after failures: {restriction.reason}"
-            has_failures = restriction.failures or restriction.unchecked_count
+            restriction.expire_failures(self._placement.now)
+            has_failures = restriction.failures or restriction.unchecked_count or restriction.claims
             if hosts and not (has_failures or restriction.decoder_version):
                 continue
             self._review_failures(work, restriction)
@@ -257,7 +260,7 @@ class Scheduler:
                 continue
             reason = restriction.describe_wait((*machines, *self._machines.standby_hosts))
             self._wait_reasons[work.key] = reason
-            if any(map(restriction.has_other_version, machines)):
+            if any(restriction.has_other_version(x) for m in machines for x in m.executors):
                 self._await_plan_machine(work, restriction, SupersessionCause.DECODER_CHANGED)
             elif restriction.has_other_model():
                 self._await_plan_machine(work, restriction, SupersessionCause.PLAN_UNUSABLE)
@@ -368,7 +371,7 @@ class Scheduler:
             if lease.assignment.is_audit:
                 self.audits.record_failure(lease, event, now)
             elif (work := self.queue.works.get(event.key)) and work in lease.works:
-                self._handle_failure(lease.executor.machine, work, event, now)
+                self._handle_failure(lease.executor, work, event, now)
         else:
             self._remove_lease(lease)
             if lease.assignment.is_audit:
@@ -379,18 +382,15 @@ class Scheduler:
                 self._record_success(lease)
 
     def _record_success(self, lease: ActiveLease) -> None:
-        machine = lease.executor.machine
         if lease.is_compilation and not lease.works[0].has_ended:
             self._leases.record_compilation(lease)
         if lease.assignment.kind == "prepare":
             return
         if lease.assignment.kind == "run":
-            machine.end_suspensions()
+            lease.executor.end_suspensions()
         for work in lease.works:
             if work.restriction:
-                work.restriction.record_success(machine)
-            if work.restriction and not machine.is_worker:
-                work.restriction.record_host_success()
+                work.restriction.record_success(lease.executor)
 
     def _restrict_work(self, work: Work) -> Restriction:
         work.restriction = self._restrictions.setdefault(work, Restriction())
@@ -400,13 +400,13 @@ class Scheduler:
         """Adopt a verdict, or ask a host for one, even a host that does not compute."""
         table = self._machines
         hosts = [*table.hosts, *table.standby_hosts]
+        if hosts:
+            restriction.review_claims(table.by_worker_id.values(), hosts)
         restriction.update_needs_host(table.by_name.values(), hosts)
-        if hosts and not (restriction.verdict or restriction.has_machine(hosts)):
-            restriction.review_worker_verdicts(table.by_worker_id.values())
         if restriction.verdict:
             self.verdicts[work] = restriction.verdict
-            for name in restriction.failures.keys() & table.by_name.keys():
-                table.by_name[name].end_suspensions()
+            for executor, _ in restriction.claims:
+                executor.end_suspensions()
         active_hosts = (host for host in table.hosts if host.runner_count)
         if not restriction.needs_host or work.machines or restriction.has_machine(active_hosts):
             return
@@ -417,39 +417,48 @@ class Scheduler:
             task = Task("run", (work,), (index,))
         for host in table.list_inactive_hosts():
             is_busy = any(not lease.assignment.is_audit for lease in host.list_leases())
-            if not is_busy and restriction.has_machine([host]):
-                self._granter.add_lease(host.executors[0], task)
-                return
+            for executor in () if is_busy else host.executors:
+                if restriction.allows(executor, self._placement.now):
+                    self._granter.add_lease(executor, task)
+                    return
 
     def _reject_result(self, machine: Machine, work: Work, reason: str, is_plan: bool) -> None:
         """A worker whose plan no audit has confirmed may still run the batches of a host's."""
         if is_plan:
-            self._restrict_work(work).provisional_names.add(machine.name)
+            self._restrict_work(work).provisional_executors.update(machine.executors)
         failure = MemberFailed(0, work.key, "failed", reason)
-        self._handle_failure(machine, work, failure, self._placement.now)
+        for executor in machine.executors:
+            self._handle_failure(executor, work, failure, self._placement.now)
         for lease in machine.list_leases():
             lease.has_failed |= work in lease.works
         if not work.machines:
             self.queue.move_work(work)
 
     def _handle_failure(
-        self, machine: Machine, work: Work, failure: MemberFailed, now: float
+        self, executor: Executor, work: Work, failure: MemberFailed, now: float
     ) -> None:
-        restriction = self._restrict_work(work)
+        restriction, machine = self._restrict_work(work), executor.machine
         is_first = restriction.reason is None
         if failure.cause in ("failed", "unsupported") and not failure.required_memory_bytes:
             self.searches.plan_sources.pop(work.traits.plan_key or "", None)
-        restriction.record_failure(machine, failure, now)
+        restriction.record_failure(executor, failure, now)
         self._review_failures(work, restriction)
         for holder in list(work.machines):
             if not holder.can_run(work, now if holder is machine else math.inf):
                 holder.forget_programs(work)
-        if machine.is_worker and is_first and failure.cause in ("failed", "transient"):
-            sweep_id = work.key.sweep_id
-            add_count(machine.failure_counts, sweep_id, 1)
-            excess_count = machine.failure_counts[sweep_id] - _TOLERATED_FAILURE_COUNT
-            if excess_count > 0 and len(self._machines.by_name) > 1:
-                machine.suspended_until[sweep_id] = now + get_retry_delay(excess_count)
+        has_others = len(self._machines.by_name) > 1 or len(machine.executors) > 1
+        if is_first and has_others and failure.cause in ("failed", "transient"):
+            self._suspend_executor(executor, work.key.sweep_id, now)
+
+    def _suspend_executor(self, executor: Executor, sweep_id: str, now: float) -> None:
+        """An executor that fails at once is always idle, and would get most of the sweep."""
+        is_worker = executor.machine.is_worker
+        if is_worker or now >= executor.suspended_until.get(sweep_id, now):
+            add_count(executor.failure_counts, sweep_id, 1)
+            if (excess_count := executor.failure_counts[sweep_id] - _TOLERATED_FAILURE_COUNT) > 0:
+                max_delay_s = math.inf if is_worker else _MAX_HOST_SUSPENSION_S
+                delay_s = min(get_retry_delay(excess_count), max_delay_s)
+                executor.suspended_until[sweep_id] = now + delay_s
 
     def _repeat_lease(self, lease: ActiveLease, now: float) -> None:
         """Make the work of `lease` pending again, for an idle machine if there is one."""
@@ -458,7 +467,8 @@ class Scheduler:
             if work.has_ended:
                 continue
             restriction = self._restrict_work(work)
-            restriction.exclusions[own_machine.name] = now + _STRAGGLER_EXCLUSION_S
+            for executor in own_machine.executors:
+                restriction.exclusions[executor] = now + _STRAGGLER_EXCLUSION_S
             restriction.repeated_indices.add(get_first_index(lease))
             is_last = not work.count_pending_batches()
             for machine in list(work.machines):

@@ -139,10 +139,10 @@ class RunFinished(_Report, frozen=True):
 
 
 class MemberFailed(_Report, frozen=True):
-    """The work for `key` in a lease has stopped. The host decides whether the configuration ends.
+    """The work for `key` in a lease has stopped. The leader decides whether the configuration ends.
 
     Attributes:
-        cause: `refused` or `failed` if any machine should give the same outcome, `unsupported` if
+        cause: `refused` or `failed` if any machine may give the same outcome, `unsupported` if
             this machine lacks memory or a decoder, and `transient` for any other local fault.
         required_memory_bytes: a lower bound, if memory was the cause.
         has_other_model: the executor builds another decoder model than the plan's.

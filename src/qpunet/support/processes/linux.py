@@ -1,8 +1,13 @@
 """Linux process controls that the standard library lacks."""
 
+import contextlib
 import ctypes
+import mmap
 import os
 import signal
+import weakref
+from pathlib import Path
+from typing import Any
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
@@ -28,6 +33,9 @@ COMPILER_ENVIRONMENT = {
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _prctl = _libc.prctl
+_libc.mmap.restype = ctypes.c_ssize_t
+_libc.mmap.argtypes = ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_int64
+_libc.munmap.argtypes = ctypes.c_void_p, ctypes.c_size_t
 
 
 def exit_with_parent(parent_pid: int) -> None:
@@ -48,6 +56,26 @@ def create_memory_file(name: str) -> int:
     if descriptor < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return descriptor
+
+
+def map_file(path: Path) -> Any:
+    """Return a copy-on-write buffer of `path`. Unlike `mmap.mmap`, it keeps no descriptor."""
+    with path.open("rb", buffering=0) as file:
+        size, protection = os.fstat(file.fileno()).st_size, mmap.PROT_READ | mmap.PROT_WRITE
+        address = _libc.mmap(None, size, protection, mmap.MAP_PRIVATE, file.fileno(), 0)
+    if address == -1:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(path))
+    buffer = (ctypes.c_char * size).from_address(address)
+    weakref.finalize(buffer, _libc.munmap, address, size).atexit = False
+    return buffer
+
+
+def measure_anonymous_bytes(pid: int | None = None) -> int:
+    """Return the resident memory of `pid` or this process without mapped files, or 0 if unknown."""
+    with contextlib.suppress(OSError):
+        _, resident, shared, *_ = Path(f"/proc/{pid or 'self'}/statm").read_bytes().split()
+        return (int(resident) - int(shared)) * mmap.PAGESIZE
+    return 0
 
 
 def release_free_memory() -> None:

@@ -11,12 +11,9 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import NamedTuple, NoReturn
 
-from qpunet.support.processes.linux import COMPILER_ENVIRONMENT
+from qpunet.support.processes.linux import COMPILER_ENVIRONMENT, measure_anonymous_bytes
 
 FORK_SERVER_RESTART_DELAY_S = 0.5
-EXTERNAL_SIGNALS = frozenset({signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP})
-"""They usually come from an operator or the OOM killer, and say little about a child's work."""
-
 _STOP_TIMEOUT_S = 5.0
 
 _TaskServer = tuple[asyncio.subprocess.Process, socket.socket]
@@ -26,10 +23,16 @@ _early_servers: dict[
 
 
 class ChildExit(NamedTuple):
-    """How a child ended. A negative `exit_code` is the number of the signal that killed it."""
+    """How a child ended.
+
+    Attributes:
+        exit_code: if negative, the number of the signal that killed it.
+        inherited_bytes: the part of `peak_memory_bytes` that a fork of its parent starts with.
+    """
 
     exit_code: int
     peak_memory_bytes: int
+    inherited_bytes: int
 
 
 async def supervise_process(
@@ -132,4 +135,5 @@ class ChildReaper:
                 pid, wait_status, usage = child
                 if future := self._exits.pop(pid, None):
                     exit_code = os.waitstatus_to_exitcode(wait_status)
-                    future.set_result(ChildExit(exit_code, usage.ru_maxrss * 1024))
+                    inherited_bytes = measure_anonymous_bytes() if exit_code else 0
+                    future.set_result(ChildExit(exit_code, usage.ru_maxrss * 1024, inherited_bytes))
