@@ -45,6 +45,12 @@ def tally_batch(batch):
     return tallier.tally(batch.records, batch.shot_count)
 
 
+def test_shot_with_a_herald_of_the_hardware_is_impossible():
+    text = "RX 0\nR 1\nCX[bell_pair] 0 1\nM 0 1"
+    batch = simulate_cut(text, [0, 1], 5000, link={"erasure_probability": 0.2})
+    assert tally_batch(batch).impossible_shots == batch.statistics.erased_pair_count > 0
+
+
 @pytest.mark.parametrize("effect", EFFECTS)
 def test_auto_uses_the_heralds_that_matching_ignores(effect):
     told, untold = (

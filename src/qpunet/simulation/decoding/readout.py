@@ -3,7 +3,7 @@
 The arrays of `readout.bin`:
 
     <kind>_offsets, <kind>_rows: a `SetTable` of record rows, for each of `SAMPLE_KINDS`, and for
-        `checks`, the deterministic parities of a circuit without observables.
+        `checks`, the deterministic parities and the heralds of a circuit without observables.
     qpu_count: shape (1,).
     detector_qpus: int32: the QPU of each detector's last record. The hardware's heralds follow the
         input's detectors. They have `qpu_count` here, because they are no detection events.
@@ -61,10 +61,7 @@ def build_readout(
     heralds = np.arange(circuit.output_record_count, len(record_qpus), dtype=np.int32)
     detector_qpus = _find_detector_qpus(detectors, record_qpus)
     tables = {
-        "detectors": SetTable.from_sizes(
-            np.append(detectors.sizes, np.ones_like(heralds)),
-            np.append(detectors.elements, heralds),
-        ),
+        "detectors": _append_singletons(detectors, heralds),
         "observables": observables,
         "measurements": SetTable.from_sizes(np.ones_like(measurements), measurements),
     }
@@ -77,12 +74,17 @@ def build_readout(
         # Imported here because it loads Stim, which decoder nodes do not need.
         from qpunet.simulation.decoding.parity_checks import find_parity_checks
 
-        tables["checks"] = find_parity_checks(circuit)
+        tables["checks"] = _append_singletons(find_parity_checks(circuit), heralds)
         arrays["reference_sample"] = np.asarray(get_reference_sample(), np.uint8)
     for kind, table in tables.items():
         arrays[f"{kind}_offsets"] = table.offsets
         arrays[f"{kind}_rows"] = np.asarray(record_rows, np.int32)[table.elements]
     return arrays
+
+
+def _append_singletons(table: SetTable, records: Array) -> SetTable:
+    sizes = np.append(table.sizes, np.ones_like(records))
+    return SetTable.from_sizes(sizes, np.append(table.elements, records))
 
 
 def _find_detector_qpus(detectors: SetTable, record_qpus: Array) -> Array:
