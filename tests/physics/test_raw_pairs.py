@@ -170,6 +170,15 @@ def test_plan_file_cannot_move_or_pack_for_a_raw_pair(entry):
         compile_plan_file(PAIR_TEXT, plan, NOISY_QPUS)
 
 
+@pytest.mark.parametrize("qubit", [0, 1])
+def test_saved_plan_keeps_a_move_before_a_raw_pair(qubit):
+    before = [{"action": "move", "qubit": qubit, "qpu": 1 - qubit}]
+    plan = {"version": 2, "placement": [0, 1], "gates": [{"gate": 0, "before": before}]}
+    first = compile_plan_file(PAIR_TEXT, plan, NOISY_QPUS)
+    saved = compile_plan_file(PAIR_TEXT, first.export_plan(), NOISY_QPUS)
+    assert saved.program_digest == first.program_digest
+
+
 def test_random_circuits_with_raw_pairs_agree_with_the_event_simulator():
     compared_count = 0
     for seed in range(40):

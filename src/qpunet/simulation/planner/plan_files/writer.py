@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qpunet.simulation.circuit.model import Circuit
+from qpunet.simulation.circuit.model import BELL_PAIR, Circuit
 from qpunet.simulation.circuit.products import sort_products
 from qpunet.simulation.compiler.routing_actions import (
     CLOSE_COPY,
@@ -124,7 +124,9 @@ class _PlanFileWriter:
         if entry.slot == ("data" if entry.returns == "never" else "comm"):
             entry.slot = None
 
-    def add_gate(self, gate: int, position: int, qubits: list[int], is_event_next: bool) -> None:
+    def add_gate(
+        self, gate: int, position: int, qubits: list[int], is_event_next: bool, is_raw_pair: bool
+    ) -> None:
         """`is_event_next` says whether the next operation is an event, with rows of its own."""
         before = self.rows_by_position.pop(position, [])
         if is_event_next:
@@ -136,6 +138,8 @@ class _PlanFileWriter:
             return
         entry = GateEntry(gate, (self.labels[qubits[0]], self.labels[qubits[1]]))
         start = self._split_protocol(before, qubits)
+        if is_raw_pair and start < len(before) and before[start].kind != OPEN_COPY:
+            start = len(before)  # A move cannot be a raw pair's protocol.
         if start < len(before):
             kind, qubit, qpu = before[start]
             entry.slot = self.state.get_slot_kind(qubit, qpu)
@@ -172,7 +176,8 @@ def write_plan_file(circuit: Circuit, routing: Routing, options: ScheduleOptions
     for position, gate, pin in events:
         if pin == NO_PIN:
             qubits = pin_qubits[2 * gate : 2 * gate + 2]
-            writer.add_gate(gate, position, qubits, position + 1 in positions)
+            is_raw_pair = bool(circuit.operations["flags"][position] & BELL_PAIR)
+            writer.add_gate(gate, position, qubits, position + 1 in positions, is_raw_pair)
         else:
             writer.add_reset(gate, position, pin_qubits[pin])
     for position in writer.rows_by_position:
