@@ -328,9 +328,28 @@ class Qpu(FrozenModel):
     @model_validator(mode="after")
     def _check_coherence(self) -> Self:
         _check_coherence_times("", self.t1, self.t2)
-        for index, entry in enumerate(self.override):
-            _check_coherence_times(f"override[{index}].", entry.t1 or self.t1, entry.t2 or self.t2)
+        # Stored sweeps may have entries that are invalid only together. The compiler rejects those.
+        has_invalid_entry = any((x.t2 or self.t2) > 2 * (x.t1 or self.t1) for x in self.override)
+        if has_invalid_entry and (problem := self.find_invalid_coherence()):
+            raise ValueError(problem)
         return self
+
+    def find_invalid_coherence(self) -> str | None:
+        """Describe a QPU whose T2 exceeds twice its T1 once all overrides apply, if one does."""
+        sources: dict[str, dict[int, tuple[str, float]]] = {"t1": {}, "t2": {}}
+        for index, entry in enumerate(self.override):
+            for key, times in sources.items():
+                if time := getattr(entry, key):
+                    times |= dict.fromkeys(entry.qpus, (f"override[{index}].", time))
+        for qpu in sorted(sources["t1"].keys() | sources["t2"].keys()):
+            t1_prefix, t1 = sources["t1"].get(qpu, ("", self.t1))
+            t2_prefix, t2 = sources["t2"].get(qpu, ("", self.t2))
+            if t2 > 2 * t1:
+                return (
+                    f"{t2_prefix}t2 = {format_time(t2)} exceeds twice {t1_prefix}t1 = "
+                    f"{format_time(t1)} on QPU {qpu}"
+                )
+        return None
 
 
 class StoredPlanFile(FrozenModel):
