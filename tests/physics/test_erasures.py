@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import stim
 
-from qpunet.simulation.compiler import erasure_sites
+from qpunet import Sweep
 from qpunet.simulation.engine.erasures import BUCKET_COUNT
 from qpunet.simulation.engine.links import LinkMember, LinkProgram, LinkRun, can_share_timeline
 from qpunet.simulation.engine.local import run_batch, run_batch_in_ranges
@@ -179,14 +179,61 @@ def test_failure_erases_a_stored_pair_at_either_end():
         assert_rate(get_heralds(batch)[:, herald], -math.expm1(-0.5 * age_s))
 
 
-def test_shared_herald_fires_if_any_of_its_waits_has_a_failure(monkeypatch):
-    monkeypatch.setattr(erasure_sites, "_MIN_FAILURE_HERALD_COUNT", 1)
-    qpu = {"one_qubit_gate_time": 0.1, "measurement_time": 0.1, "failure_rate": 2}
-    batch = simulate_cut("H 0\nS 0\nS_DAG 0\nH 0\nM 0\nDETECTOR rec[-1]", [0], qpu=qpu)
+@pytest.mark.parametrize("erasure_probability", [0, 0.2])
+def test_pair_that_a_failure_erases_in_storage_is_counted_once(erasure_probability):
+    batch = simulate_cut(
+        "I[delay=200ms] 0 1\nRX 0\nR 1\nCX[bell_pair] 0 1",
+        [0, 1],
+        4099,
+        link={"erasure_probability": erasure_probability},
+        qpu={"failure_rate": 5},
+        plan={"prefetch_depth": 1},
+    )
+    evaluation = batch.compiled.plan.evaluation
+    sites = evaluation.erasures.sites
+    heralds = get_heralds(batch)[
+        :, sites["herald"][evaluation.protocols.is_comm_qubit[sites["qubit"]]]
+    ]
+    assert batch.statistics.erased_pair_count == heralds.any(axis=1).sum() > 500
+
+
+def test_herald_fires_once_for_several_failures_in_its_wait():
+    batch = simulate_cut(
+        "M 0\nDETECTOR rec[-1]", [0], qpu={"measurement_time": 1, "failure_rate": 2}
+    )
     flips, heralds = batch.get_samples("detectors").T
-    assert_rate(heralds, -math.expm1(-1))
+    assert_rate(heralds, -math.expm1(-2))
     assert_rate(flips[heralds], 0.5)
     assert not flips[~heralds].any()
+
+
+def test_each_wait_of_a_long_circuit_has_its_own_herald():
+    """Only an erasure in the two waits after a reset can flip its result."""
+    round_count, shot_count = 22_000, 256
+    text = f"REPEAT {round_count} {{\nX 0\nR 0\nX 0\nM 0\nDETECTOR rec[-1]\n}}"
+    qpu = {"one_qubit_gate_time": 1e-3, "measurement_time": 1e-3, "failure_rate": 1}
+    batch = simulate_cut(text, [0], shot_count, qpu=qpu)
+    flips, heralds = np.hsplit(batch.get_samples("detectors"), [round_count])
+    assert heralds.shape[1] == 3 * round_count > 1 << 16
+    heralds = heralds.reshape(shot_count, round_count, 3)
+    is_erased = heralds[:, :, 1:].any(axis=2)
+    assert_rate(heralds.ravel(), -math.expm1(-1e-3))
+    assert_rate(flips[is_erased], 0.5)
+    assert not flips[~is_erased].any()
+    assert batch.compiled.batch_size * heralds[0].size <= 1 << 32
+
+
+@pytest.mark.parametrize("partition", [[0, 0, 1], [0, 1, 2]])
+def test_export_is_refused_if_a_failure_erases_several_qubits(partition, tmp_path):
+    (path := tmp_path / "circuit.stim").write_text("M 0 1 2")
+    settings = {"circuit": path, "network": {"qpu_count": 3}, "plan": {"partition": partition}}
+    sweep = Sweep(settings | {"qpu": {"measurement_time": 1, "failure_rate": 0.5}})
+    if partition[1] == 0:
+        with pytest.raises(RefusalError, match=r"qpu.failure_rate: .* QPU 0 erases up to 2 qubits"):
+            sweep.export()
+    else:
+        heralds = stim.Circuit(sweep.export()).compile_detector_sampler(seed=1).sample(SHOT_COUNT)
+        assert_rate(heralds.all(axis=1), -(math.expm1(-0.5) ** 3))
 
 
 def test_shot_with_more_failures_than_the_capacity_runs_again(tmp_path):

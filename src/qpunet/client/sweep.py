@@ -150,9 +150,13 @@ class Sweep:
         """Return configuration `index`'s explicit distributed circuit as Stim text.
 
         Raises:
-            RefusalError: the configuration cannot run as specified.
+            RefusalError: the configuration cannot run as specified, or one failure of a QPU can
+                erase several qubits, which Stim cannot express.
         """
-        return self._compile_configuration(index).export()
+        compiled = self._compile_configuration(index)
+        evaluation = compiled.plan.evaluation
+        evaluation.erasures.check_exportable(evaluation.protocols)
+        return compiled.export()
 
     @enforce_interrupts()
     def export_plan(self, index: int = 0, *, resolve_policy: bool = False) -> str:

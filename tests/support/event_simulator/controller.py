@@ -142,7 +142,8 @@ class Controller:
         generation.advance(now, state.ready_time <= now, has_slots and has_qubits)
         if state.ready_time > now or not generation.can_consume(now):
             return False
-        assert now - generation.herald_time <= self._network.cutoff, "a pair is used past cutoff"
+        age = now + request.preparation_time - generation.herald_time
+        assert age <= self._network.cutoff, "a pair is used past cutoff"
         self.herald_times[request.pair] = generation.herald_time
         self.late_pairs |= {request.pair} if generation.is_late else set()
         self._switches.report_consumption(request, now)

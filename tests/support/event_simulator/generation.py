@@ -38,9 +38,10 @@ class _Generation:
 
     def can_consume(self, now):
         is_heralded = self.herald_time is not None and self.herald_time <= now
-        if is_heralded and now >= self._min_usable_time != self._max_usable_time:
+        use_time = now + self._request.preparation_time
+        if is_heralded and use_time >= self._min_usable_time != self._max_usable_time:
             self._log.is_marginal = True
-        return is_heralded and now <= self._usable_time
+        return is_heralded and use_time <= self._usable_time
 
     def _discard_pair(self):
         is_cutoff = self._usable_time == self.herald_time + self._network.cutoff

@@ -4,7 +4,7 @@ import collections
 import dataclasses
 import math
 
-from tests.support.event_simulator.operations import Operation
+from tests.support.event_simulator.operations import Operation, sum_durations
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -29,6 +29,7 @@ class Request:
 
     Attributes:
         ready_pairs: the pairs whose consumption fixes the time at which it is ready.
+        preparation_time: how long its pair ages after the consumption.
         qubit_counts, attempt_counts: what it needs, by QPU. An infinite count is all slots.
         holdings: those of the source's half and the destination's half come first.
     """
@@ -38,6 +39,9 @@ class Request:
         self.ends, self.hops = (route[0], route[-1]), network.list_hops(route)
         self.is_direct = len(self.hops) == 1 and self.hops[0].round_count == 0
         self.consumption = graph.half_operations[self.pair][0][0]
+        first_operations = [x for half in graph.half_operations[self.pair] for x in half[1:2]]
+        preparations = [x for operation in first_operations for x in operation.preparations]
+        self.preparation_time = max(map(sum_durations, preparations), default=0)
         self.prerequisites = graph.list_prerequisites(self.pair)
         self.timer, self.prefetch_timer = (
             self.consumption.timer,

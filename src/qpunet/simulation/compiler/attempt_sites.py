@@ -94,7 +94,7 @@ def lower_attempt_sites(
     pairs["request"], pairs["route_start"] = requests, routes.offsets[requests]
     pairs["hop_start"], pairs["hop_count"] = rows["hop_start"], routes.hop_counts[requests]
     pairs["is_direct"] = routes.is_direct[requests]
-    rates = compute_qpu_dephasing(problem.hardware, tick / PICOSECONDS)
+    rates = compute_qpu_dephasing(routes, problem.hardware, tick / PICOSECONDS)
     return AttemptFaults(
         waits, pairs, routes.qpus.astype(np.int32), rates, np.zeros(0, ATTEMPT_SEGMENT)
     )

@@ -1,12 +1,19 @@
 """The default batch size, from a model of a shot's CPU time. Nothing here reads a clock."""
 
+import msgspec
+import numpy as np
+
 from qpunet.simulation.circuit.model import Circuit
+from qpunet.simulation.compiler.pilot import Pilot
 from qpunet.simulation.decoding.cost import DecoderCost
 from qpunet.simulation.engine.streams import TILE_SHOTS
 from qpunet.support.arrays import Array
+from qpunet.support.errors import RefusalError
 
 _MAX_DEFAULT_BATCH_SIZE = 1 << 20
 _BATCH_WORK = 1 << 48
+_MAX_HERALD_BITS, _WORD_SHOTS = 1 << 32, 64
+_MAX_BATCH_SUM = 1 << 62
 
 _MAX_DECODING_S = 16.0
 _MAX_HYPERGRAPH_DECODING_S = 2.0
@@ -39,6 +46,24 @@ def choose_batch_size(circuit: Circuit, decoder_cost: DecoderCost | None = None)
     while batch_size > 1 and batch_size * decoder_cost.shot_s > limit_s:
         batch_size //= 2
     return batch_size
+
+
+def limit_batch_size(batch_size: int, herald_count: int) -> int:
+    """Halve `batch_size` until the records of the hardware's heralds fit a node's memory."""
+    while batch_size > _WORD_SHOTS and batch_size * herald_count > _MAX_HERALD_BITS:
+        batch_size //= 2
+    return batch_size
+
+
+def check_batch_sums(batch_size: int, pilot: Pilot) -> None:
+    """Raise RefusalError if a sum over one batch's shots could exceed 63 bits."""
+    for name, values in msgspec.structs.asdict(pilot.statistics).items():
+        mean = float(np.max(values, initial=0)) / pilot.shot_count
+        if not name.startswith("max_") and mean * batch_size > _MAX_BATCH_SUM:
+            raise RefusalError(
+                f"with batch_size = {batch_size}, a batch's sum of {name} can exceed 63 bits; "
+                f"set batch_size to at most {int(_MAX_BATCH_SUM / mean)}"
+            )
 
 
 def estimate_cpu_seconds(

@@ -63,14 +63,30 @@ def _bound_switches(evaluation: Evaluation, hop_times: Array) -> list[Bottleneck
     return bounds
 
 
+def _bound_hop_times(evaluation: Evaluation) -> Array:
+    """Return a lower bound on the mean seconds of each hop's attempts.
+
+    A route's deadline limits all of its elementary pairs together, so each gets an equal part.
+    """
+    routes, table = evaluation.routes, evaluation.hardware.link_table
+    pair_counts, deadlines = 2**routes.hop_rounds, np.full(len(routes.is_direct), np.inf)
+    np.minimum.at(deadlines, routes.hop_requests, table["deadline"][routes.hop_classes])
+    deadlines /= np.bincount(routes.hop_requests, pair_counts)
+    keys = np.unique(deadlines, return_inverse=True)[1][routes.hop_requests] * len(table)
+    keys += routes.hop_classes
+    _, first_hops, rows = np.unique(keys, return_index=True, return_inverse=True)
+    links = table[routes.hop_classes[first_hops]]
+    links["deadline"] = deadlines[routes.hop_requests[first_hops]]
+    return np.asarray(compute_attempt_moments(links)[0][rows] * pair_counts)
+
+
 def find_bottleneck(evaluation: Evaluation) -> Bottleneck:
     """Return the highest of the resources' bounds."""
     routes, times = evaluation.routes, evaluation.pilot.busy_times * evaluation.pilot.tick_s
     description = f"QPU {times.argmax()}: its operations take {times.max():.4g} s"
     bounds = [Bottleneck(float(times.max()), description)]
     if len(routes.links):
-        pair_times = compute_attempt_moments(evaluation.hardware.link_table)[0]
-        hop_times = pair_times[routes.hop_classes] * 2**routes.hop_rounds
+        hop_times = _bound_hop_times(evaluation)
         bounds += [
             _bound_generation(evaluation, hop_times),
             *_bound_switches(evaluation, hop_times),

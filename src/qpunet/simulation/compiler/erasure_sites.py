@@ -1,7 +1,7 @@
 """Finds where pairs can be erased and QPUs can fail, and inserts these heralded errors.
 
-Each site becomes a `HERALD` operation at its mean probability. A *herald* is a detector over the
-records of its sites, and follows the input's detectors: first one for each pair that can be erased
+Each site becomes a `HERALD` operation at its mean probability. Its *herald* is a detector of its
+record, and follows the input's detectors: first one for each pair that can be erased
 or late, in the circuit's order, and then those of failures, qubit by qubit.
 """
 
@@ -13,7 +13,7 @@ import numpy as np
 
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.model import Parities
-from qpunet.simulation.compiler.hardware import compute_attempt_limits
+from qpunet.simulation.compiler.hardware import compute_any_probability, compute_late_probabilities
 from qpunet.simulation.compiler.lowering.link_timeline import TimingProblem
 from qpunet.simulation.compiler.pilot import Pilot
 from qpunet.simulation.compiler.protocols import DistributedCircuit
@@ -37,9 +37,6 @@ wait between two times, each a clock plus ticks. `probability` is the mean over 
 _MIN_PROBABILITY = 1e-12
 _POOLED_SHOT_COUNT = 512
 """The weight of similar requests in a late fraction. A large circuit's pilot has only 256 shots."""
-_MIN_FAILURE_HERALD_COUNT = 1 << 16
-"""Consecutive waits of a qubit share a herald if there are more waits than this and than results.
-A record for each of 650,000 waits would multiply a shot's cost: see journal/hardware-heralds.md."""
 _MAX_FAILURE_EVENT_COUNT = 1 << 14
 """A link node keeps the events of a tile, which is 1 GB at this many in each shot."""
 
@@ -61,14 +58,7 @@ class ErasureSites(NamedTuple):
 
     @property
     def herald_count(self) -> int:
-        return int(self.sites["herald"].max(initial=-1)) + 1
-
-    @property
-    def last_sites(self) -> Array:
-        """The index of each herald's last site."""
-        indices = np.zeros(self.herald_count, np.int64)
-        np.maximum.at(indices, self.sites["herald"], np.arange(len(self.sites)))
-        return indices
+        return len(self.sites)
 
     def count_faults(self) -> dict[str, float]:
         """Return the mean number of Pauli errors in a shot, for each source that the plan has."""
@@ -81,24 +71,26 @@ class ErasureSites(NamedTuple):
 
     def list_herald_qpus(self, distributed: DistributedCircuit) -> Array:
         """Return the QPU that records each herald."""
-        qpus: Array = distributed.qubit_qpus[self.sites["qubit"][self.last_sites]]
+        qpus: Array = distributed.qubit_qpus[self.sites["qubit"][np.argsort(self.sites["herald"])]]
         return qpus
 
-
-def _compute_any_probability(probabilities: Array, counts: Array) -> Array:
-    """Return `1 - (1 - probabilities) ** counts`, alike on every processor."""
-    result = np.zeros(len(counts))
-    while counts.any():
-        result += (1 - result) * probabilities * (counts & 1)
-        probabilities, counts = probabilities * (2 - probabilities), counts >> 1
-    return result
+    def check_exportable(self, distributed: DistributedCircuit) -> None:
+        """Raise RefusalError if one failure can erase several qubits, which Stim cannot express."""
+        qubits = np.unique(self.sites["qubit"][self.sites["request"] < 0])
+        counts = np.bincount(distributed.qubit_qpus[qubits])
+        for qpu in np.flatnonzero(counts > 1):
+            raise RefusalError(
+                f"cannot export with qpu.failure_rate: a failure of QPU {qpu} erases up to "
+                f"{counts[qpu]} qubits together, and Stim has no such channel; set the rate to 0, "
+                "or download the simulated shots with `qpunet samples`"
+            )
 
 
 def _compute_pair_probabilities(problem: TimingProblem) -> Array:
     """A pair is erased if any of the elementary pairs that it was made from is."""
     routes = problem.routes
     elementary = problem.hardware.link_table["erasure_probability"][routes.hop_classes]
-    hops = _compute_any_probability(elementary, 1 << routes.hop_rounds.astype(np.int64))
+    hops = compute_any_probability(elementary, 1 << routes.hop_rounds.astype(np.int64))
     intact = np.ones(len(routes.is_direct))
     np.multiply.at(intact, routes.hop_requests, 1 - hops)
     return np.where(routes.hop_counts > 1, 1 - intact, np.bincount(routes.hop_requests, hops))
@@ -141,27 +133,16 @@ def _add_failure_means(sites: Array, rates: Array, clocks: Array, failure_counts
         failure_counts[index] += sum_lanes(counts)
 
 
-def _number_failure_heralds(qubits: Array, measurement_count: int) -> Array:
-    """Return the herald of each wait. It covers one or more consecutive waits of one qubit."""
-    wait_count = max(-(-len(qubits) // max(_MIN_FAILURE_HERALD_COUNT, measurement_count)), 1)
-    order, heralds = np.argsort(qubits, stable=True), np.empty(len(qubits), np.int64)
-    ranks = np.arange(len(qubits)) - np.searchsorted(qubits[order], qubits[order])
-    heralds[order] = np.cumsum(ranks % wait_count == 0) - 1
-    return heralds
-
-
-def _compute_late_probabilities(pilot: Pilot, late_counts: Array) -> Array:
+def _estimate_late_probabilities(pilot: Pilot, late_counts: Array) -> Array:
     """Use the closed form, or the pilot's fraction, shrunk towards that of similar requests."""
     problem = pilot.problem
     routes, table = problem.routes, problem.hardware.link_table
     keys = np.column_stack((routes.pair_times, problem.is_prefetched))
     _, kinds, counts = np.unique(keys, axis=0, return_inverse=True, return_counts=True)
     pooled = (np.bincount(kinds, late_counts) / counts / pilot.shot_count)[kinds]
-    limits = np.minimum(compute_attempt_limits(table), 2.0**62).astype(np.int64)
-    exact = 1 - _compute_any_probability(table["success_probability"], limits)
     probabilities = np.where(
         routes.is_direct & ~problem.is_prefetched,
-        exact[routes.hop_classes[np.cumsum(routes.hop_counts) - 1]],
+        compute_late_probabilities(table)[routes.hop_classes[np.cumsum(routes.hop_counts) - 1]],
         (late_counts + pooled * _POOLED_SHOT_COUNT) / (pilot.shot_count + _POOLED_SHOT_COUNT),
     )
     return np.where(problem.can_be_late, probabilities.clip(_MIN_PROBABILITY), 0)
@@ -198,7 +179,7 @@ def find_erasure_sites(distributed: DistributedCircuit, pilot: Pilot) -> Erasure
     if len(waits) or problem.can_be_late.any():
         hit_count, late_counts = _repeat_pilot(pilot, waits, rates[qpus])
         event_count += hit_count
-        late = _compute_late_probabilities(pilot, late_counts)
+        late = _estimate_late_probabilities(pilot, late_counts)
     elif not erased.any():
         return ErasureSites(waits, erased, rates)
     if not event_count <= _MAX_FAILURE_EVENT_COUNT:
@@ -211,8 +192,7 @@ def find_erasure_sites(distributed: DistributedCircuit, pilot: Pilot) -> Erasure
     pairs["probability"] = (late + (1 - late) * erased)[pairs["request"]]
     pairs = pairs[pairs["probability"] > 0]
     pairs["herald"] = np.arange(len(pairs))
-    heralds = _number_failure_heralds(waits["qubit"], distributed.circuit.measurement_count)
-    waits["herald"] = len(pairs) + heralds
+    waits["herald"][np.argsort(waits["qubit"], stable=True)] = len(pairs) + np.arange(len(waits))
     sites = np.append(pairs, waits)
     order = np.argsort(sites["operation"], stable=True)
     return ErasureSites(sites[order], erased, rates, math.ceil(event_count))
@@ -231,7 +211,7 @@ def insert_erasures(noisy: NoisyCircuit, sites: Array) -> NoisyCircuit:
     heralds["kind"], heralds["flags"] = model.HERALD, model.PROTOCOL | model.LINK_SAMPLED
     heralds["a"], heralds["b"] = sites["qubit"], len(circuit.channels1) + rows
     heralds["argument"] = circuit.record_count + np.arange(len(sites))
-    stops = detectors.offsets[-1] + np.cumsum(np.bincount(sites["herald"]))
+    stops = detectors.offsets[-1] + np.arange(1, len(sites) + 1)
     records = heralds["argument"][np.argsort(sites["herald"], stable=True)]
     circuit = dataclasses.replace(
         circuit,

@@ -397,7 +397,6 @@ def export_circuit(
     if herald_count:
         lines += [
             "# [herald] detectors follow the input's, and announce erased pairs and failed qubits.",
-            "# Stim erases each qubit independently, although a failure affects its whole QPU.",
         ]
     for qpu in np.unique(distributed.qubit_qpus).tolist():
         labels = distributed.circuit.qubit_labels[distributed.qubit_qpus == qpu]

@@ -12,7 +12,7 @@ import numpy as np
 from qpunet.simulation.kernels.jit import int64_kernel, kernel
 from qpunet.spec.configuration import Configuration, Link, Network, Qpu
 from qpunet.support.arrays import Array
-from qpunet.support.errors import InvalidInputError, RefusalError
+from qpunet.support.errors import InvalidInputError
 
 LINK_CLASS = np.dtype(
     [
@@ -30,12 +30,17 @@ QPU_VALUES = np.dtype(
     [(name, "f8") for name in ("t1", "t2", "protocol_error", "attempt_dephasing", "failure_rate")]
 )
 _QPU_ERROR_KEYS = ("t1", "t2", "protocol_error", "attempt_dephasing", "failure_rate", "override")
+_SWAP_FAULT_COUNT = 2.8
+"""The probability that a swap adds an error, in units of `protocol_error`."""
+_SLOWNESS_WEIGHT = 0.001
+"""What a hop pays for each multiple of the fastest hop's time, even if nothing decoheres."""
+_MIN_TIME_S = 1e-15
 
 
 class LinkGraph(NamedTuple):
     """Links in compressed rows: QPU q has the entries `offsets[q]:offsets[q + 1]`.
 
-    `costs` (float64) is the fault probability that a hop adds, which ranks routes of equal length.
+    `costs` (float64) is roughly the faults that a hop adds, which ranks routes of equal length.
     `rounds` are its purification rounds, and it needs `rounds + 1` slots at each end.
     """
 
@@ -224,14 +229,27 @@ def _classify_links(network: Network, link: Link) -> tuple[Array, Array, Array]:
     return classes, switches, table
 
 
-def _check_erasure_budget(table: Array, min_pair_fidelity: float) -> None:
-    for name, default in (("erasure_probability", 0), ("deadline", math.inf)):
-        if len(values := table[name][table[name] != default]):
-            raise RefusalError(
-                f"budget.min_pair_fidelity = {min_pair_fidelity:g} cannot be met with "
-                f"link.{name} = {values[0]:g}, because an erased or late pair is consumed at "
-                "fidelity 0.25; remove one of the two keys"
-            )
+def find_erasing_links(table: Array) -> Array:
+    """Return by `LINK_CLASS` row whether a pair can be erased or late."""
+    return np.asarray((table["erasure_probability"] > 0) | (table["deadline"] < np.inf))
+
+
+def compute_any_probability(probabilities: Array, counts: Array) -> Array:
+    """Return `1 - (1 - probabilities) ** counts`, alike on every processor."""
+    result = np.zeros(len(counts))
+    while counts.any():
+        result += (1 - result) * probabilities * (counts & 1)
+        probabilities, counts = probabilities * (2 - probabilities), counts >> 1
+    return result
+
+
+def compute_late_probabilities(table: Array) -> Array:
+    """Return by `LINK_CLASS` row the probability that a direct request gives up."""
+    limits = compute_attempt_limits(table)
+    counts = np.where(limits < np.inf, limits, 0).clip(max=2.0**62).astype(np.int64)
+    return np.where(
+        limits < np.inf, 1 - compute_any_probability(table["success_probability"], counts), 0
+    )
 
 
 def _tabulate_qpus(qpu: Qpu, qpu_count: int) -> Array:
@@ -240,6 +258,8 @@ def _tabulate_qpus(qpu: Qpu, qpu_count: int) -> Array:
     for override in qpu.override:
         for name, value in override.model_dump(exclude_none=True, exclude={"qpus"}).items():
             table[name][list(override.qpus)] = value
+    if problem := qpu.find_invalid_coherence():
+        raise InvalidInputError(f"qpu.{problem}")
     return table
 
 
@@ -321,8 +341,6 @@ class Hardware:
         """Build the arrays. With `purification_rounds = "auto"`, no link purifies yet."""
         network, link = configuration.network, configuration.link
         classes, switches, table = _classify_links(network, link)
-        if min_fidelity := configuration.budget.min_pair_fidelity:
-            _check_erasure_budget(table[np.unique(classes[classes >= 0])], min_fidelity)
         rounds = 0 if link.purification_rounds == "auto" else link.purification_rounds
         return cls(
             link,
@@ -381,15 +399,59 @@ class Hardware:
     @cached_property
     def graph(self) -> LinkGraph:
         """The links whose ends have enough communication qubits."""
-        times, errors = self._hop_estimates
-        has_slots = self.comm_qubits > self.purification_rounds
-        first, second = np.nonzero((self.link_classes >= 0) & has_slots & has_slots.T)
-        costs = errors.sum(axis=1) + times / self.link.memory_t2
+        first, second = self._usable_links
+        classes = self._hop_classes[first, second]
+        times, erasures = self._estimate_delays_and_erasures()
+        switch_times = np.append(self.switch_table["reconfiguration_time"], 0)
+        waits = times[classes] + switch_times[self.link_switches[first, second]]
+        attempt_times = self.link_table["attempt_time"][self.link_classes[first, second]]
+        attempts = times[classes] / attempt_times.clip(_MIN_TIME_S)
+        # The pair's halves wait, and so does a data qubit at each end.
+        qpus = self.qpu_table
+        rates = 1 / self.link.memory_t2 + 1 / self.qpu.t2 + 1.5 * self.qpu.failure_rate
+        costs = self.fresh_costs + 0.75 * erasures[classes] + waits * rates
+        costs += attempts * (qpus["attempt_dephasing"][first] + qpus["attempt_dephasing"][second])
+        costs += _SLOWNESS_WEIGHT * waits / max(waits.min(initial=np.inf), _MIN_TIME_S)
         return LinkGraph(
             np.searchsorted(first, np.arange(self.qpu_count + 1)),
             second.astype(np.int32),
-            costs[self._hop_classes[first, second]],
+            costs,
             self.purification_rounds[first, second].astype(np.int32),
+        )
+
+    @cached_property
+    def fresh_costs(self) -> Array:
+        """By entry of `graph`: the rough infidelity of the hop's pair and of half of two swaps."""
+        first, second = self._usable_links
+        infidelities = self._hop_estimates[1].sum(axis=1)[self._hop_classes[first, second]]
+        errors = self.qpu_table["protocol_error"]
+        return np.asarray(infidelities + _SWAP_FAULT_COUNT / 2 * (errors[first] + errors[second]))
+
+    @cached_property
+    def aged_costs(self) -> Array:
+        """`fresh_costs` with the loss of a pair that is stored for the hop's own time."""
+        times = self._hop_estimates[0][self._hop_classes[self._usable_links]]
+        return np.asarray(self.fresh_costs + times / self.link.memory_t2)
+
+    def estimate_hop_errors(self, classes: Array, rounds: Array) -> Array:
+        """Return the rough X, Z and Y errors of rows of `link_table` after purification."""
+        return np.asarray(self._hop_estimates[1][classes + rounds * len(self.link_table)])
+
+    @cached_property
+    def _usable_links(self) -> tuple[Array, ...]:
+        has_slots = self.comm_qubits > self.purification_rounds
+        return np.nonzero((self.link_classes >= 0) & has_slots & has_slots.T)
+
+    def _estimate_delays_and_erasures(self) -> tuple[Array, Array]:
+        """Return by row of `_hop_estimates` the time without a deadline, and the erased share."""
+        table, max_rounds = self.link_table.copy(), int(self.purification_rounds.max())
+        late = compute_late_probabilities(table)
+        erasures = late + (1 - late) * table["erasure_probability"]
+        counts = np.repeat(1 << np.arange(max_rounds + 1), len(table))
+        table["deadline"] = np.inf
+        return (
+            _estimate_hops(table, max_rounds)[0],
+            compute_any_probability(np.tile(erasures, max_rounds + 1), counts),
         )
 
     @property
@@ -418,7 +480,10 @@ class Hardware:
 
     @cached_property
     def _hop_estimates(self) -> tuple[Array, Array]:
-        return _estimate_hops(self.link_table, int(self.purification_rounds.max()))
+        table = self.link_table.copy()
+        if self.min_pair_fidelity:  # The budget applies to the worst pair, which is an erased one.
+            table["pair_errors"][find_erasing_links(table)] = 0.25
+        return _estimate_hops(table, int(self.purification_rounds.max()))
 
     @property
     def _hop_classes(self) -> Array:

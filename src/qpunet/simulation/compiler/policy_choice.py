@@ -14,7 +14,11 @@ import numpy as np
 from qpunet.simulation.circuit import model
 from qpunet.simulation.compiler.cache import call_cached
 from qpunet.simulation.compiler.hardware import Hardware
-from qpunet.simulation.compiler.lowering.link_resources import list_max_ages
+from qpunet.simulation.compiler.lowering.link_resources import (
+    find_max_preparation_time,
+    find_unstorable_pairs,
+    list_max_ages,
+)
 from qpunet.simulation.compiler.lowering.link_timeline import TimingProblem
 from qpunet.simulation.compiler.pilot import sample_clocks
 from qpunet.simulation.compiler.protocols import DistributedCircuit
@@ -116,7 +120,7 @@ class _ProblemBuilder:
     def list_regeneration_times(self) -> Array:
         """Return by pair the mean picoseconds from one expiry to the next."""
         routes, cutoff = self.routes, int(min(self.hardware.link.cutoff * PICOSECONDS, 1 << 60))
-        max_ages = list_max_ages(self.hardware, 1 / PICOSECONDS, cutoff)[routes.hop_classes]
+        max_ages = list_max_ages(routes, self.hardware, 1 / PICOSECONDS, cutoff)[routes.hop_links]
         times = np.full(len(routes.pair_times), np.inf)
         np.minimum.at(times, routes.hop_requests, max_ages)
         return np.asarray(times + routes.pair_times * PICOSECONDS)
@@ -235,7 +239,7 @@ def _add_prefetching(trial: _Trial, choices: _Choices) -> _Trial:
     chosen = timers.choose_prefetch_timers(means, builder.time_unit)
     leads = timers.average_prefetch_leads(problem.schedule, samples, tick, chosen)
     is_wasteful = leads > _MAX_PLANNED_EXPIRY_COUNT * builder.list_regeneration_times()
-    chosen[is_wasteful] = create_timers(1)
+    chosen[is_wasteful | find_unstorable_pairs(builder.routes, builder.hardware)] = create_timers(1)
     return trial.with_policy(prefetch_timers=chosen)
 
 
@@ -320,10 +324,12 @@ def schedule_circuit(
 
     Raises:
         InvalidInputError: the order or a timer of `options` is infeasible.
-        RefusalError: a prefetch timer of `options` lets too many pairs expire.
+        RefusalError: a prefetch timer of `options` lets too many pairs expire, or lets a
+            failure erase one under `min_pair_fidelity`.
     """
     if (preparation_limit := options.preparation_limit) is None:
         preparation_limit = _choose_preparation_limit(routes, hardware)
+    preparation_limit = min(preparation_limit, find_max_preparation_time(routes, hardware))
     operations = find_timer_operations(protocols, options)
     graph = find_tasks(protocols, hardware, preparation_limit, operations)
     user_timers = UserTimers.from_options(protocols, graph, routes, options)
@@ -350,6 +356,7 @@ def schedule_circuit(
         options.variant,
     )
     if user_timers.entries["is_prefetch"].any():
+        user_timers.check_storage(find_unstorable_pairs(routes, hardware))
         problem, samples, tick = builder.sample_without_prefetching(policy)
         leads = timers.average_prefetch_leads(
             problem.schedule, samples, tick, policy.prefetch_timers

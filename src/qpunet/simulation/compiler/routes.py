@@ -5,7 +5,11 @@ from typing import NamedTuple
 import numpy as np
 
 from qpunet.simulation.circuit.products import enumerate_members
-from qpunet.simulation.compiler.hardware import Hardware, compute_attempt_moments
+from qpunet.simulation.compiler.hardware import (
+    Hardware,
+    compute_attempt_moments,
+    find_erasing_links,
+)
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
 
@@ -174,6 +178,13 @@ def check_links(routes: Routes, hardware: Hardware) -> None:
             raise RefusalError(
                 f"link {qpus} has success_probability = {link['success_probability']:g}, below the "
                 f"limit of {MIN_SUCCESS_PROBABILITY:g}"
+            )
+        if hardware.min_pair_fidelity and find_erasing_links(link):
+            name = "erasure_probability" if link["erasure_probability"] else "deadline"
+            raise RefusalError(
+                f"budget.min_pair_fidelity = {hardware.min_pair_fidelity:g} cannot be met with "
+                f"link.{name} = {link[name]:g} on link {qpus}, because an erased or late pair is "
+                "consumed at fidelity 0.25; remove one of the two keys"
             )
         is_purified = hardware.purification_rounds[qpus[0], qpus[1]] > 0
         if not is_purified and link["fidelity"] < hardware.min_pair_fidelity:

@@ -93,7 +93,9 @@ def find_attempt_windows(
 
 
 @inline_kernel
-def update_recall(registers: Array, hop: Row, herald: Vector, ready: Vector) -> None:
+def update_recall(
+    registers: Array, hop: Row, herald: Vector, ready: Vector, preparation_time: int
+) -> None:
     """End a recall that precedes a direct request's first `herald`, and add that of its pair.
 
     Whether a later request changes the link is not known in program order. A stored pair therefore
@@ -104,7 +106,7 @@ def update_recall(registers: Array, hop: Row, herald: Vector, ready: Vector) -> 
     store(copy, RECALL, recall)
     delay = max(hop.cutoff - hop.recall_time, 0)
     # An age that exceeds the cutoff only by rounding causes no expiry.
-    is_recalled = ready - herald > delay + hop.purification_time
+    is_recalled = ready - herald > min(delay, hop.cutoff - preparation_time) + hop.purification_time
     if pack_mask(is_recalled):
         registers[hop.analyzer_address + HAS_RECALLS] = 1
         end = max(herald + hop.cutoff, _wait_for_recalls(copy, hop, herald))

@@ -14,7 +14,7 @@ import numpy as np
 
 from qpunet.simulation.engine.timeline_format import LANE_COUNT, Timeline, get_time_type
 from qpunet.simulation.kernels.hints import keep_code_compact
-from qpunet.simulation.kernels.intrinsics import get_pointers, to_pointer
+from qpunet.simulation.kernels.intrinsics import Pointer, get_pointers, to_pointer
 from qpunet.simulation.kernels.jit import (
     inline_int64_kernel,
     inline_kernel,
@@ -270,6 +270,12 @@ def _count_run_attempts(
 
 
 @inline_int64_kernel
+def _load_bound(bounds: Pointer, block: Any, row: int) -> Vector:
+    """No closure: after inlining one, Numba removes the caller's last store through a pointer."""
+    return load(bounds, (2 * block + row) * LANE_COUNT)
+
+
+@inline_int64_kernel
 def count_logged_attempts(
     log: Row, qpu: int, interval: tuple[Vector, Vector], lanes: Any, time_type: Any
 ) -> Vector:
@@ -280,18 +286,14 @@ def count_logged_attempts(
     blocks, cursors = to_pointer(log.blocks, _BLOCK), to_pointer(log.cursors, np.int32)
     bounds, index = to_pointer(log.bounds, time_type), np.int64(cursors[qpu])
     (start, stop), needed = interval, np.uint64(lanes)
-
-    def load_bound(block: Any, row: int) -> Vector:
-        return load(bounds, (2 * block + row) * LANE_COUNT)
-
     while blocks[index].previous >= 0:
-        if not pack_mask(load_bound(blocks[index].previous, 0) > start) & needed:
+        if not pack_mask(_load_bound(bounds, blocks[index].previous, 0) > start) & needed:
             break
         index = np.int64(blocks[index].previous)
-    while blocks[index].next >= 0 and not pack_mask(load_bound(index, 0) > start) & needed:
+    while blocks[index].next >= 0 and not pack_mask(_load_bound(bounds, index, 0) > start) & needed:
         index = np.int64(blocks[index].next)
     cursors[qpu], total = index, convert(start - start, np.float32)
-    while index >= 0 and pack_mask(load_bound(index, 1) < stop) & needed:
+    while index >= 0 and pack_mask(_load_bound(bounds, index, 1) < stop) & needed:
         block = blocks[index]
         for entry in range(block.size):
             if block.lanes[entry] & needed:

@@ -5,8 +5,8 @@ A pair's herald is the X row of a packed site. Its QPU applies a random Pauli wh
 The failures of all QPUs are one Poisson process for each shot, in that shot's own time. A failure
 gives a random Pauli to every wait on its QPU that contains it. Each wait is a sparse site, and is
 tested while its clocks are in the registers: *block* 0 has the waits that end on the clock of the
-shot's start, and block i + 1 those that end in segment i. Several waits may share a herald, which
-only the first error among them flips.
+shot's start, and block i + 1 those that end in segment i. Only the first failure within a wait
+flips its herald.
 """
 
 from typing import NamedTuple
@@ -30,8 +30,11 @@ from qpunet.simulation.kernels.lanes import count_set_bits
 from qpunet.simulation.kernels.simd import convert, load, pack_mask, prefetch, store
 from qpunet.support.arrays import Array, Row
 
-ERASED_PAIR = np.dtype([("request", "i4"), ("site", "i4"), ("probability", "f4")])
-"""A request whose pair is erased if it is late, and otherwise with `probability`."""
+ERASED_PAIR = np.dtype(
+    [("request", "i4"), ("site", "i4"), ("probability", "f4"), ("failure_heralds", "i4", 2)]
+)
+"""A request whose pair is erased if it is late, and otherwise with `probability`, at `site` unless
+that is -1. It also counts as erased if the `FAILURE_SITE` of a stored half, or -1, has fired."""
 
 FAILURE_SITE = np.dtype(
     [(name, "i4") for name in ("start_address", "stop_address", "site", "herald")]
@@ -251,5 +254,9 @@ def sample_erased_pairs(sampler: Row, late_masks: Array, shot_count: int) -> Non
         if pair.probability > 0:
             uniform = to_uniform(draw_words(state.pair_key, index))
             lanes |= np.int64(pack_mask(uniform < pair.probability))
-        masks[2 * (first_site + pair.site)] = lanes
+        if pair.site >= 0:
+            masks[2 * (first_site + pair.site)] = lanes
+        for side in range(2):
+            if pair.failure_heralds[side] >= 0:
+                lanes |= to_pointer(state.heralded_lanes, np.int64)[pair.failure_heralds[side]]
         sampler.erased_pair_count += count_set_bits(lanes << LANE_COUNT - shot_count)

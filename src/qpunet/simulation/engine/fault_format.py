@@ -40,7 +40,8 @@ sparse site that decays faster than the others of its segment has `repeat_count`
 PAIR = np.dtype([("site_kind", "i4"), ("site", "i4"), ("errors", "f4", 3)])
 """A request's pair. `errors` has the X, Z and Y probabilities of the part that is equal in every
 shot: its unpurified hops and its swaps. The site takes all of a repeated pair's error, and is
-then packed. Of a direct pair it takes only the ageing, because QPU nodes draw the fresh error."""
+then packed. Of a direct pair it takes only the ageing, because QPU nodes draw the fresh error.
+A direct pair's `errors` thus serve only the statistics, and include its `preparation_time`."""
 NO_SITE, PACKED_SITE, SPARSE_SITE = range(3)
 
 COMM_CLASS, PAIR_CLASS, FIRST_DATA_CLASS = range(3)

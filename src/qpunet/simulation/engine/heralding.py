@@ -134,20 +134,21 @@ def age_pairs(
     times: Array,
     attempt_pools: tuple[Array, Claims],
     hop: Row,
+    preparation_time: int,
     key: Any,
     outputs: tuple[Array, Row, Array],
 ) -> Vector:
-    """Regenerate the pairs that outlive the cutoff, and add the ages of all pairs to `sums`.
+    """Regenerate the pairs that would outlive the cutoff, and add the ages of all to `sums`.
 
     `times` holds the registers `READY` and `HERALD`, and `outputs` is (sums, log, late mask).
-    Returns the ages as float32.
+    Returns the ages at consumption as float32. `preparation_time` is at most the cutoff.
     """
     sums, log, late_mask = outputs
     ready, herald, (registers, claims) = load(times, READY), load(times, HERALD), attempt_pools
-    retry_count = 0
-    while pack_mask(ready - herald > hop.cutoff):
+    retry_count, max_storage_time = 0, hop.cutoff - preparation_time
+    while pack_mask(ready - herald > max_storage_time):
         # A pair that exceeds the cutoff only by the rounding of its times has exactly that age.
-        excess = ready - herald - hop.cutoff
+        excess = ready - herald - max_storage_time
         is_expired = excess > hop.purification_time * min(retry_count + 1, _MAX_TOLERANCE_FACTOR)
         herald += select(is_expired, 0, max(excess, 0))
         attempts = count_attempts(hop, to_coarse_exponential(draw_words(key, retry_count)))
@@ -164,5 +165,5 @@ def age_pairs(
     store(times, HERALD, herald)
     age = convert(max(ready - herald, 0), np.float32)
     add_to_row(sums, get_link_row(hop.link, AGE_SUM), age)
-    update_row_maximum(sums, AGE_MAXIMUM, age)
+    update_row_maximum(sums, AGE_MAXIMUM, age + np.float32(preparation_time))
     return age

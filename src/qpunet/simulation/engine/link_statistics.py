@@ -19,7 +19,9 @@ class Constants(NamedTuple):
         link_qpus: shape (link_count, 2).
         link_slots: by link, the communication qubits that a hop takes at each end.
         direct_counts: by link, its direct requests.
-        fresh_infidelities: by link, in units of 1 / `INFIDELITY_SCALE`.
+        direct_infidelities: the sum and the maximum over the direct requests, for pairs that are
+            not stored, in units of 1 / `INFIDELITY_SCALE`.
+        direct_ages: likewise, the sum and the maximum of their `preparation_time`.
         max_hold_time: a scalar, the longest term of `hold_times`.
     """
 
@@ -28,7 +30,8 @@ class Constants(NamedTuple):
     link_qpus: Array
     link_slots: Array
     direct_counts: Array
-    fresh_infidelities: Array
+    direct_infidelities: Array
+    direct_ages: Array
     max_hold_time: Array
 
 
@@ -45,20 +48,21 @@ def summarize_totals(
     occupied_times = totals.hold_times + constants.hold_times.astype(links.dtype) * shot_count
     slot_times = links[columns.SLOT_TIME] * constants.link_slots
     np.add.at(occupied_times, constants.link_qpus.ravel(), np.repeat(slot_times, 2))
-    fresh, direct_counts = constants.fresh_infidelities, constants.direct_counts
+    infidelity, max_infidelity = constants.direct_infidelities.tolist()
+    age, max_age = constants.direct_ages.astype(links.dtype)
     busy_times = constants.busy_times.astype(links.dtype) * shot_count
     counts = links[: columns.SLOT_TIME].astype(np.int64)
     return LinkStatistics(
         duration=to_sum_units(scalars[columns.DURATION]),
         delivered_pair_count=len(timeline.requests) * shot_count - int(scalars[columns.UNFINISHED]),
-        infidelity=int(sampler["infidelity"]) + int(fresh @ direct_counts) * shot_count,
-        max_infidelity=int(fresh[direct_counts > 0].max(initial=sampler["max_infidelity"])),
-        pair_age=to_sum_units(scalars[columns.AGE]),
-        max_pair_age=int(scalars[columns.MAX_AGE]),
+        infidelity=int(sampler["infidelity"]) + infidelity * shot_count,
+        max_infidelity=max(int(sampler["max_infidelity"]), max_infidelity),
+        pair_age=to_sum_units(scalars[columns.AGE] + age * shot_count),
+        max_pair_age=int(max(scalars[columns.MAX_AGE], max_age)),
         max_hold_time=max(int(scalars[columns.MAX_HOLD]), int(constants.max_hold_time)),
         qpu_occupied_time=to_sum_units(occupied_times),
         qpu_stall_time=to_sum_units(np.maximum(totals.finish_times - busy_times, 0)),
-        link_ebit_count=(counts[columns.EBITS] + direct_counts * shot_count).tolist(),
+        link_ebit_count=(counts[columns.EBITS] + constants.direct_counts * shot_count).tolist(),
         link_attempt_count=counts[columns.ATTEMPTS].tolist(),
         link_expired_count=counts[columns.EXPIRED].tolist(),
         erased_pair_count=int(sampler["erased_pair_count"]),

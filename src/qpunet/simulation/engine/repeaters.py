@@ -85,6 +85,8 @@ _STATE = np.dtype(
         ("is_queued", "i8"),
         ("late_mask", "u8"),
         ("hop_start", "i8"),
+        ("preparation_time", "i8"),
+        ("delivered_draw_count", "i8"),
         ("log_address", "i8"),
         ("hop_dephasing_address", "i8"),
     ]
@@ -128,7 +130,7 @@ def count_outcome_rows(timeline: Timeline) -> int:
 
 
 def create_route(timeline: Timeline, max_draw_count: int, log: Array) -> Route:
-    """Return a route without hops. A request stops after `max_draw_count` draws."""
+    """Return a route without hops. A request stops if one delivery exceeds `max_draw_count`."""
     slot_count = len(timeline.finish_times) + int(
         timeline.hops["purification_rounds"].max(initial=0)
     )
@@ -140,7 +142,7 @@ def create_route(timeline: Timeline, max_draw_count: int, log: Array) -> Route:
         log.ctypes.data,
         timeline.hop_dephasing.ctypes.data * any(timeline.hop_dephasing.shape),
     )
-    values = (*timeline.parameters.item(), 0, 0, max_draw_count, row_count, *[0] * 4, *addresses)
+    values = (*timeline.parameters.item(), 0, 0, max_draw_count, row_count, *[0] * 6, *addresses)
     state = np.array([values], _STATE)
     counts = allocate_aligned(_FAILURE_HAZARD + LANE_COUNT, np.int32)
     return Route(state, slots, integers, slots[:0], counts, timeline.hops[:0])
@@ -150,7 +152,8 @@ def create_route(timeline: Timeline, max_draw_count: int, log: Array) -> Route:
 def is_abandoned(route: Route, time: Vector) -> Vector:
     """Return the lanes in which the request has used up its draws or the clock's range."""
     state = route.state[0]
-    return time > (-1 if state.draw_count > state.max_draw_count else state.max_ticks)
+    is_exhausted = state.draw_count - state.delivered_draw_count > state.max_draw_count
+    return time > (-1 if is_exhausted else state.max_ticks)
 
 
 @inline_int64_kernel
@@ -631,12 +634,12 @@ def _find_usable_wait(route: Route, purified: PairErrors, age: Vector, unusable:
 
 @inline_kernel
 def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, PairErrors, Vector]:
-    """Return the heralding time of the first pair that is usable at or after `ready`.
+    """Return the heralding time of the first pair that is usable for its first operations.
 
     The other results are its `purified` and its `age` at consumption, for `complete_pair`.
     """
     mask, state = start >= 0, route.state[0]
-    state.late_mask = 0
+    state.late_mask = state.delivered_draw_count = 0
     state.lifetime, state.is_queued = _compute_lifetime(route.hops), 0
     swap_time = state.protocol_time * (len(route.hops) > 1)
     for hop in range(len(route.hops)):
@@ -655,8 +658,13 @@ def deliver_pair(route: Route, start: Vector, ready: Vector) -> tuple[Vector, Pa
             purified = select(is_late, 0, x), select(is_late, 0, z), select(is_late, 0, y)
             state.late_mask = pack_mask(is_late)
         wait = max(ready - herald, 0)
-        mask &= ~_is_usable(route, purified, age, wait)
+        total_wait = wait + state.preparation_time
+        mask &= ~_is_usable(route, purified, age, total_wait)
         if not pack_mask(mask) or pack_mask(is_abandoned(route, herald)):
             return herald, purified, age + convert(wait, np.float32)
         _add_count(route, 0, EXPIRED, mask, 1.0)
-        start = herald + max(_find_usable_wait(route, purified, age, select(mask, wait, 0)), 1)
+        usable_wait = _find_usable_wait(route, purified, age, select(mask, total_wait, 0))
+        # A pair that expired only because its request was not ready counts as delivered.
+        if pack_mask(mask & (wait > 0) & _is_usable(route, purified, age, total_wait - wait)):
+            state.delivered_draw_count = state.draw_count
+        start = herald + max(usable_wait, 1)

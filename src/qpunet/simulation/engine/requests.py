@@ -148,7 +148,12 @@ def _unroll_claim(claim: Row) -> _Claim:
 
 @inline_kernel
 def _store_direct_pair(
-    workspace: Workspace, claims: Array, hop: Row, stream: tuple[Any, int], times: tuple[Any, Any]
+    workspace: Workspace,
+    claims: Array,
+    hop: Row,
+    preparation_time: int,
+    stream: tuple[Any, int],
+    times: tuple[Any, Any],
 ) -> Vector:
     """Return the herald of the pair that is consumed, given `times` = (ready, first herald)."""
     (ready, herald), scratch = times, workspace.pairs
@@ -157,7 +162,9 @@ def _store_direct_pair(
     store(scratch.times, READY, ready)
     store(scratch.times, HERALD, herald)
     pools, late_mask = (workspace.registers, claims), get_rows(workspace.late_masks, stream[1], 1)
-    stored_pairs.store_direct_pair(scratch, workspace.samplers, pools, hop, stream, late_mask)
+    stored_pairs.store_direct_pair(
+        scratch, workspace.samplers, pools, hop, preparation_time, stream, late_mask
+    )
     return load(scratch.times, HERALD)
 
 
@@ -235,7 +242,9 @@ def serve_plain_request(
     if request.trigger_address != READY:
         start, ready = load(registers, HERALD), load(registers, READY)
         times_now = (ready, load(times, HERALD))
-        herald = _store_direct_pair(workspace, get_rows(claims, 0, 0), hop, stream, times_now)
+        herald = _store_direct_pair(
+            workspace, get_rows(claims, 0, 0), hop, request.preparation_time, stream, times_now
+        )
         store(registers, request.herald_address, herald)
         record_claims(registers, claims, start, max(herald, ready))
 
@@ -282,8 +291,10 @@ def _herald_direct_pair(
         stop, recall = select(stop == end, max_time, stop), select(stop == end, recall, max_time)
         first_herald = select(is_active, time, first_herald)
     if hop.can_recall:
-        update_recall(registers, hop, first_herald, ready)
-    herald = _store_direct_pair(workspace, claims, hop, stream, (ready, first_herald))
+        update_recall(registers, hop, first_herald, ready, request.preparation_time)
+    herald = _store_direct_pair(
+        workspace, claims, hop, request.preparation_time, stream, (ready, first_herald)
+    )
     _record_attempt_claims(registers, claims, start, first_herald)
     # An age that exceeds the cutoff only by rounding moves the herald without an expiry.
     is_expired = herald - first_herald > hop.purification_time
@@ -319,7 +330,7 @@ def _herald_repeated_pair(
     hops = timeline.hops[request.hop_start : request.hop_stop]
     route = Route(state, slots, integers, draws, pair_counts, hops)
     state[0].key, state[0].draw_count = derive_key(key, -1 - index), 0
-    state[0].hop_start = request.hop_start
+    state[0].hop_start, state[0].preparation_time = request.hop_start, request.preparation_time
     if not stored_pairs.deliver_repeated_pair(
         route, times, index, workspace.samplers, totals, shot_count
     ):

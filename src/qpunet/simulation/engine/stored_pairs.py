@@ -108,10 +108,11 @@ def _add_infidelities(sampler: Row, infidelity: Vector, shot_count: int) -> None
 
 @leaf_kernel
 def flush_infidelities(sampler: Row, shot_count: int) -> None:
-    """Add the first `shot_count` lanes of a finished lane group to the sampler's statistics."""
+    """Move the sums of the first `shot_count` lanes to the sampler's statistics."""
     keep_code_compact()
     lanes = to_pointer(sampler.lanes, np.float32)
     _add_infidelities(sampler, load(lanes, AGEING_SUMS), shot_count)
+    store(lanes, AGEING_SUMS, 0.0)
     highest = max_lanes(mask_lanes(load(lanes, MAX_INFIDELITIES), shot_count))
     sampler.max_infidelity = max(sampler.max_infidelity, int(highest * INFIDELITY_SCALE))
 
@@ -122,6 +123,7 @@ def store_direct_pair(
     samplers: Array,
     attempt_pools: tuple[Array, Array],
     hop: Row,
+    preparation_time: int,
     stream: tuple[Any, int],
     late_mask: Array,
 ) -> None:
@@ -131,9 +133,8 @@ def store_direct_pair(
     """
     keep_code_compact()
     key, request_index = derive_key(stream[0], -1 - stream[1]), stream[1]
-    age = age_pairs(
-        scratch.times, attempt_pools, hop, key, (scratch.sums, scratch.log[0], late_mask)
-    )
+    outputs = (scratch.sums, scratch.log[0], late_mask)
+    age = age_pairs(scratch.times, attempt_pools, hop, preparation_time, key, outputs)
     times, sites = get_pointers(scratch.times), scratch.ageing_site.ctypes.data
     dephasing_rate, dephasing = np.float32(0), age * 0
     for sampler in samplers:
@@ -172,12 +173,14 @@ def deliver_repeated_pair(
     if pack_mask(is_abandoned(route, max(herald, ready))):
         update_maximum(scalars, columns.MAX_DURATION, max(herald, ready), LANE_COUNT)
         return False
-    record_delivery(route, purified, age)
+    preparation_time = route.state[0].preparation_time
+    final_age = age + np.float32(preparation_time)
+    record_delivery(route, purified, final_age)
     flush_counts(route, shot_count, sum_ticks(max(herald, ready) - start, shot_count), totals.links)
     late_lanes = np.int64(route.state[0].late_mask)
     scalars[columns.UNFINISHED] += count_set_bits(late_lanes << LANE_COUNT - shot_count)
-    if pack_mask(herald < ready):
-        wait = clear_lanes(max(ready - herald, 0), late_lanes)
+    if preparation_time or pack_mask(herald < ready):
+        wait = clear_lanes(max(ready - herald, 0) + preparation_time, late_lanes)
         scalars[columns.AGE] += sum_ticks(wait, shot_count)
         update_maximum(scalars, columns.MAX_AGE, wait, shot_count)
     for sampler in samplers:
@@ -186,6 +189,9 @@ def deliver_repeated_pair(
         x, z, y = complete_pair(purified, row.errors, age, decay)
         x, z, y = clear_lanes(x, late_lanes), clear_lanes(z, late_lanes), clear_lanes(y, late_lanes)
         infidelity = min(x + z + y, 1.0)
+        if preparation_time:
+            final = complete_pair(purified, row.errors, final_age, decay)
+            infidelity = clear_lanes(min(final[0] + final[1] + final[2], 1.0), late_lanes)
         _add_infidelities(sampler, infidelity, shot_count)
         _update_max_infidelities(sampler, infidelity)
         if sampler.packed_site_count:

@@ -53,6 +53,8 @@ from qpunet.support.arrays import Array
 _CACHED_REGISTER_BYTES = 1 << 20
 """Beyond this size, the registers of upcoming steps are prefetched."""
 _INPUT_LOOKAHEAD = 24
+_MAX_SUMMED_REQUEST_COUNT = 1 << 14
+"""The lane sums are float32, whose relative error grows by up to 2^-25 with each term."""
 
 
 @inline_kernel
@@ -122,7 +124,7 @@ def _run_steps(
     registers, scalars, traced_count = workspace.registers, totals.scalars, totals.trace.shape[2]
     is_large = registers.nbytes > _CACHED_REGISTER_BYTES
     log = workspace.pairs.log[0]
-    input_index = claim_start = request_index = release_index = step_index = 0
+    input_index = claim_start = request_index = release_index = step_index = flushed_count = 0
     for segment_index in range(len(totals.envelopes)):
         envelope = broadcast(registers.dtype.type(0))
         stop = min(step_index + SEGMENT_STEPS, len(timeline.steps))
@@ -185,6 +187,11 @@ def _run_steps(
         for sampler in workspace.samplers:
             if sampler.erasures:
                 sample_failures(sampler, registers, segment_index + 1)
+        if request_index - flushed_count >= _MAX_SUMMED_REQUEST_COUNT:
+            flushed_count = request_index
+            flush_sums(workspace.pairs.sums, timeline.hops, shot_count, scalars, totals.links)
+            for sampler in workspace.samplers:
+                flush_infidelities(sampler, shot_count)
     return True
 
 

@@ -49,13 +49,15 @@ WIDE_INPUT = np.dtype([("address", "i4"), ("offset", "i8")])
 ENDS_MEASURED, ENDS_STEP, IS_UNMEASURED = 1, 2, 4
 
 REQUEST = np.dtype(
-    [("trigger_offset", "i8")]
+    [("trigger_offset", "i8"), ("preparation_time", "i8")]
     + [(name, "i4") for name in ("herald_address", "trigger_address", "hop_start", "hop_stop")]
     + [("claim_stops", "i4", 4)]
 )
 """One end-to-end pair, which is consumed at its step's clock. It may start on its own slots from
-the trigger on, which is `READY` unless it prefetches. Its claims follow those of the previous step,
-and are grouped by the kind of their pool. `claim_stops` ends each group, from its first claim."""
+the trigger on, which is `READY` unless it prefetches. The pair ages for `preparation_time` more,
+until its first operations start, and must be usable then. The errors of that time belong to the
+halves' next waits. Its claims follow those of the previous step, and are grouped by the kind of
+their pool. `claim_stops` ends each group, from its first claim."""
 
 COMM_POOL, ATTEMPT_POOL, ROUTE_POOL, PREFETCH_POOL, POOL_KIND_COUNT = range(5)
 """A request takes a slot of each kind of pool for a different interval:

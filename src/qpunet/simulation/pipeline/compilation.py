@@ -17,7 +17,12 @@ from qpunet.simulation.circuit.model import Circuit
 from qpunet.simulation.circuit.parser import parse_circuit
 from qpunet.simulation.circuit.products import sort_products
 from qpunet.simulation.circuit.result_order import read_result_order
-from qpunet.simulation.compiler.batch_size import choose_batch_size, estimate_cpu_seconds
+from qpunet.simulation.compiler.batch_size import (
+    check_batch_sums,
+    choose_batch_size,
+    estimate_cpu_seconds,
+    limit_batch_size,
+)
 from qpunet.simulation.compiler.cache import StageCache, call_cached
 from qpunet.simulation.compiler.evaluation import evaluate_routing
 from qpunet.simulation.compiler.export import export_circuit, format_circuit
@@ -86,7 +91,10 @@ class CompiledConfiguration:
 
     @property
     def batch_size(self) -> int:
-        return self.configuration.batch_size or choose_batch_size(self.circuit, self._decoder_cost)
+        return self.configuration.batch_size or limit_batch_size(
+            choose_batch_size(self.circuit, self._decoder_cost),
+            self.plan.evaluation.erasures.herald_count,
+        )
 
     @property
     def qpu_record_counts(self) -> tuple[int, ...]:
@@ -390,6 +398,7 @@ def compile_configuration(
         plan = SelectedPlan(routing, options, evaluation, [], objective)
     if should_verify:
         verify_plan(plan.evaluation)
+    check_batch_sums(configuration.batch_size or choose_batch_size(circuit), plan.evaluation.pilot)
     return CompiledConfiguration(
         configuration,
         circuit,

@@ -254,12 +254,9 @@ def _translate_result(graph: _Graph, operation: Row, index: int, output_count: i
         flip = _read_parity(graph, qubit, _get_anticommuting_mask(code))
     if kind == model.MEASURE:
         _collapse_qubit(graph, qubit, code, flip)
-    elif kind == model.HERALD:  # Earlier sites may share the record: see `frame_heralds`.
-        flip = graph.records[record]
     mask = opcodes.HERALD_BIT if kind == model.HERALD else 1
     graph.records[record] = _add_noise(graph, qpu, flip, index, mask)
-    shared_flags = model.LINK_SAMPLED | model.CONTINUES
-    if record < output_count and operation.flags & shared_flags != shared_flags:
+    if record < output_count:
         _add_output(graph, opcodes.RECORD, record, record)
 
 

@@ -1,4 +1,4 @@
-"""Gives each herald of `compiler.erasure_sites` one output record, which all of its sites flip."""
+"""Gives each herald of `compiler.erasure_sites` an output record."""
 
 import dataclasses
 
@@ -11,13 +11,10 @@ from qpunet.simulation.compiler.protocols import DistributedCircuit
 _USES_RECORD = np.isin(np.arange(256), (model.MEASURE, model.FEEDBACK))
 
 
-def merge_herald_records(
+def move_herald_records(
     distributed: DistributedCircuit, erasures: ErasureSites
 ) -> DistributedCircuit:
-    """Return the circuit for `lower_frames`, in which the heralds follow the other output records.
-
-    A `HERALD` that is not the last of its record has the flag `CONTINUES`.
-    """
+    """Return the circuit for `lower_frames`, in which the heralds follow the other outputs."""
     if not len(erasures.sites):
         return distributed
     circuit, heralds, count = distributed.circuit, erasures.sites["herald"], erasures.herald_count
@@ -25,7 +22,6 @@ def merge_herald_records(
     positions, arguments = find_herald_positions(operations), operations["argument"]
     arguments[_USES_RECORD[operations["kind"]] & (arguments >= first)] += count
     arguments[positions] = first + heralds
-    operations["flags"][np.delete(positions, erasures.last_sites)] |= model.CONTINUES
     qpus = distributed.record_qpus[: -len(heralds)]
     circuit = dataclasses.replace(
         circuit,

@@ -16,17 +16,23 @@ from qpunet.simulation.engine.timeline_format import (
     ROUTE_POOL,
 )
 from qpunet.support.arrays import Array
+from qpunet.support.errors import RefusalError
 
 _POOL_KINDS = np.array([*range(POOL_KIND_COUNT), ATTEMPT_POOL, ROUTE_POOL])
 _EXCLUSIVE_ATTEMPTS, _EXCLUSIVE_ROUTES = POOL_KIND_COUNT, POOL_KIND_COUNT + 1
 """An exclusive QPU has two more pools of one slot, which make a readers-writer lock. Direct
 requests yield the first without taking it. Repeated requests wait for the second."""
+_MAX_POOL_ADDRESS = 1 << 28
+"""The pools then take at least 1 GB, and leave most int32 addresses to the clocks."""
 
 
 def allocate_pools(policy: Policy, routes: Routes) -> tuple[Array, int]:
     """Return a `CLAIM` row by entry of `_POOL_KINDS` and QPU, and the address after the pools.
 
     A pool that no request can exhaust has size 0.
+
+    Raises:
+        RefusalError: the pools are too large.
     """
     comm_counts, attempt_counts = policy.slot_counts
     pools = np.zeros((len(_POOL_KINDS), len(comm_counts)), CLAIM)
@@ -48,6 +54,12 @@ def allocate_pools(policy: Policy, routes: Routes) -> tuple[Array, int]:
     sizes[PREFETCH_POOL] = policy.prefetch_depth * is_limited
     depths *= sizes > 0
     lengths = (sizes + 2 * depths).astype(np.int64) * LANE_COUNT
+    if lengths.sum() > _MAX_POOL_ADDRESS:
+        raise RefusalError(
+            f"the plan's requests share {comm_counts.sum():,} communication qubits, whose times "
+            f"need {lengths.sum() // LANE_COUNT:,} registers, above the limit of "
+            f"{_MAX_POOL_ADDRESS // LANE_COUNT:,}; lower network.comm_qubits"
+        )
     pools["address"] = FIRST_POOL_ADDRESS + np.cumsum(lengths).reshape(lengths.shape) - lengths
     return pools, FIRST_POOL_ADDRESS + int(lengths.sum())
 

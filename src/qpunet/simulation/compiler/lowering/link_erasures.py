@@ -47,6 +47,23 @@ def _build_blocks(sites: Array, site_blocks: Array, block_count: int) -> tuple[A
     return blocks, keys.astype(np.int32)
 
 
+def _list_erased_pairs(evaluation: Evaluation, numbers: Array, failure_sites: Array) -> Array:
+    """Return the `ERASED_PAIR` rows, for the arguments of `lower_erasures`."""
+    erasures, problem = evaluation.erasures, evaluation.pilot.problem
+    pairs, is_pair = (
+        np.full(len(problem.request_pairs), -1, ERASED_PAIR),
+        erasures.sites["request"] >= 0,
+    )
+    pairs["request"], pairs["probability"] = np.arange(len(pairs)), erasures.pair_probabilities
+    pairs["site"][erasures.sites["request"][is_pair]] = numbers[is_pair]
+    # A stored half waits from its herald's clock, which follows those of the schedule.
+    ranks = erasures.sites["start"][~is_pair] - len(problem.schedule.clocks)
+    requests = np.flatnonzero(problem.is_prefetched)[ranks[ranks >= 0]]
+    sides = (np.diff(requests, prepend=-1) == 0).astype(np.int64)
+    pairs["failure_heralds"][requests, sides] = failure_sites["herald"][ranks >= 0]
+    return np.asarray(pairs[(pairs["site"] >= 0) | (pairs["failure_heralds"][:, 0] >= 0)])
+
+
 def lower_erasures(
     evaluation: Evaluation, numbers: Array, failure_sites: Array
 ) -> dict[str, Array]:
@@ -59,17 +76,14 @@ def lower_erasures(
     erasures = evaluation.erasures
     if not len(erasures.sites):
         return {}
-    is_pair = erasures.sites["request"] >= 0
-    pairs, waits = np.zeros(np.count_nonzero(is_pair), ERASED_PAIR), erasures.sites[~is_pair]
-    pairs["request"], pairs["site"] = erasures.sites["request"][is_pair], numbers[is_pair]
-    pairs["probability"] = erasures.pair_probabilities[pairs["request"]]
+    waits = erasures.sites[erasures.sites["request"] < 0]
     qpus = evaluation.protocols.qubit_qpus[waits["qubit"]].astype(np.int32)
     site_blocks = -(-waits["stop"].astype(np.int64) // SEGMENT_STEPS)
     block_count = (count_segments(evaluation.pilot.timeline) + 1) * bool(len(waits))
     buckets = site_blocks * BUCKET_COUNT + qpus % BUCKET_COUNT
     order, offsets = sort_by_key(buckets.astype(np.int32), block_count * BUCKET_COUNT)
     return Erasures(
-        pairs,
+        _list_erased_pairs(evaluation, numbers, failure_sites),
         failure_sites.take(order),
         qpus[order],
         offsets.astype(np.int32),

@@ -5,20 +5,25 @@ from fractions import Fraction
 
 import numpy as np
 
-from qpunet.simulation.compiler.attempt_hazards import bound_direct_hazard
+from qpunet.simulation.compiler.attempt_hazards import bound_direct_hazards, bound_route_hazards
 from qpunet.simulation.compiler.hardware import Hardware, compute_attempt_limits
 from qpunet.simulation.compiler.routes import Routes
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS, get_protocol_time
 from qpunet.simulation.engine.fault_format import NO_SITE, PACKED_SITE, PAIR
-from qpunet.simulation.engine.pair_states import combine_errors, purify_pairs
+from qpunet.simulation.engine.pair_states import age_pair, combine_errors, purify_pairs
 from qpunet.simulation.engine.streams import compute_decay, compute_geometric_scales
 from qpunet.simulation.engine.timeline_format import HOP
 from qpunet.simulation.kernels.jit import kernel
-from qpunet.support.arrays import Array
+from qpunet.support.arrays import Array, Row
 
 _MAX_DENOMINATOR = 4096
 _FLOAT32_MARGIN = 1e-6
 """Exceeds the relative rounding error of a pair's infidelity."""
+_MAX_PICOSECONDS = (1 << 62) - 2
+"""Exceeds the time of any chain of operations, and twice this fits 63 bits."""
+_ROUTE_AGE_DIVISOR = 8
+"""A preparation gets this part of the age that `min_pair_fidelity` leaves a fresh swapped or
+purified pair. The route's segments need the rest."""
 
 
 @kernel
@@ -126,14 +131,67 @@ def _add_dephasing(errors: Array, hazard: float) -> tuple[float, float, float]:
     return combine_errors(errors, (0.0, compute_decay(hazard) / 2, 0.0))
 
 
-def list_max_ages(hardware: Hardware, tick_s: float, cutoff: int) -> Array:
-    """Return by row of `link_table` the ticks, up to `cutoff`, for which a pair may be stored."""
-    burst, rate = bound_direct_hazard(hardware, tick_s)
-    rates = (tick_s / hardware.link.memory_t1, tick_s / hardware.link.memory_t2 + rate / 2)
-    errors = hardware.link_table["pair_errors"].copy()
-    if burst:
-        errors = np.array([_add_dephasing(row, burst) for row in errors])
-    return np.array([find_max_age(rates, x, hardware.min_pair_fidelity, cutoff) for x in errors])
+def _find_max_ages(
+    errors: Array, hazards: Array, hardware: Hardware, tick_s: float, cutoff: int
+) -> Array:
+    """Return the ticks, up to `cutoff`, that pairs with `errors` and bounds on `hazards` last."""
+    link, min_fidelity = hardware.link, hardware.min_pair_fidelity
+    if not min_fidelity:
+        return np.full(len(errors), cutoff)
+    rows, indices = np.unique(np.hstack([errors, hazards]), axis=0, return_inverse=True)
+    ages = np.empty(len(rows), np.int64)
+    for index, row in enumerate(rows):
+        fresh, (burst, rate) = row[:3], row[3:].tolist()
+        fresh = np.array(_add_dephasing(fresh, burst)) if burst else fresh
+        rates = (tick_s / link.memory_t1, tick_s / link.memory_t2 + rate / 2)
+        ages[index] = find_max_age(rates, fresh, min_fidelity, cutoff)
+    return ages[indices]
+
+
+def list_max_ages(routes: Routes, hardware: Hardware, tick_s: float, cutoff: int) -> Array:
+    """Return by row of `routes.links` the ticks, up to `cutoff`, that a direct pair may age."""
+    errors = hardware.link_table["pair_errors"][hardware.link_classes[*routes.links.T]]
+    hazards = bound_direct_hazards(routes, hardware, tick_s)
+    return _find_max_ages(errors, hazards, hardware, tick_s, cutoff)
+
+
+def find_unstorable_pairs(routes: Routes, hardware: Hardware) -> Array:
+    """Return by request whether a failure at an end could break `min_pair_fidelity` in any wait."""
+    ends = routes.qpus[[routes.offsets[:-1], routes.offsets[1:] - 1]]
+    can_fail = hardware.qpu_table["failure_rate"][ends].any(axis=0)
+    return np.asarray(can_fail & (hardware.min_pair_fidelity > 0))
+
+
+def find_max_preparation_time(routes: Routes, hardware: Hardware) -> int:
+    """Return the picoseconds for which every fresh pair of `routes` can wait for a preparation."""
+    if find_unstorable_pairs(routes, hardware).any():
+        return 0
+    tick_s, is_repeated = 1 / PICOSECONDS, ~routes.is_direct
+    cutoff_s = hardware.link.cutoff if len(routes.links) else math.inf
+    cutoff = int(min(cutoff_s * PICOSECONDS, _MAX_PICOSECONDS))
+    direct_links = routes.hop_links[routes.is_direct[routes.hop_requests]]
+    limit = list_max_ages(routes, hardware, tick_s, cutoff)[direct_links].min(initial=cutoff)
+    if hardware.min_pair_fidelity and is_repeated.any():
+        errors = build_pairs(routes, hardware)["errors"].astype(float)
+        purified = hardware.estimate_hop_errors(routes.hop_classes, routes.hop_rounds)
+        np.add.at(errors, routes.hop_requests, purified * (routes.hop_rounds[:, None] > 0))
+        hazards = bound_route_hazards(routes, hardware, tick_s)[is_repeated]
+        ages = _find_max_ages(errors[is_repeated], hazards, hardware, tick_s, _MAX_PICOSECONDS)
+        limit = min(limit, ages.min() // _ROUTE_AGE_DIVISOR)
+    return int(limit)
+
+
+@kernel
+def add_preparation_errors(errors: Array, ticks: Array, decay: Row) -> Array:
+    """Age each pair's `errors` by its `ticks`, and return the increases of their sums."""
+    losses = np.zeros(len(ticks))
+    for index, row in enumerate(errors):
+        if ticks[index]:
+            fresh = (np.float64(row[0]), np.float64(row[1]), np.float64(row[2]))
+            aged = age_pair(fresh, np.float32(ticks[index]), decay)
+            row[0], row[1], row[2] = aged
+            losses[index] = sum(aged) - sum(fresh)
+    return losses
 
 
 def _set_deadlines(
@@ -168,14 +226,13 @@ def build_hops(
     """Return the `HOP` rows without `route_errors`, and the first row of each request."""
     table, link, link_count = hardware.link_table, hardware.link, len(routes.links)
     cutoff = int(min(link.cutoff / tick_s * (1 + 1e-14), max_ticks))
-    max_ages = list_max_ages(hardware, tick_s, cutoff)
     repeated = np.flatnonzero(~routes.is_direct[routes.hop_requests])
     classes = np.append(hardware.link_classes[tuple(routes.links.T)], routes.hop_classes[repeated])
     hops = np.zeros(len(classes), HOP)
     hops["link"] = np.append(np.arange(link_count), routes.hop_links[repeated])
     hops["cutoff"] = cutoff
     # Without `prefetch`, a direct pair is consumed when it is heralded.
-    hops["cutoff"][:link_count] = max_ages[classes[:link_count]] * prefetch
+    hops["cutoff"][:link_count] = list_max_ages(routes, hardware, tick_s, cutoff) * prefetch
     hops["attempt_scale"] = compute_geometric_scales(table["success_probability"])[classes]
     hops["attempt_ticks"] = table["attempt_time"][classes] / tick_s
     hops["attempt_time"] = np.rint(hops["attempt_ticks"])

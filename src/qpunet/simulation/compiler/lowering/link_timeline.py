@@ -10,6 +10,7 @@ from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.lowering.link_analyzers import assign_analyzers
 from qpunet.simulation.compiler.lowering.link_claims import allocate_pools, build_claims
 from qpunet.simulation.compiler.lowering.link_resources import (
+    add_preparation_errors,
     build_hops,
     build_pairs,
     choose_max_infidelity,
@@ -86,6 +87,11 @@ class TimingProblem:
         """The `TIME` at which each QPU's last operation ends."""
         return self.schedule.task_times[-self.hardware.qpu_count :]
 
+    @property
+    def preparation_times(self) -> Array:
+        """By request: the picoseconds from its consumption until its first operations start."""
+        return np.asarray(self.graph.requests["preparation_time"][self.request_pairs])
+
     @cached_property
     def hold_times(self) -> Array:
         """By entry of `routes`: picoseconds from consumption until its slot is free, or -1."""
@@ -144,6 +150,7 @@ def choose_sum_unit(problem: TimingProblem) -> int:
     """
     slowest = np.full(len(problem.routes.pair_times), float(problem.policy.notice))
     np.maximum.at(slowest, problem.routes.requests, problem.hold_times.astype(float))
+    slowest += problem.preparation_times  # A pair can expire this long after its request is ready.
     # A purification round that overflowed the clock would escape the pilot's check.
     round_times = problem.routes.hop_rounds * float(get_protocol_time(problem.hardware))
     # A request reconfigures its analyzer at its start, and before and after a recall.
@@ -236,18 +243,24 @@ def _build_decay_classes(hardware: Hardware, tick_s: float) -> Array:
     return classes
 
 
-def _build_constants(problem: TimingProblem, hold_times: Array, tick: int) -> Constants:
+def _build_constants(
+    problem: TimingProblem, hold_times: Array, ages: Array, losses: Array, tick: int
+) -> Constants:
+    """`ages` and `losses` are the ticks and the fidelity that preparations take of direct pairs."""
     routes, hardware = problem.routes, problem.hardware
     ends, hold_times = tuple(routes.links.T), np.maximum(hold_times, 0)
     infidelities = 1 - hardware.link_table["fidelity"][hardware.link_classes[ends]]
     direct_links = routes.hop_links[routes.is_direct[routes.hop_requests]]
+    infidelities = np.rint((infidelities[direct_links] + losses) * INFIDELITY_SCALE).astype(
+        np.int64
+    )
     arrays = (
         to_ticks(_compute_earliest_starts(problem.graph)[-hardware.qpu_count :], tick),
         np.bincount(routes.qpus, hold_times, hardware.qpu_count),
         routes.links,
         hardware.purification_rounds[ends] + 1,
         np.bincount(direct_links, minlength=len(routes.links)),
-        np.rint(infidelities * INFIDELITY_SCALE),
+        *([values.sum(), values.max(initial=0)] for values in (infidelities, ages)),
         hold_times.max(initial=0),
     )
     return Constants(*(np.asarray(array, np.int64) for array in arrays))
@@ -332,6 +345,9 @@ def lower_timeline(
     )
     claim_order = np.argsort(np.append(request_steps[owners], release_steps), kind="stable")
     requests["hop_start"], requests["hop_stop"] = first_hops, first_hops + routes.hop_counts
+    # Only the rounding to ticks can make a preparation longer than a pair may be stored.
+    max_ages = np.where(is_prefetched | ~routes.is_direct, hops["cutoff"][first_hops], max_ticks)
+    requests["preparation_time"] = np.minimum(to_ticks(problem.preparation_times, tick), max_ages)
     herald_addresses = zero_address + problem.herald_clocks * LANE_COUNT
     requests["herald_address"] = np.where(is_prefetched, herald_addresses, formats.HERALD)
     triggers = _list_triggers(problem)
@@ -346,6 +362,11 @@ def lower_timeline(
     steps["address"] = zero_address + np.arange(1, len(steps) + 1) * LANE_COUNT
     steps["input_stop"] = clocks["input_stop"]
     register_file_size = zero_address + (len(schedule.clocks) + len(triggers)) * LANE_COUNT
+    if register_file_size >= 1 << 31:
+        raise RefusalError(
+            f"a shot has {register_file_size // LANE_COUNT:,} times that depend on its pairs, "
+            f"above the limit of {(1 << 31) // LANE_COUNT:,}; shorten the circuit or use fewer QPUs"
+        )
     sizes = (zero_address, register_file_size, len(routes.links), max_ticks)
     has_serial_hops = hardware.link.max_parallel_attempts == 1 and (routes.hop_counts > 1).any()
     timeline = Timeline(
@@ -366,4 +387,8 @@ def lower_timeline(
         build_pairs(routes, hardware),
     )
     _add_pair_errors(timeline, faults, problem)
-    return timeline, faults, _build_constants(problem, hold_times, tick)
+    ages = requests["preparation_time"][routes.is_direct]
+    errors = faults.pairs["errors"][routes.is_direct]
+    losses = add_preparation_errors(errors, ages, faults.decay_classes[PAIR_CLASS])
+    faults.pairs["errors"][routes.is_direct] = errors
+    return timeline, faults, _build_constants(problem, hold_times, ages, losses, tick)

@@ -10,7 +10,7 @@ import xxhash
 
 from qpunet.simulation.compiler.evaluation import Evaluation
 from qpunet.simulation.compiler.lowering.frame_channels import collect_channels
-from qpunet.simulation.compiler.lowering.frame_heralds import merge_herald_records
+from qpunet.simulation.compiler.lowering.frame_heralds import move_herald_records
 from qpunet.simulation.compiler.lowering.frame_lowering import lower_frames
 from qpunet.simulation.compiler.lowering.link_sites import lower_link_program
 from qpunet.simulation.compiler.pilot import Pilot
@@ -44,7 +44,7 @@ def lower_sampling_files(
 ) -> SamplingFiles:
     """Return the link and QPU programs. `cache_directory` is that of `call_cached`."""
     pool = ThreadPool(thread_count)
-    distributed = merge_herald_records(evaluation.distributed, evaluation.erasures)
+    distributed = move_herald_records(evaluation.distributed, evaluation.erasures)
     stages: list[Callable[[], Any]] = [
         partial(lower_link_program, evaluation),
         partial(collect_channels, distributed.circuit),

@@ -12,6 +12,7 @@ from qpunet.simulation.compiler.hardware import (
 )
 from qpunet.simulation.compiler.protocols.slots import get_qpu
 from qpunet.simulation.compiler.protocols.writer import (
+    TIE_WEIGHT,
     Router,
     create_writer,
     mark_fresh_qubits,
@@ -95,10 +96,14 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
     """
     actions, qpu_count = routing.actions, hardware.qpu_count
     placement = routing.placement.astype(np.int32)
+    graph = hardware.graph
     router = Router(
-        hardware.graph,
+        graph,
+        graph._replace(costs=hardware.fresh_costs + TIE_WEIGHT * graph.costs),
+        hardware.aged_costs,
+        1 - hardware.min_pair_fidelity,
         hardware.hop_count,
-        create_route_search(hardware.graph),
+        create_route_search(graph),
         np.empty(qpu_count),
         hardware.purification_rounds,
         np.empty(qpu_count, np.int32),

@@ -34,6 +34,8 @@ _PARTNER_PAULIS = (0, PAULI_Z, PAULI_X, PAULI_Z)
 _BASIS_CHANGES = tuple(SINGLE_QUBIT_CODES[name] for name in ("I", "H", "I", "C_ZYX"))
 _CONGESTION_WEIGHT = 0.05
 """What a route pays to swap at the busiest QPU, in units of fault probability."""
+TIE_WEIGHT = 2.0**-14
+"""The factor on all costs but a fresh pair's errors, if a route could miss `min_pair_fidelity`."""
 
 QUBIT_WAIT = np.dtype(
     [("position", "i4"), ("qubit", "i4"), ("duration_s", "f8"), ("continues", "?")], align=True
@@ -91,7 +93,17 @@ class Writer(NamedTuple):
 
 
 class Router(NamedTuple):
+    """The inputs and scratch space of the route search.
+
+    Attributes:
+        fidelity_graph: `graph` with the costs of fresh pairs alone.
+        aged_costs: the hardware's. A route whose sum exceeds `max_infidelity` may miss the budget.
+    """
+
     graph: LinkGraph
+    fidelity_graph: LinkGraph
+    aged_costs: Array
+    max_infidelity: float
     hop_count: Array
     search: RouteSearch
     repeater_costs: Array
@@ -139,6 +151,19 @@ def _measure_and_correct(writer: Writer, fields: tuple[int, int, int, int, int])
 
 
 @int64_kernel
+def _can_miss_budget(router: Router, source: int) -> bool:
+    """Return whether the route of the latest search could fall below `min_pair_fidelity`."""
+    graph, parents, qpu_count = router.graph, router.search.parents, len(router.free_slots)
+    state, infidelity = router.search.best_states[source], 0.0
+    while state >= 0 and parents[state] >= 0:
+        qpu, state = state % qpu_count, parents[state]
+        for entry in range(graph.offsets[qpu], graph.offsets[qpu + 1]):
+            if graph.neighbours[entry] == state % qpu_count:
+                infidelity += router.aged_costs[entry]
+    return infidelity > router.max_infidelity
+
+
+@int64_kernel
 def _route_pair(writer: Writer, router: Router, source: int, target: int) -> bool:
     """Append the least congested shortest route with enough free communication qubits."""
     state, groups = writer.state[0], writer.slots.groups
@@ -155,9 +180,12 @@ def _route_pair(writer: Writer, router: Router, source: int, target: int) -> boo
         for qpu, load in enumerate(writer.loads):
             router.free_slots[qpu] = groups[2 * qpu + 1].available_count
             router.repeater_costs[qpu] = _CONGESTION_WEIGHT * load / peak_load
-        search_routes(
-            router.graph, target, source, router.free_slots, router.repeater_costs, router.search
-        )
+        free_slots, costs = router.free_slots, router.repeater_costs
+        search_routes(router.graph, target, source, free_slots, costs, router.search)
+        if router.max_infidelity < 1 and _can_miss_budget(router, source):
+            for qpu in range(qpu_count):
+                costs[qpu] *= TIE_WEIGHT
+            search_routes(router.fidelity_graph, target, source, free_slots, costs, router.search)
         step = router.search.best_states[source]
         if step < 0:
             return False

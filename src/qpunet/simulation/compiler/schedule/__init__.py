@@ -14,7 +14,7 @@ docs/physical-model.md defines a policy. The planner chooses its items as follow
   `link.borrow_depth` sets that depth.
 - `preparation_limit` is an eighth of the fastest pair's time, or a two-qubit gate if that is
   longer. It is at most an eighth of the largest standard deviation of a pair's time, and so 0 if no
-  time is random.
+  time is random. Like a plan file's, it never exceeds the age that a fresh pair may reach.
 - Timers start longer preparations, those of several qubits, and those with remote gates, so that
   they end at their use on average. Requests, and the final measurements of a preparation's helper
   qubits, are postponed only if qubits then wait less in total.

@@ -14,10 +14,6 @@ from qpunet.simulation.compiler.schedule.durations import (
 from qpunet.simulation.compiler.schedule.tasks import TaskGraph
 from qpunet.support.arrays import Array
 
-_SPARE_SLOT_FACTOR = 4
-"""A pool's cost grows with its size, so it has at most this many times the slots that its QPU's
-qubits can use at once. The others would stay idle."""
-
 
 def list_hold_times(requests: Array, routes: Routes) -> Array:
     """Return by entry of `routes` the picoseconds from consumption until its qubit is free, or -1.
@@ -81,13 +77,12 @@ def size_pools(
     """Return the `slot_counts` of a `Policy`, for `routes` in the order of pairs."""
     qpu_count, requests = hardware.qpu_count, graph.requests
     demands = _bound_demands(distributed, graph, routes, hardware, notice)
-    used_counts = np.bincount(distributed.qubit_qpus[distributed.is_comm_qubit], None, qpu_count)
-    comm_counts = np.minimum(hardware.comm_qubits, _SPARE_SLOT_FACTOR * (demands[0] + used_counts))
     demands[0] += np.bincount(requests["qpus"][requests["release_task"] >= 0, 1], None, qpu_count)
     totals = [
         np.bincount(routes.qpus, counts, qpu_count)
         for counts in (routes.slot_counts, routes.attempt_counts)
     ]
+    comm_counts = np.minimum(hardware.comm_qubits, totals[0])  # Any others would stay idle.
     demands = np.array(totals) if prefetch else np.minimum(demands, totals)
     attempt_limit = hardware.link.max_parallel_attempts or np.inf
     lacks_attempts = (demands[1] > attempt_limit) & (attempt_limit < comm_counts)

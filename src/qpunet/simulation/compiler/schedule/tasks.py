@@ -42,11 +42,18 @@ A task begins a state if an operand has none before it. For a task on a half of 
 does instead, because nothing may postpone it while the communication qubit is occupied."""
 
 REQUEST = np.dtype(
-    [("hold_times", "i8", 2), ("task", "i4"), ("release_task", "i4"), ("qpus", "i4", 2)]
+    [
+        ("hold_times", "i8", 2),
+        ("preparation_time", "i8"),
+        ("task", "i4"),
+        ("release_task", "i4"),
+        ("qpus", "i4", 2),
+    ]
 )
 """The communication qubits at the source and at the destination are free `hold_times` after the
 consumption. If the destination's qubit is *kept*, because its operations wait for other qubits, it
-is instead free when `release_task` ends. Otherwise `release_task` is -1."""
+is instead free when `release_task` ends. Otherwise `release_task` is -1. `preparation_time` is the
+longest `lead` of the first task on each half, for which the pair ages after its consumption."""
 
 DEPENDENCY = np.dtype(
     [("offset", "i8"), ("before", "i4"), ("after", "i4"), ("has_state", "?")], align=True
@@ -329,7 +336,7 @@ def _list_request_dependencies(graph: TaskGraph, pair_uses: Array, first_finish_
 
 @kernel
 def _fill_hold_times(graph: TaskGraph, pair_uses: Array) -> None:
-    """Fill in the `hold_times` and the `release_task` of each request."""
+    """Fill in the `hold_times`, `preparation_time` and `release_task` of each request."""
     tasks, requests = graph.tasks, graph.requests
     last_tasks = np.empty((len(requests), 2), np.int32)
     for pair, request in enumerate(requests):
@@ -339,6 +346,8 @@ def _fill_hold_times(graph: TaskGraph, pair_uses: Array) -> None:
             continue
         request, start = requests[use.pair], tasks[use.task].lead
         is_kept = use.side == 1 and request.release_task >= 0
+        if last_tasks[use.pair, use.side] == request.task:
+            request.preparation_time = max(request.preparation_time, start)
         for row in graph.dependencies[get_dependency_rows(graph, use.task)]:
             if row.before == last_tasks[use.pair, use.side]:
                 gap = row.offset - tasks[row.before].duration

@@ -150,6 +150,16 @@ class UserTimers:
         timers["pair"][index], timers["delay"][index] = self.entries["pair"], self.entries["delay"]
         return timers[0], timers[1][self.graph.requests["task"]]
 
+    def check_storage(self, is_unstorable: Array) -> None:
+        """Refuse a prefetch timer for a pair of the mask `is_unstorable`."""
+        pairs = self.graph.tasks["pair"][self.entries["task"]]
+        for index in np.flatnonzero(is_unstorable[pairs] & self.entries["is_prefetch"]):
+            raise RefusalError(
+                f"{self._get_entry_name(int(index))}: budget.min_pair_fidelity cannot be met, "
+                "because qpu.failure_rate can erase the stored pair, which then has fidelity 0.25; "
+                "remove the timer or one of the two keys"
+            )
+
     def check_expiries(self, leads: Array, regeneration_times: Array) -> None:
         """Refuse a prefetch timer whose pairs would expire so often that a shot takes too long.
 
