@@ -346,8 +346,8 @@ class Qpu(FrozenModel):
             t2_prefix, t2 = sources["t2"].get(qpu, ("", self.t2))
             if t2 > 2 * t1:
                 return (
-                    f"{t2_prefix}t2 = {format_time(t2)} exceeds twice {t1_prefix}t1 = "
-                    f"{format_time(t1)} on QPU {qpu}"
+                    f"{t2_prefix or t1_prefix}t2 = {format_time(t2)} exceeds twice "
+                    f"{t1_prefix or t2_prefix}t1 = {format_time(t1)} on QPU {qpu}"
                 )
         return None
 
