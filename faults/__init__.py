@@ -36,6 +36,9 @@ each host its own network namespace and clock, so gangs span machines. The campa
 - `wiped-5`, `partitioned-5`*, `partitioned-3`*: Every minority in turn.
 - `etcd-quorum`: 4 of 9 hosts are lost, with the leader and etcd's quorum.
 - `growth`, `removal`*: Two hosts join, or are removed, while nodes and the leader fail.
+- `replacement`*: Another machine takes a paused host's name. The former host then returns, cut off
+  with one host that knows of that and one that does not.
+- `recoveries`*: Twice, `cluster recover` uses an old image, and another history returns.
 - `cold-start`: Every process is killed, and one disk rolled back.
 - `initial-member`, `split-brain`: A host returns with its disk, or whole directory, from before the
   cluster grew, while the others are paused.

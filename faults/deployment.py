@@ -192,6 +192,20 @@ class Deployment:
         for index in range(len(self.hosts), host_count):
             self.hosts.append(Host(f"host-{index}", machine, endpoints[index]))
 
+    def replace_member(self, former: Host) -> None:
+        """Remove `former`, and let a new machine join under its name. Its own stays as it is."""
+        assert self.network
+        first_machine, keys_directory = self.machines[0], self.directory / "keys"
+        first_machine.run_command("leave", "--host", former.name)
+        host = replace(self._add_member(self.network), name=former.name)
+        join_file = keys_directory / f"join-{host.machine.directory.name}.json"
+        command = [sys.executable, "-m", "qpunet", "cluster", "join-file", f"--name={host.name}"]
+        command += [f"--authority={keys_directory / 'authority.json'}", f"--output={join_file}"]
+        environment = os.environ | {"QPUNET_CONFIG": str(first_machine.directory / "client.toml")}
+        subprocess.run([*command, f"--address={host.machine.address}"], env=environment, check=True)
+        host.machine.run_command("join", join_file, *host.machine.options)
+        self.hosts[self.hosts.index(former)] = host
+
     def restore_backup(self, backup_directory: Path) -> None:
         """Start a cluster of one host from a backup."""
         self._add_machine().run_command("restore", backup_directory)

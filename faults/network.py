@@ -17,6 +17,7 @@ ISOLATION_COMMAND = ("unshare", "--net")
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 NETWORK_REQUIREMENTS = "root, iproute2, nftables and libfaketime"
 _SUBNET = "192.0.2"
+CLIENT_ADDRESS = f"{_SUBNET}.254"
 _TABLE = (
     "flush ruleset; add table ip faults; "
     "add chain ip faults input { type filter hook input priority 0; }; "
@@ -48,7 +49,7 @@ class Network:
         _run_ip(
             (),
             "link add name hub type bridge",
-            f"address add {_SUBNET}.254/24 dev hub",
+            f"address add {CLIENT_ADDRESS}/24 dev hub",
             "link set dev hub up",
             "link set dev lo up",
         )

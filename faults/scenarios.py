@@ -21,6 +21,7 @@ from faults.injector import DISK_DAMAGES, erase_memory, roll_back_disk, roll_bac
 from faults.liveness import wait_until
 from faults.measurements import CommitProbe
 from faults.partial_failures import enable_disk_stalls, inject_partial_failures
+from faults.repair_scenarios import recover_with_old_machine, replace_host_under_its_name
 from faults.run_outages import share_output_directory
 from faults.scenario_steps import (
     ACTIONS,
@@ -422,6 +423,8 @@ CAMPAIGN_SCENARIOS = {
     "cold-start": Scenario(restart_with_old_disk, 3),
     "growth": Scenario(grow_under_faults, 3),
     "removal": Scenario(shrink_under_faults, 5, has_network=True),
+    "replacement": Scenario(replace_host_under_its_name, 5, has_network=True),
+    "recoveries": Scenario(recover_with_old_machine, 3, has_network=True),
     "initial-member": Scenario(roll_back_initial_member, 2),
     "split-brain": Scenario(split_initial_member, 2),
     "backlog": Scenario(client_outages.queue_many_sweeps, 3),

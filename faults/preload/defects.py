@@ -45,6 +45,25 @@ def _plant_lost_acknowledgement() -> None:
     _wrap_function(LedgerHost, "append", append)
 
 
+def _plant_member_is_a_name() -> None:
+    """Any host with a member's name counts as that member."""
+    from qpunet.control.replication.protocol.messages import ReplicaReport
+
+    _wrap_function(ReplicaReport, "is_from_member", lambda *_: True)
+
+
+def _plant_unordered_recoveries() -> None:
+    """A forced recovery takes the next epoch, and the highest position always wins."""
+    from qpunet.control.replication.protocol import epochs, poll
+
+    def initialize(original: Any, coordinator: Any, *args: Any) -> None:
+        original(coordinator, *args[:-1], args[-1] and 0.0)
+
+    vars(epochs)["RECOVERY_EPOCH_GAP"] = 1
+    _wrap_function(epochs.EpochCoordinator, "__init__", initialize)
+    _wrap_function(poll, "_is_outvoted", lambda *_: False)
+
+
 def _plant_repeated_change() -> None:
     """The ledger applies every copy of a request."""
     from qpunet.control.ledger import transitions
@@ -224,6 +243,8 @@ _DEFECTS = {
     "repeated-change": (_AGENT_MODULE, _plant_repeated_change),
     "forgotten-deletion": (_AGENT_MODULE, _plant_forgotten_deletion),
     "wrong-deletion-check": (_AGENT_MODULE, _plant_wrong_deletion_check),
+    "member-is-a-name": (_AGENT_MODULE, _plant_member_is_a_name),
+    "unordered-recoveries": (_AGENT_MODULE, _plant_unordered_recoveries),
     "stale-read": (_AGENT_MODULE, _plant_stale_read),
     "missing-read-barrier": (_AGENT_MODULE, _plant_missing_read_barrier),
     "partial-commit": (_AGENT_MODULE, _plant_partial_commit),

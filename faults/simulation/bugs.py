@@ -1,18 +1,21 @@
 """Protocol bugs that the simulation must find. Each one edits the source of one real function."""
 
+import functools
 import inspect
 import textwrap
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
-from qpunet.control.replication.protocol import peer_confirmation
+from qpunet.control.ledger.history import TrimmedHistory
+from qpunet.control.replication.protocol import peer_confirmation, poll
 from qpunet.control.replication.protocol.election import Election
 from qpunet.control.replication.protocol.epochs import EpochCoordinator
 from qpunet.control.replication.protocol.follower_link import FollowerLink
 from qpunet.control.replication.protocol.host_state import HostState
 from qpunet.control.replication.protocol.leader import Leader
 from qpunet.control.replication.protocol.log_writer import LogWriter
+from qpunet.control.replication.protocol.messages import ReplicaReport
 from qpunet.control.replication.protocol.poll import Poll
 from qpunet.control.replication.protocol.replicator import Replicator
 
@@ -71,7 +74,7 @@ BUGS = {
     "snapshot-before-blobs": Bug(
         LogWriter._install_snapshot, "record.position.index > page.durable_index", "False"
     ),
-    "old-disk-completes-quorum": Bug(Poll.find_issue, "r.membership_index <= head_index", "True"),
+    "old-disk-completes-quorum": Bug(Poll.find_issue, "not r.knows_later_members(head)", "True"),
     "pending-from-earlier-term": Bug(
         Leader._can_acknowledge, "report.incarnation in self._admissions", "True"
     ),
@@ -79,6 +82,22 @@ BUGS = {
         Election._require_leaderless_majority, "poll.reports[self._name].is_intact", "True"
     ),
 }
+
+OPERATOR_BUGS = {
+    "member-is-a-name": Bug(ReplicaReport.is_from_member, "return member", "return True or member"),
+    "member-is-an-address": Bug(
+        ReplicaReport.is_from_member, "self.certificate_serial not in revoked_serials", "True"
+    ),
+    "recovery-skips-no-epochs": Bug(
+        EpochCoordinator.__init__,
+        "max(highest_epoch + RECOVERY_EPOCH_GAP, int(recovery_time * 1e6))",
+        "highest_epoch + 1",
+    ),
+    "recovery-ignores-clock": Bug(EpochCoordinator.__init__, "int(recovery_time * 1e6)", "0"),
+    "history-without-labels": Bug(TrimmedHistory.includes, "is_same_epoch and", ""),
+    "position-beats-majority": Bug(poll._is_outvoted, "return is_", "return False and is_"),
+}
+"""Those that only `operator_schedules` reach."""
 
 _RARE_BUG_NAMES = {
     "admission-below-head",
@@ -95,11 +114,17 @@ DETECTABLE_BUG_NAMES = sorted(BUGS.keys() - _RARE_BUG_NAMES)
 """Those that a few thousand schedules find: see journal/replication-state-machine.md."""
 
 
+@functools.cache
+def _read_source(function: Any) -> str:
+    """A function has no source while a bug is planted in it."""
+    return textwrap.dedent(inspect.getsource(function))
+
+
 @contextmanager
 def plant_bug(name: str) -> Iterator[None]:
     """Run the block with the bug `name` in this process."""
-    function, correct_source, faulty_source = BUGS[name]
-    source = textwrap.dedent(inspect.getsource(function))
+    function, correct_source, faulty_source = (BUGS | OPERATOR_BUGS)[name]
+    source = _read_source(function)
     if source.count(correct_source) != 1:
         raise ValueError(f"{function.__qualname__} must contain {correct_source!r} exactly once")
     definitions: dict[str, Any] = {}

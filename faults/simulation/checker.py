@@ -4,13 +4,10 @@ from collections.abc import Sequence
 
 from faults.simulation.disk import Batch, State
 from faults.simulation.machines import Machine
+from faults.simulation.world import ViolationError
 from qpunet.control.ledger.records import Record
 from qpunet.control.replication.protocol.messages import AppendResponse
 from qpunet.support.network.members import Member
-
-
-class ViolationError(Exception):
-    """A broken promise. The message starts with the rule's name."""
 
 
 class Checker:
@@ -29,6 +26,20 @@ class Checker:
         self._commit_members = state.members
         self._applied_batches: set[int] = set()
         self._failure: str | None = None
+        self._has_unordered_histories = False
+        self._recovered_index = 0
+
+    def start_history(self, names: list[str], skips_no_epochs: bool) -> None:
+        """Expect a forced recovery of the machines `names`, which continues their longest log.
+
+        Args:
+            skips_no_epochs: it recovers as version 0.5 did, so other logs may end later.
+        """
+        disk = max((self._machines[name].disk for name in names), key=lambda d: d.head_position)
+        self._records = {record.position.index: record for record in disk.list_history()}
+        self.state, self._applied_batches = disk.checkpoint, set()
+        self._recovered_index = len(self._records)
+        self._has_unordered_histories = skips_no_epochs
 
     def observe_apply(self, record: Record, state: State, members: dict[str, Member]) -> None:
         """Note that a host whose latest membership is `members` has applied `record`."""
@@ -46,19 +57,21 @@ class Checker:
         """
         if self._failure:
             raise ViolationError(self._failure)
-        if not self.needs_disk_check:
+        if not self.needs_disk_check or self.state.position.index <= self._recovered_index:
             return
         self.needs_disk_check = False
         record = self._records[self.state.position.index]
         for name, machine in self._machines.items():
             head = next(reversed(machine.disk.records.values()), record)
-            if head.position > record.position and not machine.disk.has_record(record):
+            is_later = head.position > record.position and not self._has_unordered_histories
+            if is_later and not machine.disk.has_record(record):
                 raise ViolationError(
                     f"P1: {name} may win with {head.position}, but lacks {record.position}"
                 )
         holder_names = [
-            name
-            for name, machine in self._machines.items()
+            machine.member.name
+            for machine in self._machines.values()
+            if not machine.is_former
             if machine.has_lost_data
             or (machine.disk.has_record(record) and self.state.blob_digests <= machine.disk.blobs)
         ]

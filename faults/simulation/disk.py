@@ -2,20 +2,21 @@
 
 import copy
 from collections import deque
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from faults.simulation.world import World, sleep
+from faults.simulation.world import ViolationError, World, sleep
 from qpunet.control.ledger.database import Metadata
-from qpunet.control.ledger.entries import Outcome, SetMembers
-from qpunet.control.ledger.model import Position
+from qpunet.control.ledger.entries import Outcome, RegisterCertificate, SetMembers
+from qpunet.control.ledger.model import Certificate, Position
 from qpunet.control.ledger.records import Record
 from qpunet.control.ledger.replica import Replica
-from qpunet.support.errors import StorageFullError, UnavailableError
+from qpunet.control.ledger.tables import encode_value
+from qpunet.support.errors import StorageFullError
 from qpunet.support.network.members import Member
 
 
@@ -28,27 +29,49 @@ class Batch(msgspec.Struct):
     copied_bytes: int = 0
 
 
+class Table(NamedTuple):
+    """A substitute for `ResidentTable`, which is copied instead of changed."""
+
+    rows: dict[str, Any]
+
+
 class State(NamedTuple):
-    """A small, immutable substitute for `LedgerState`."""
+    """A small, immutable substitute for `LedgerState`. Only the checks read its `history`."""
 
     position: Position
     members: dict[str, Member]
     batch_indices: frozenset[int] = frozenset()
     blob_digests: frozenset[str] = frozenset()
+    certificates: Table = Table({})
+    epoch_ends: Table = Table({})
+    epoch_labels: Table = Table({})
+    history: tuple[Record, ...] = ()
 
     def apply_record(self, record: Record) -> tuple["State", list[Outcome]]:
         """Return the state after `record`, and the outcomes of its entries."""
         members, indices, outcomes = self.members, self.batch_indices, []
+        certificates, ends, labels = self.certificates.rows, self.epoch_ends, self.epoch_labels
+        if record.position.epoch != self.position.epoch:
+            ends = Table(ends.rows | {str(self.position.epoch): self.position.index})
+            labels = Table(labels.rows | {str(record.position.epoch): int(record.digest[:8], 16)})
         entries: Sequence[Any] = record.entries
         for entry in entries:
             if isinstance(entry, SetMembers):
                 members = entry.members
+                certificates = {
+                    serial: Certificate(c.host_name, c.is_revoked or c.host_name not in members)
+                    for serial, c in certificates.items()
+                }
+                outcomes.append(Outcome("applied"))
+            elif isinstance(entry, RegisterCertificate):
+                certificates = {entry.serial: Certificate(entry.host_name)} | certificates
                 outcomes.append(Outcome("applied"))
             else:
                 outcomes.append(Outcome("duplicate" if entry.batch_index in indices else "applied"))
                 indices |= {entry.batch_index}
         digests = self.blob_digests | record.blob_digests
-        return State(record.position, members, indices, digests), outcomes
+        tables, history = (Table(certificates), ends, labels), (*self.history, record)
+        return State(record.position, members, indices, digests, *tables, history), outcomes
 
 
 class Disk:
@@ -67,9 +90,25 @@ class Disk:
         return disk
 
     def has_record(self, record: Record) -> bool:
-        """Return whether `record` is in the log, or its index is in the checkpoint."""
-        index = record.position.index
-        return index <= self.checkpoint.position.index or self.records.get(index) == record
+        """Return whether `record` is in the log or in the checkpoint."""
+        index, history = record.position.index, self.checkpoint.history
+        return (history[index - 1] if index <= len(history) else self.records.get(index)) == record
+
+    def list_history(self) -> list[Record]:
+        """Return every record, also the trimmed ones."""
+        history = self.checkpoint.history
+        return [*history, *self.iterate_records(len(history) + 1)]
+
+    @property
+    def head_position(self) -> Position:
+        return self.records[max(self.records)].position if self.records else Position()
+
+    def iterate_records(self, first_index: int) -> Iterator[Record]:
+        return (record for index, record in self.records.items() if index >= first_index)
+
+    def read_rows(self, table_name: str) -> list[tuple[str, bytes]]:
+        rows = getattr(self.checkpoint, table_name).rows
+        return [(key, encode_value(value)) for key, value in rows.items()]
 
     def read_record(self, index: int) -> Record | None:
         return self.records.get(index)
@@ -80,6 +119,7 @@ class Disk:
 
     def write_checkpoint(self, state: State, trim_index: int) -> None:
         self.checkpoint, trim_index = state, min(trim_index, state.position.index)
+        self.update_metadata(position=state.position)
         self.records = {i: record for i, record in self.records.items() if i >= trim_index}
 
     def update_metadata(self, **changes: object) -> None:
@@ -152,16 +192,18 @@ class SimulatedReplica(Replica):
             self._handle_apply(record, self.state)
         return outcomes
 
-    async def install_disk(self, snapshot: Disk, epoch: int) -> None:
+    async def install_disk(self, snapshot: Any, epoch: int) -> None:
         """Do what `install_snapshot` does with a file."""
 
         def replace_contents() -> None:
             self._disk.checkpoint, self._disk.records = snapshot.checkpoint, snapshot.records
+            self._disk.update_metadata(position=snapshot.checkpoint.position)
 
         async def write() -> None:
             self._require_epoch(epoch)
-            if snapshot.checkpoint.position < self.state.position:
-                raise UnavailableError(f"the snapshot is older than {self.state.position}")
+            is_continued = self._check_snapshot(snapshot, self.last_applied)
+            if is_continued != all(map(snapshot.has_record, self.state.history[-1:])):
+                raise ViolationError(f"P1: is_continued is {is_continued} at {self.state.position}")
             self._mark_damaged()
             await self._run_in_thread(replace_contents)
             await self._reload()

@@ -6,11 +6,14 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-from faults.simulation.checker import Checker, ViolationError
+from msgspec.structs import replace
+from yarl import URL
+
+from faults.simulation.checker import Checker
 from faults.simulation.disk import Disk, SimulatedReplica, State
 from faults.simulation.etcd import EtcdConnection, EtcdService
 from faults.simulation.machines import Machine
-from faults.simulation.world import Callback, Process, World, sleep
+from faults.simulation.world import Callback, Process, ViolationError, World, sleep
 from qpunet.control.ledger.records import Record
 from qpunet.control.replication.file_transfer import SNAPSHOT_TIMEOUT_S
 from qpunet.control.replication.protocol import events, instructions
@@ -19,11 +22,13 @@ from qpunet.control.replication.protocol.etcd_layout import get_etcd_size
 from qpunet.control.replication.protocol.host_state import HostSettings
 from qpunet.control.replication.protocol.machine import StateMachine
 from qpunet.control.replication.protocol.messages import EtcdReport, list_voters
+from qpunet.control.replication.protocol.readiness import ReadinessIssue
 from qpunet.support.errors import UnavailableError
 from qpunet.support.network.members import Member
 from qpunet.support.network.methods import Method, PeerStoppedError
 
 _MAINTENANCE_INTERVAL_S = 1.0
+_START_UNIX_TIME = 1.8e9
 
 
 @dataclass
@@ -32,7 +37,9 @@ class Cluster:
 
     Attributes:
         log_retention_s: a small value makes lagging hosts need snapshots.
+        machines: by the name of the member, with a suffix for a machine that replaces another.
         hosts: each machine's latest process.
+        address_owners: the machine that last started with each address.
         handle_write: called with a host's name after each access to its disk.
     """
 
@@ -43,6 +50,11 @@ class Cluster:
     log_retention_s: float
     hosts: dict[str, "SimulatedHost"] = field(default_factory=dict)
     handle_write: Callable[[str], None] = lambda _: None
+    address_owners: dict[str, str] = field(default_factory=dict)
+
+    def find_machine(self, member: Member) -> str:
+        """Return the machine that gets the calls to `member`."""
+        return self.address_owners.get(member.address, member.name)
 
 
 class SimulatedHost(Process):
@@ -54,6 +66,7 @@ class SimulatedHost(Process):
         super().__init__(cluster.world)
         generator, machine = self.world.generator, cluster.machines[name]
         cluster.hosts[name] = self
+        cluster.address_owners[machine.member.address] = name
         self.name = name
         self.is_listening = False
         self.disk = machine.disk
@@ -62,9 +75,15 @@ class SimulatedHost(Process):
         self._machine = machine
         self._clock_origin = generator.uniform(100, 10000)
         self._clock_rate = generator.uniform(0.8, 1.2)
-        index = machine.membership_index
         settings = HostSettings(
-            machine.member, index, 0, cluster.log_retention_s, None, machine.progress
+            machine.member,
+            machine.membership_position.index,
+            min_free_bytes=0,
+            log_retention_s=cluster.log_retention_s,
+            previous_progress=machine.progress,
+            membership_epoch=machine.membership_position.epoch,
+            certificate_serial=machine.serial,
+            acknowledged_position=machine.acknowledged_position,
         )
         self._state_machine = StateMachine(
             settings, self.replica, self.disk.blobs, generator, self._read_clock()
@@ -76,6 +95,17 @@ class SimulatedHost(Process):
         self._timer_deadline = 0.0
         self._etcd_token = self.state.create_token()
         self.send_request(events.OPEN, None, self._start_listening)
+
+    @property
+    def issue(self) -> ReadinessIssue:
+        """Why the host's last election made no leader."""
+        return self._state_machine.election.issue
+
+    def force_recovery(self) -> None:
+        """Do what `cluster recover` does."""
+        if self.is_listening:
+            unix_time = _START_UNIX_TIME + self.world.now
+            self.send_request(events.FORCE_RECOVERY, unix_time, lambda _: None)
 
     def _read_clock(self) -> float:
         return self._clock_origin + self._clock_rate * self.world.now
@@ -93,8 +123,8 @@ class SimulatedHost(Process):
     def _note_apply(self, record: Record, state: State) -> None:
         self._cluster.checker.observe_apply(record, state, self.replica.members)
         machine, members = self._machine, state.members
-        if state.position.index > machine.membership_index and members != machine.known_members:
-            machine.membership_index, machine.known_members = state.position.index, members
+        if state.position > machine.membership_position and members != machine.known_members:
+            machine.membership_position, machine.known_members = state.position, members
 
     def report_health(self) -> None:
         """Tell the state machine of the disk and the etcd process, once the process runs."""
@@ -118,6 +148,7 @@ class SimulatedHost(Process):
         output = self._state_machine.handle_events((event,), self._read_clock())
         if self.is_listening and not self.replica.is_damaged:
             self._machine.progress = self.state.progress
+            self._machine.acknowledged_position = self.state.acknowledged_position
         if self.world.trace:
             self.world.write_trace(self.name, event, "->", output)
         if self._machine.has_lost_data and self.state.is_admitted:
@@ -143,7 +174,7 @@ class SimulatedHost(Process):
                 finish = partial(self._finish_operation, instruction)
                 self.start_task(self._run_operation(instruction), finish)
             case instructions.ConnectEtcd(epoch, hosts):
-                names = [host.name for host in hosts]
+                names = list(map(self._cluster.find_machine, hosts))
                 self._etcd_connection = EtcdConnection(self._cluster.etcd, self.name, epoch, names)
             case instructions.DisconnectEtcd():
                 self._etcd_connection.is_open = False
@@ -159,7 +190,7 @@ class SimulatedHost(Process):
 
     def call_peer(self, call: instructions.Call[Any], handle_result: Callback) -> None:
         """Pass the response or an error to `handle_result`. A late request is still served."""
-        world, name, handlers = self.world, call.peer.name, [handle_result]
+        world, name, handlers = self.world, self._cluster.find_machine(call.peer), [handle_result]
         is_remote = name != self.name
 
         def finish_call(result: object) -> None:
@@ -211,11 +242,15 @@ class SimulatedHost(Process):
                 if request.start_token != self._etcd_token:
                     raise UnavailableError("the request to start etcd is out of date")
                 self._etcd_token = self.state.create_token()
+                owners, urls = self._cluster.address_owners, request.peer_urls.values()
+                peer_urls = {owners[URL(url).host or ""]: url for url in urls}
+                request = replace(request, peer_urls=peer_urls)
                 self._cluster.etcd.start_member(self.name, self, request)
                 self.report_health()
         return None
 
-    def _find_reachable_peer(self, name: str) -> "SimulatedHost | None":
+    def _find_reachable_peer(self, member: Member) -> "SimulatedHost | None":
+        name = self._cluster.find_machine(member)
         peer, can_deliver = self._cluster.hosts[name], self.world.can_deliver
         is_running = peer.is_alive and peer.is_listening and not peer.is_paused
         is_reachable = is_running and can_deliver(self.name, name) and can_deliver(name, self.name)
@@ -225,7 +260,7 @@ class SimulatedHost(Process):
         error_type: type[UnavailableError] = BlobLostError
         for source in filter(None, [first_source, *self.replica.members.values()]):
             await sleep(self.world.draw_latency())
-            if (peer := self._find_reachable_peer(source.name)) is None:
+            if (peer := self._find_reachable_peer(source)) is None:
                 error_type = UnavailableError
             elif digest in peer.disk.blobs:
                 self.disk.blobs.add(digest)
@@ -234,10 +269,11 @@ class SimulatedHost(Process):
 
     async def _download_snapshot(self, source: Member, name: str) -> list[Record]:
         await sleep(self.world.draw_latency())
-        server, deadline = self._cluster.hosts[source.name], self.world.now + SNAPSHOT_TIMEOUT_S
+        server = self._cluster.hosts[self._cluster.find_machine(source)]
+        deadline = self.world.now + SNAPSHOT_TIMEOUT_S
         while server.is_paused and self.world.now < deadline:  # Its connections stay open.
             await sleep(_MAINTENANCE_INTERVAL_S)
-        peer = self._find_reachable_peer(source.name)
+        peer = self._find_reachable_peer(source)
         if peer is None or peer.replica.is_damaged:
             raise UnavailableError(f"host {source.name} sends no snapshot")
         peer.disk.write_checkpoint(peer.replica.state, 0)
@@ -265,9 +301,10 @@ class SimulatedHost(Process):
             etcd.members = {n: p for n, p in etcd.members.items() if service.get_cluster(n) is etcd}
             size = get_etcd_size(self.replica.members)
             for voter in list_voters(self.replica.members):
-                if len(etcd.members) < size and voter.name not in etcd.members:
-                    peer = self._find_reachable_peer(voter.name)
+                name = self._cluster.find_machine(voter)
+                if len(etcd.members) < size and name not in etcd.members:
+                    peer = self._find_reachable_peer(voter)
                     if peer and peer.state.promised_epoch == etcd.epoch:
-                        service.add_member(etcd, voter.name, peer)
+                        service.add_member(etcd, name, peer)
                         peer.report_health()
             connection.endpoints = list(etcd.members)

@@ -78,7 +78,7 @@ class Injector:
 
     def _cut_power(self, name: str) -> None:
         self._kill_host(name, has_power=False)
-        self._machines[name].progress = None
+        self._machines[name].erase_mark()
 
     def _cut_all_power(self, _: str) -> None:
         for name in self._machines:

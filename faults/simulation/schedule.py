@@ -3,17 +3,16 @@
 from collections import Counter
 from collections.abc import Callable
 
-from faults.simulation.checker import Checker, ViolationError
+from faults.simulation.checker import Checker
 from faults.simulation.clients import Clients
 from faults.simulation.disk import Disk
 from faults.simulation.etcd import EtcdService
 from faults.simulation.host import Cluster, SimulatedHost
 from faults.simulation.injector import MAX_HOST_COUNT, Injector, create_member
 from faults.simulation.machines import Machine
-from faults.simulation.world import Process, World, sleep
-from qpunet.control.ledger.entries import SetMembers
+from faults.simulation.world import Process, ViolationError, World, sleep
+from qpunet.control.ledger.entries import RegisterCertificate, SetMembers
 from qpunet.control.ledger.records import Record, RecordId
-from qpunet.control.replication.protocol import events
 
 _HOST_COUNT_WEIGHTS = (12, 12, 110, 16, 34, 3, 4, 1, 1, 1, 2, 1, 1, 1, 1)
 """For 1 to 15 hosts. Small clusters are cheap and have the tightest majorities."""
@@ -26,12 +25,15 @@ _PROGRESS_TIMEOUT_S = 40.0
 def create_cluster(world: World, host_count: int) -> Cluster:
     """Return the machines of a new cluster, on which no host runs yet."""
     members = {member.name: member for member in map(create_member, range(host_count))}
-    record = Record.create_first_of_term(RecordId(), 0, "", [SetMembers(members)])
+    registrations = [RegisterCertificate(name, serial=name) for name in members]
+    record = Record.create_first_of_term(RecordId(), 0, "", [SetMembers(members), *registrations])
     disk = Disk()
     disk.write_records(1, [record])
     disk.write_checkpoint(disk.checkpoint.apply_record(record)[0], 0)
     disk.update_metadata(is_intact=True)
-    machines = {name: Machine(member, disk.create_copy()) for name, member in members.items()}
+    machines = {
+        name: Machine(member, disk.create_copy(), serial=name) for name, member in members.items()
+    }
     checker = Checker(machines, record, disk.checkpoint)
     return Cluster(world, machines, checker, EtcdService(world), world.generator.choice((1, 120)))
 
@@ -125,8 +127,7 @@ class _Schedule:
             if self._world.now > start_time + _PROGRESS_TIMEOUT_S:
                 raise ViolationError(f"progress: {waiting_names} do not serve after the faults")
             if self._world.now > start_time + _OPERATOR_DELAY_S and self._needs_recovery():
-                host = cluster.hosts[self._generator.choice(waiting_names)]
-                host.send_request(events.FORCE_RECOVERY, None, lambda _: None)
+                cluster.hosts[self._generator.choice(waiting_names)].force_recovery()
                 self.counts["schedules with recovery"] = 1
             for name in waiting_names:
                 if cluster.hosts[name].state.leader:

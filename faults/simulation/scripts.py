@@ -8,12 +8,11 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from faults.simulation.checker import ViolationError
 from faults.simulation.clients import Clients
 from faults.simulation.disk import Disk
 from faults.simulation.host import SimulatedHost
 from faults.simulation.schedule import create_cluster
-from faults.simulation.world import World
+from faults.simulation.world import ViolationError, World
 from qpunet.control.replication.protocol import events, messages
 
 _TIMEOUT_S = 30.0
@@ -22,8 +21,10 @@ _TIMEOUT_S = 30.0
 class _Stage:
     """A running cluster whose hosts are named by their indices. Every step is checked."""
 
-    def __init__(self, host_count: int) -> None:
-        self.world = World(seed=0)
+    def __init__(
+        self, host_count: int, seed: int = 0, trace: Callable[[str], object] | None = None
+    ) -> None:
+        self.world = World(seed, trace)
         self.cluster = create_cluster(self.world, host_count)
         self.names = list(self.cluster.machines)
         self._clients = Clients(self.cluster)
@@ -158,7 +159,7 @@ def _start_without_the_only_holder() -> None:
     stage.wait_until(lambda: stage.cluster.checker.state.position == stage[0].replica.head.position)
     for name, machine in stage.cluster.machines.items():
         stage.cluster.hosts[name].kill()
-        machine.progress = None
+        machine.erase_mark()
     for index, disk in zip((0, 1, 3, 4), (*old_disks, None, None), strict=True):
         stage.restart_host(index, disk)
     stage.wait(20)

@@ -15,6 +15,10 @@ Callback = Callable[[Any], object]
 _STRING_SET_ITEMS = re.compile(r"(?<=\{)'[^']*'(, '[^']*')+(?=\})")
 
 
+class ViolationError(Exception):
+    """A broken promise. The message starts with the rule's name."""
+
+
 def _sort_set_items(text: str) -> str:
     """A set of strings prints in hash order, which differs between processes."""
     return _STRING_SET_ITEMS.sub(lambda items: ", ".join(sorted(items[0].split(", "))), text)

@@ -10,7 +10,7 @@ import pytest
 from qpunet.control.ledger.database import Database
 from qpunet.control.ledger.errors import CorruptReplicaError
 from qpunet.control.ledger.records import Record, RecordId
-from qpunet.support.errors import UnavailableError
+from qpunet.support.errors import QpunetError, UnavailableError
 
 TABLES = {
     table_name: {f"key-{index}": f"{table_name}{index}".encode() for index in range(200)}
@@ -108,3 +108,18 @@ def test_an_earlier_version_of_a_row_is_corruption(path):
             connection.execute("REPLACE INTO rows VALUES (?, ?, ?, ?)", old_row)
         with pytest.raises(CorruptReplicaError):
             database.read_row(table_name, "key-7")
+
+
+def test_old_sqlite_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(sqlite3, "sqlite_version_info", (3, 26, 0))
+    with pytest.raises(QpunetError, match=r"needs 3\.27 or later"):
+        Database(tmp_path / "replica.sqlite")
+
+
+def test_failed_statement_is_no_corruption(tmp_path):
+    corruptions = []
+    with closing(Database(tmp_path / "replica.sqlite", lambda: corruptions.append(1))) as database:
+        database.write_snapshot(target := tmp_path / "snapshot")
+        with pytest.raises(UnavailableError, match=r"a statement on .* failed: .* already exists"):
+            database.write_snapshot(target)
+    assert not corruptions

@@ -119,7 +119,8 @@ async def test_damaged_host_does_not_form_a_majority_with_a_lagging_one(
         if has_rebooted:
             cluster.reboot(0, 1, 2)
         cluster.start(lagging, damaged)
-        await cluster.wait_for_status(lagging, lambda status: "are required" in status.reason)
+        advice = "are required" if damage == "wipe" else "had synced up to record"
+        await cluster.wait_for_status(lagging, lambda status: advice in status.reason)
         await assert_unavailable(cluster, lagging, key)
         if damage == "wipe":
             with pytest.raises(UnavailableError, match="cannot recover: 1 of 3"):
@@ -156,17 +157,18 @@ async def leave_a_sweep_on_one_disk(cluster):
     for index in range(5):
         await cluster.read(index)
     cluster.kill(3, 4)
-    cluster.save_disk(0)
-    cluster.save_disk(1)
+    cluster.save_machine(0)
+    cluster.save_machine(1)
     await cluster.append(2, create_sweep("late", circuit=b"X 0"), [b"X 0"])
     cluster.kill(0, 1, 2)
-    cluster.roll_back(0)
-    cluster.roll_back(1)
+    cluster.roll_back_machine(0)
+    cluster.roll_back_machine(1)
     return key
 
 
-async def wait_for_advice_or_service(cluster):
+async def wait_for_advice_or_service(cluster, has_rebooted):
     advice = "4 of 5 hosts are reachable with an intact ledger, and 5 are required"
+    advice = advice if has_rebooted else "host-0, host-1 had synced up to record"
     return await cluster.wait_for_status(0, lambda s: s.is_ready or advice in s.reason)
 
 
@@ -180,7 +182,7 @@ async def test_cold_start_waits_for_the_only_disk_with_an_acknowledged_sweep(
         if has_rebooted:
             cluster.reboot(*range(5))
         cluster.start(0, 1, 3, 4)
-        assert not (await wait_for_advice_or_service(cluster)).is_ready
+        assert not (await wait_for_advice_or_service(cluster, has_rebooted)).is_ready
         await assert_unavailable(cluster, 0, key)
         cluster.start(2)
         for index in range(5):
@@ -192,8 +194,9 @@ async def test_cold_start_waits_for_the_only_disk_with_an_acknowledged_sweep(
 async def test_sweep_that_a_wrong_recovery_drops_is_saved_as_a_backup(tmp_path):
     async with LedgerCluster(tmp_path / "real", 5) as cluster:
         await leave_a_sweep_on_one_disk(cluster)
+        cluster.reboot(0, 1)
         cluster.start(0, 1, 3, 4)
-        await wait_for_advice_or_service(cluster)
+        await wait_for_advice_or_service(cluster, has_rebooted=True)
         await cluster.call(0, messages.RECOVER)
         cluster.start(2)
         await cluster.wait_until_ready(2)

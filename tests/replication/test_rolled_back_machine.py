@@ -9,6 +9,7 @@ import pytest
 from qpunet.control.ledger.entries import SetMembers
 from qpunet.control.ledger.replica import DATABASE_NAME
 from qpunet.control.replication.protocol import messages
+from qpunet.control.replication.synced_position import get_position_path
 from qpunet.operations.administration import change_member
 from qpunet.operations.backup import restore_backup
 from qpunet.operations.bootstrap import _append_bootstrap_record
@@ -67,6 +68,7 @@ async def test_sole_voter_of_an_earlier_release_stops_once_a_member_calls(tmp_pa
         cluster.wipe(0)
         cluster.reboot(0)
         write_known_membership(cluster.identities[0], KnownMembership())
+        get_position_path(cluster.identities[0]).unlink()
         shutil.copytree(sole_voter.ledger_directory, cluster.identities[0].ledger_directory)
         cluster.start(0)
         await cluster.wait_until_ready(0)

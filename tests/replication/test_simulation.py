@@ -9,12 +9,14 @@ from pathlib import Path
 
 import pytest
 
-from faults.simulation.bugs import DETECTABLE_BUG_NAMES, plant_bug
-from faults.simulation.checker import ViolationError
+from faults.simulation.bugs import DETECTABLE_BUG_NAMES, OPERATOR_BUGS, plant_bug
+from faults.simulation.operator_schedules import run_operator_schedule
 from faults.simulation.schedule import run_schedule
 from faults.simulation.scripts import SCRIPTS
+from faults.simulation.world import ViolationError
 
 SCHEDULE_COUNT = 2000
+OPERATOR_SCHEDULE_COUNT = 160
 SHARD_COUNT = 4
 FIRST_SEEDS = {
     "read-before-first-commit": 850,
@@ -22,6 +24,10 @@ FIRST_SEEDS = {
     "leader-ignores-later-term": 1135,
     "bare-majority-cold-start": 2311,
     "acknowledgement-of-other-log": 892,
+    "recovery-skips-no-epochs": 5,
+    "recovery-ignores-clock": 15,
+    "history-without-labels": 225,
+    "position-beats-majority": 23,
 }
 """Where the search starts, to save time. After a change of the protocol it only takes longer."""
 
@@ -33,10 +39,10 @@ def disable_logging():
     logging.disable(logging.NOTSET)
 
 
-def find_violating_seed(seeds):
+def find_violating_seed(seeds, run=run_schedule):
     for seed in seeds:
         try:
-            run_schedule(seed)
+            run(seed)
         except ViolationError:
             return seed
     return None
@@ -60,6 +66,25 @@ def test_simulation_finds_planted_bug(name):
         seed = find_violating_seed(range(first_seed, first_seed + 10_000))
     assert seed is not None
     assert find_violating_seed([seed]) is None
+
+
+def test_promises_hold_through_replacements_and_recoveries():
+    counts = Counter()
+    for seed in range(OPERATOR_SCHEDULE_COUNT):
+        try:
+            counts += run_operator_schedule(seed)
+        except ViolationError as error:
+            pytest.fail(f"{error}; run `python -m faults.simulation replay {seed} --operator`")
+    assert min(counts["replacements"], counts["recoveries"]) > OPERATOR_SCHEDULE_COUNT / 2
+
+
+@pytest.mark.parametrize("name", OPERATOR_BUGS)
+def test_replacements_and_recoveries_find_planted_bug(name):
+    first_seed = FIRST_SEEDS.get(name, 0)
+    with plant_bug(name):
+        seed = find_violating_seed(range(first_seed, first_seed + 1000, 2), run_operator_schedule)
+    assert seed is not None
+    assert find_violating_seed([seed], run_operator_schedule) is None
 
 
 @pytest.mark.parametrize("name", SCRIPTS)

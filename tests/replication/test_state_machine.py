@@ -13,6 +13,7 @@ from qpunet.control.ledger.records import Record
 from qpunet.control.ledger.replica import Replica
 from qpunet.control.replication import protocol
 from qpunet.control.replication.protocol import events, instructions, messages
+from qpunet.control.replication.protocol.errors import BlobLostError
 from qpunet.control.replication.protocol.host_state import HostSettings
 from qpunet.control.replication.protocol.machine import StateMachine
 from qpunet.control.replication.protocol.poll import Poll
@@ -154,12 +155,36 @@ def test_snapshot_is_not_installed_without_the_blobs_of_its_pending_records(mach
     assert output == [instructions.DeleteSnapshot(download.name)]
 
 
+def test_pending_record_of_another_history_is_replaced_by_a_snapshot(machine, replica):
+    own, other = (Record.create_first_of_term(replica.head, 1, author) for author in "ab")
+    run_async(replica.store_records)([own], 1)
+    head = Record.create_first_of_term(other.id, 2, "b")
+    heartbeat = messages.SyncRequest(head.term, replica.members["host-1"], head.id, [], 3, 1, None)
+    [call] = find_instructions(send_request(machine, messages.SYNC, heartbeat), instructions.Call)
+    output = finish_operation(machine, call, messages.LogPage(None, head.id, 3))
+    [call] = find_instructions(output, instructions.Call)
+    output = finish_operation(machine, call, messages.LogPage([other, head], head.id, 3))
+    assert find_instructions(output, instructions.DownloadSnapshot)
+
+
 def test_host_claims_no_blobs_while_it_installs_a_snapshot(machine, replica):
     _, fetch = download_snapshot(machine, replica)
     [install] = finish_operation(machine, fetch)
     assert not get_response(send_request(machine, messages.REPORT)).has_blobs
     finish_operation(machine, install)
     assert get_response(send_request(machine, messages.REPORT)).has_blobs
+
+
+def test_blob_that_was_lost_is_fetched_after_a_snapshot(machine, replica):
+    request = create_sync_request(replica, [create_sweep("a", circuit=b"X 0")])
+    _, fetch = download_snapshot(machine, replica)
+    [install] = finish_operation(machine, fetch)
+    run_async(replica.store_records)(request.records, 1)
+    [repair] = machine.handle_events([events.BlobsScanned()], now=0)
+    finish_operation(machine, repair, BlobLostError("no host has the blob"))
+    assert not machine.host.is_missing_blobs
+    [repair] = find_instructions(finish_operation(machine, install), instructions.FetchBlobs)
+    assert (repair.digests, machine.host.is_missing_blobs) == (fetch.digests, True)
 
 
 @pytest.mark.parametrize("has_new_leader", [False, True])
@@ -224,7 +249,9 @@ def run_elections(machine, replica, get_report, duration_s):
                 run_async(replica.store_records)(instruction.records, instruction.epoch)
             elif isinstance(instruction, instructions.Call):
                 result = {
-                    messages.LIST_MEMBERS.name: replica.members,
+                    messages.SUMMARIZE_LOG.name: messages.LogSummary(
+                        replica.members, frozenset(), [True] * 3
+                    ),
                     messages.READ_LOG.name: messages.LogPage([], replica.head, 1),
                 }.get(instruction.method.name) or get_report(instruction.peer)
                 if instruction.method == messages.PROMISE:

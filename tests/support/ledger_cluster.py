@@ -135,9 +135,10 @@ class LedgerCluster:
 
     def save_machine(self, index):
         """Like `save_disk`, but with the host's identity, for `roll_back_machine`."""
-        self.save_disk(index)
         target = self.directory / f"saved-identity-{index}"
+        self.send_signal(signal.SIGSTOP, index)
         shutil.copytree(self.identities[index].identity_directory, target)
+        self.save_disk(index)
 
     def roll_back_machine(self, index):
         self.roll_back(index)

@@ -10,6 +10,7 @@ from pathlib import Path
 from qpunet.control.ledger.database import Database
 from qpunet.control.ledger.entries import Entry
 from qpunet.control.ledger.replica import DATABASE_NAME
+from qpunet.control.replication.high_water_mark import keep_mark
 from qpunet.operations.bootstrap import (
     distribute_ledger,
     get_bootstrap_directory,
@@ -184,5 +185,6 @@ def replace_local_authority(data_directory: Path) -> None:
     seeds = list(dict.fromkeys([first_host.member, *members]))
     authority = create_authority()
     for host in hosts:
-        write_identity(data_directory, issue_join_file(authority, host.member, host.seeds))
+        with keep_mark(host):
+            write_identity(data_directory, issue_join_file(authority, host.member, host.seeds))
     write_document(data_directory / AUTHORITY_FILE_NAME, AuthorityFile(authority, seeds))

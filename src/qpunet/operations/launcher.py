@@ -424,7 +424,7 @@ def _choose_timeout(causes: dict[str, ReadinessCause], is_standalone: bool) -> t
     for name, cause in others.items():
         if cause is ReadinessCause.MISSING_HOSTS and not is_standalone:
             return _MISSING_HOSTS_TIMEOUT_S, name
-        if cause is ReadinessCause.UNDECLARED_SOLE_VOTER:
+        if cause in (ReadinessCause.UNDECLARED_SOLE_VOTER, ReadinessCause.COMMITS_LOST):
             return _OPERATOR_TIMEOUT_S, name
     if is_standalone and ReadinessCause.NO_ANSWER not in others.values():
         for name, cause in others.items():

@@ -33,6 +33,8 @@ from qpunet.support.errors import QpunetError, StorageFullError, UnavailableErro
 
 _PLAUSIBLE_FORMAT_VERSIONS = range(64)
 """Any other value in the header is taken for corruption."""
+_MIN_SQLITE_VERSION = (3, 27)
+"""The first one with `VACUUM INTO`."""
 _UNWRITABLE_CODES = (
     sqlite3.SQLITE_FULL,
     sqlite3.SQLITE_IOERR,
@@ -68,6 +70,10 @@ PRAGMA journal_size_limit = 4194304;
 _SELECT_ROW = "SELECT checksum, value FROM rows WHERE table_name = ? AND key = ?"
 _SELECT_RECORD = "SELECT record_index, data FROM log WHERE record_index = ?"
 _SELECT_RECORDS = "SELECT record_index, data FROM log WHERE record_index >= ? ORDER BY record_index"
+_SELECT_HISTORY = "SELECT checksum FROM rows WHERE table_name IN ('epoch_ends', 'epoch_labels')"
+_SELECT_COLUMNS = (
+    "SELECT record_index, data, table_name, key, checksum, value FROM log, rows LIMIT 0"
+)
 _METADATA_TABLE = "metadata"
 _COLUMNS = "rowid, table_name, key, checksum, value"
 _SELECT_SIZES = (
@@ -128,6 +134,14 @@ def _get_inodes(path: Path) -> list[int | None]:
     return [file.stat().st_ino if file.exists() else None for file in list_database_files(path)]
 
 
+def _has_intact_schema(path: Path) -> bool:
+    """A damaged name in the schema gives the same error code as an unsupported statement."""
+    with suppress(sqlite3.Error, UnicodeDecodeError), closing(connect_database(path)) as connection:
+        connection.execute(_SELECT_COLUMNS)
+        return True
+    return False
+
+
 def _verify_row(table_name: str, key: str, checksum: int, value: Any) -> bytes:
     if not isinstance(value, bytes) or checksum != compute_checksum(table_name, key, value):
         raise CorruptReplicaError(f"row {key!r} of {table_name} does not match its checksum")
@@ -184,6 +198,11 @@ class Database:
         report_corruption: Callable[[], object] = lambda: None,
         checksums: RowChecksums | None = None,
     ) -> None:
+        if sqlite3.sqlite_version_info < _MIN_SQLITE_VERSION:
+            raise QpunetError(
+                f"this Python uses SQLite {sqlite3.sqlite_version}, but a host needs "
+                f"{'.'.join(map(str, _MIN_SQLITE_VERSION))} or later"
+            )
         self.path = path
         self._report_corruption = report_corruption
         path.touch(mode=0o600)
@@ -246,6 +265,8 @@ class Database:
             is_unreadable = has_bad_header or code in _READ_ERROR_CODES
             if code & 0xFF in _UNWRITABLE_CODES and not is_unreadable:
                 raise StorageFullError(f"cannot write {self.path}: {error}") from error
+            if code == sqlite3.SQLITE_ERROR and _has_intact_schema(self.path):
+                raise UnavailableError(f"a statement on {self.path} failed: {error}") from error
             self._report_corruption()
             raise CorruptReplicaError(f"{self.path} is corrupt: {error}") from error
 
@@ -434,8 +455,7 @@ class Database:
             connection.executescript(
                 f"PRAGMA copy.synchronous = OFF; PRAGMA copy.cache_size = -{_BULK_CACHE_KIB}; BEGIN"
             )
-            statement = "SELECT checksum FROM main.rows WHERE table_name = 'epoch_ends'"
-            epoch_checksums = [checksum for (checksum,) in connection.execute(statement)]
+            epoch_checksums = [checksum for (checksum,) in connection.execute(_SELECT_HISTORY)]
             cleanup.pop_all()
 
         def write_delta(manifest: bytes) -> None:

@@ -1,6 +1,7 @@
 """The entries of the ledger. Applying any entry a second time counts nothing twice."""
 
 import hashlib
+from collections.abc import Iterable
 from typing import ClassVar, Literal
 
 import msgspec
@@ -401,6 +402,10 @@ class LabelEpoch(_Entry, frozen=True):
     """
 
     increment: int
+
+    def compute_label(self, epoch: int, earlier_labels: Iterable[int]) -> int:
+        """Labels rise along one history, from above every epoch that clients saw without one."""
+        return max([epoch, *earlier_labels]) + self.increment
 
 
 class EntryPart(_Entry, frozen=True):

@@ -19,20 +19,23 @@ from qpunet.control.ledger.entries import (
     DeleteSweep,
     EntryPart,
     Outcome,
+    RegisterCertificate,
     RenewWorkerCredential,
     RequestEstimates,
     RevokeUser,
     RevokeWorkerCredential,
     SetMembers,
     SetPriority,
+    SetTokensDisabled,
     SubmitSweep,
 )
 from qpunet.control.ledger.errors import CorruptReplicaError
+from qpunet.control.ledger.history import LabeledRecordId, TrimmedHistory, extend_labels
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.quarantine import Quarantine
 from qpunet.control.ledger.records import Record, RecordId
 from qpunet.control.ledger.row_checksums import RowChecksums, RowItems
-from qpunet.control.ledger.state import LedgerState, includes_position
+from qpunet.control.ledger.state import LedgerState
 from qpunet.control.ledger.tables import Checkpoint, ResidentTable
 from qpunet.control.ledger.transitions import apply_record
 from qpunet.support.durable_files import create_private_directory
@@ -56,6 +59,7 @@ _USER_ENTRIES = (
     AddWorkerCredential,
     RevokeWorkerCredential,
     RenewWorkerCredential,
+    SetTokensDisabled,
 )
 
 _logger = logging.getLogger(__name__)
@@ -71,11 +75,11 @@ def _has_request(record: Record) -> bool:
     )
 
 
-def _is_in_history(database: Database, record: Record) -> bool:
-    if stored := database.read_record(record.position.index):
-        return stored.digest == record.digest
-    epoch_ends = ResidentTable("epoch_ends", int, database).rows
-    return includes_position(database.metadata.position, epoch_ends, record.position)
+def _is_in_history(database: Database, record: LabeledRecordId) -> bool:
+    if stored := database.read_record(record.id.position.index):
+        return stored.id == record.id
+    tables = (ResidentTable(name, int, database).rows for name in ("epoch_ends", "epoch_labels"))
+    return TrimmedHistory(database.metadata.position, *tables).includes(record)
 
 
 async def _save_nothing() -> None:
@@ -238,6 +242,41 @@ class Replica:
                     return entry.members
         return self.state.members
 
+    def list_revoked_serials(self) -> frozenset[str]:
+        """Return the certificates of the hosts that the log has removed, durably or not."""
+        certificates = self.state.certificates.rows
+        host_names = {serial: certificate.host_name for serial, certificate in certificates.items()}
+        serials = {serial for serial, certificate in certificates.items() if certificate.is_revoked}
+        for entry in (entry for record in self.pending for entry in record.entries):
+            if isinstance(entry, RegisterCertificate):
+                host_names.setdefault(entry.serial, entry.host_name)
+            elif isinstance(entry, SetMembers):
+                serials.update(s for s, name in host_names.items() if name not in entry.members)
+        return frozenset(serials)
+
+    @property
+    def last_applied(self) -> LabeledRecordId:
+        """The record at `state.position`."""
+        if not self._applied:
+            return LabeledRecordId()
+        label = self.state.epoch_labels.rows.get(str(self.state.position.epoch))
+        return LabeledRecordId(self._applied[-1].id, label)
+
+    def is_in_history(self, record: LabeledRecordId) -> bool:
+        """Return whether the log holds `record`, or held it before it was trimmed."""
+        if stored := self.get_record(record.id.position.index):
+            return stored.id == record.id
+        state = self.state
+        history = TrimmedHistory(state.position, state.epoch_ends.rows, state.epoch_labels.rows)
+        return history.includes(record)
+
+    def _find_last_irreplaceable(self) -> LabeledRecordId:
+        """Return the last record that is applied or holds a user's request."""
+        if not (requests := list(filter(_has_request, self.pending))):
+            return self.last_applied
+        labels = extend_labels(self.state.epoch_labels.rows, self.pending)
+        return LabeledRecordId(requests[-1].id, labels.get(str(requests[-1].position.epoch)))
+
     @property
     def referenced_blobs(self) -> set[str]:
         """The digests of the blobs that the state or a pending record refers to."""
@@ -384,18 +423,28 @@ class Replica:
         """Copy the last checkpoint and the log to the new file `target`."""
         await self._run_in_thread(self._database.write_snapshot, target)
 
+    def _check_snapshot(self, snapshot: Database, record: LabeledRecordId) -> bool:
+        """Return whether the history of `snapshot` has `record`.
+
+        Raise if it would set the state back, unless it is of another history with a later end.
+        """
+        if (position := snapshot.metadata.position) < self.state.position:
+            log = snapshot.iterate_records(position.index)
+            head_position = max((record.position for record in log), default=position)
+            if head_position <= self.head.position or _is_in_history(snapshot, self.last_applied):
+                raise UnavailableError(f"the snapshot is older than {self.state.position}")
+        return _is_in_history(snapshot, record)
+
     async def install_snapshot(self, snapshot: Path, epoch: int) -> None:
         """Replace the state and the log with another replica's `snapshot`, which it may move."""
 
-        def prepare(records: list[Record]) -> tuple[Database, RowItems | None, bool]:
-            """The last value is whether the snapshot's history has the ascending `records`."""
+        def prepare(record: LabeledRecordId) -> tuple[Database, RowItems | None, bool]:
+            """The last value is whether the snapshot's history has `record`."""
             with closing(Database(snapshot)) as database:
-                if database.metadata.position < self.state.position:
-                    raise UnavailableError(f"the snapshot is older than {self.state.position}")
+                is_continued = self._check_snapshot(database, record)
                 is_intact = self.metadata.is_intact
                 database.update_metadata(promised_epoch=self.promised_epoch, is_intact=is_intact)
                 database.empty_write_ahead_log()
-                is_continued = not records or _is_in_history(database, records[-1])
                 return database, self._database.find_replaced_items(database), is_continued
 
         def replace_contents(source: Database, replaced_items: RowItems | None) -> RowChecksums:
@@ -408,8 +457,8 @@ class Replica:
 
         async def write() -> None:
             self._require_epoch(epoch)
-            records = [*self._applied, *filter(_has_request, self.pending)]
-            source, replaced_items, is_continued = await self._run_in_thread(prepare, records)
+            record = self._find_last_irreplaceable()
+            source, replaced_items, is_continued = await self._run_in_thread(prepare, record)
             if not is_continued:
                 await self.save_fork()
             self._mark_damaged()

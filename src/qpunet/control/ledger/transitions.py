@@ -205,11 +205,10 @@ def _dispatch_entry(state: LedgerState, entry: Entry) -> Outcome:
 
 
 def _label_epoch(state: LedgerState, entry: LabelEpoch) -> Outcome:
-    """Labels rise along one history, from above every epoch that clients saw without a label."""
     epoch, labels = state.position.epoch, state.epoch_labels
     if labels.get(str(epoch)) is not None:
         return DUPLICATE
-    labels[str(epoch)] = max([epoch, *labels.rows.values()]) + entry.increment
+    labels[str(epoch)] = entry.compute_label(epoch, labels.rows.values())
     return APPLIED
 
 

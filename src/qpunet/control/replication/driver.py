@@ -27,6 +27,7 @@ from qpunet.control.replication.protocol.machine import PEER_METHODS, StateMachi
 from qpunet.control.replication.protocol.messages import ETCD_TIMEOUT_S, LEADER_TIMEOUT_S, PING
 from qpunet.control.replication.replica_copy import save_replica
 from qpunet.control.replication.storage import DiskMonitor, StorageSettings
+from qpunet.control.replication.synced_position import read_synced_position, write_synced_position
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.support.errors import QpunetError, UnavailableError
 from qpunet.support.network.concurrency import Notifier, TaskSet
@@ -72,7 +73,8 @@ class Driver:
         self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.tasks)
         self.etcd = EtcdMember(identity, etcd_path)
         self.mark = HighWaterMark(identity)
-        self.mark.record_membership(read_known_membership(identity).index)
+        membership = read_known_membership(identity)
+        self.mark.record_membership(membership.index, membership.epoch)
         host_settings = HostSettings(
             identity.member,
             self.mark.membership_index,
@@ -81,6 +83,9 @@ class Driver:
             ENGINE_VERSION,
             self.mark.progress,
             identity.may_lead_alone,
+            self.mark.membership_epoch,
+            identity.credentials.read_serial(),
+            max(self.mark.acknowledged_position, read_synced_position(identity)),
         )
         self.machine = StateMachine(
             host_settings, self.replica, self.blobs, random.SystemRandom(), time.monotonic()
@@ -238,6 +243,7 @@ class Driver:
                 digests = {digest for record in records for digest in record.blob_digests}
                 with self.disk.track_write(), self.blobs.pin(digests):
                     await self.replica.store_records(records, epoch)
+                    await self._store_position()
             case instructions.FetchBlobs(digests, first_source):
                 await self.transfer.fetch_blobs(digests, first_source)
             case instructions.RetainBlobs(digests):
@@ -264,6 +270,16 @@ class Driver:
             case _:
                 raise TypeError(f"unknown operation {operation!r}")
         return None
+
+    async def _store_position(self) -> None:
+        """Only a sole voter syncs it, since no other host could replace what it loses."""
+        host, position = self.machine.host, self.replica.head.position
+        if host.progress is None:
+            position = max(position, host.acknowledged_position)
+        is_durable = len(self.replica.members) == 1
+        await asyncio.to_thread(
+            write_synced_position, self._identity, position, is_durable=is_durable
+        )
 
     async def _run_etcd_operation(
         self, operation: instructions.EtcdOperation[Any], log: EtcdLog
@@ -300,7 +316,8 @@ class Driver:
             "the cluster continued without this host's last records, which it may have "
             "acknowledged before a `cluster recover`"
         )
-        target = self._identity.get_fork_directory(str(self.replica.head.position))
+        head = self.replica.head  # Two histories can end at one position.
+        target = self._identity.get_fork_directory(f"{head.position}-{head.digest[:8]}")
         if not target.exists():
             try:
                 await save_replica(self.replica, self.blobs, target)

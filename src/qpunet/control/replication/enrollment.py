@@ -6,12 +6,13 @@ import logging
 import random
 from contextlib import suppress
 
+from qpunet.control.ledger.state import LedgerState
 from qpunet.control.replication.driver import Driver
 from qpunet.control.replication.protocol import events, messages
 from qpunet.control.replication.protocol.messages import (
     HEARTBEAT_INTERVAL_S,
     LEADER_TIMEOUT_S,
-    get_voter_names,
+    is_before_change,
 )
 from qpunet.support.errors import UnavailableError
 from qpunet.support.network.identity import (
@@ -24,6 +25,18 @@ from qpunet.support.network.members import Member
 from qpunet.support.network.transfer import TRANSFER_TIMEOUT_S
 
 _logger = logging.getLogger(__name__)
+
+
+def _describe_voters(state: LedgerState) -> object:
+    """Return a value that changes with the voters, also if one replaces another of its name."""
+    voters = {(m.name, m.address, m.port) for m in state.members.values() if m.is_voter}
+    return voters, sum(certificate.is_revoked for certificate in state.certificates.rows.values())
+
+
+def _find_epoch(state: LedgerState, index: int) -> int:
+    """Return the epoch of the record at `index`."""
+    epochs = (int(epoch) for epoch, end in state.epoch_ends.rows.items() if end >= index)
+    return min(epochs, default=state.position.epoch)
 
 
 class Enrollment:
@@ -72,29 +85,33 @@ class Enrollment:
 
         A promotion is a change too: it alters the majority.
         """
-        recorded_voters = get_voter_names(self._replica.state.members)
+        driver, recorded_voters = self._driver, _describe_voters(self._replica.state)
 
-        def has_changed() -> bool:
-            state = self._replica.state
-            is_newer = state.position.index > self._membership.index
-            return (
-                is_newer
-                and self._replica.is_intact
-                and (
-                    state.members.keys() != self._membership.names
-                    or get_voter_names(state.members) != recorded_voters
-                )
-            )
+        def find_change_index() -> int | None:
+            state, known, host = self._replica.state, self._membership, driver.machine.host
+            is_current = host.admission == "admitted" and state.position >= host.term
+            if is_before_change(state.position, known.epoch, known.index):
+                return state.position.index if is_current else None  # It is of another history.
+            if self._replica.is_intact and (
+                state.members.keys() != known.names or _describe_voters(state) != recorded_voters
+            ):
+                return state.position.index
+            if is_current and (known.epoch is None or known.index > state.position.index):
+                return min(known.index, state.position.index)
+            return None
 
         while True:
-            await self._driver.changed.wait_until(has_changed)
-            state = self._replica.state
-            membership = KnownMembership(state.position.index, frozenset(state.members))
-            voter_names = get_voter_names(state.members)
-            self._driver.mark.record_membership(membership.index)
+            await driver.changed.wait_until(lambda: find_change_index() is not None)
+            state, index = self._replica.state, find_change_index() or 0
+            epoch, voters = _find_epoch(state, index), _describe_voters(state)
+            membership = KnownMembership(index, frozenset(state.members), epoch=epoch)
+            if driver.machine.host.admission == "admitted":
+                driver.mark.replace_membership(index, epoch)
+            else:
+                driver.mark.record_membership(index, epoch)
             try:
                 await asyncio.to_thread(write_known_membership, self._identity, membership)
-                self._membership, recorded_voters = membership, voter_names
+                self._membership, recorded_voters = membership, voters
             except OSError as error:
                 _logger.warning("cannot store the membership: %s", error)
                 await asyncio.sleep(LEADER_TIMEOUT_S)

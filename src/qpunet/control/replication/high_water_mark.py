@@ -10,14 +10,17 @@ import logging
 import os
 import stat
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
+from qpunet.control.ledger.model import Position
 from qpunet.control.replication.protocol.host_state import DiskProgress
 from qpunet.support.network.identity import HostIdentity
+from qpunet.support.network.members import Member
 
 _RECORD_BYTES = 4096
 """One page: a write replaces it whole even if the process is killed, and needs no free space."""
@@ -29,12 +32,19 @@ _logger = logging.getLogger(__name__)
 
 
 class _Mark(msgspec.Struct, frozen=True):
-    """`progress` is None if the host may already have lost something."""
+    """`progress` is None if the host may already have lost something.
+
+    Attributes:
+        member: a former member and its replacement may run on one machine. Version 1 lacks it.
+    """
 
     identity_directory: str
     progress: DiskProgress | None = None
     membership_index: int = 0
-    version: int = 1
+    version: int = 2
+    membership_epoch: int | None = None
+    acknowledged_position: Position = Position()
+    member: Member | None = None
 
 
 def get_mark_path(identity: HostIdentity) -> Path:
@@ -47,6 +57,36 @@ def _read_mark(path: Path) -> _Mark | None:
     with suppress(FileNotFoundError, msgspec.DecodeError):
         return msgspec.json.decode(path.read_bytes(), type=_Mark)
     return None
+
+
+@contextmanager
+def keep_mark(identity: HostIdentity) -> Iterator[None]:
+    """Keep the mark of a stopped host whose authority the block replaces, unless it is a copy."""
+    path = get_mark_path(identity) if identity.credentials.ca_path.exists() else None
+    yield
+    with suppress(OSError):
+        mark = _read_mark(path) if path else None
+        if path and mark and mark.identity_directory == str(identity.identity_directory):
+            path.rename(get_mark_path(identity))
+
+
+def _adopt_mark(stored: _Mark | None, new: _Mark) -> _Mark:
+    """Return what the host of `new` knows from `stored`.
+
+    A copy of the data directory at another path is not expected to hold the original's records.
+    """
+    if stored is None or stored.member not in (None, new.member):
+        return new
+    position = stored.progress.head_position if stored.progress else stored.acknowledged_position
+    return replace(
+        new,
+        progress=stored.progress,
+        membership_index=stored.membership_index,
+        membership_epoch=stored.membership_epoch,
+        acknowledged_position=(
+            position if stored.identity_directory == new.identity_directory else Position()
+        ),
+    )
 
 
 def _prepare_directory(directory: Path) -> None:
@@ -67,14 +107,13 @@ class HighWaterMark:
     """The mark of one host. Without a usable `/dev/shm`, every start is like one after a reboot."""
 
     def __init__(self, identity: HostIdentity) -> None:
-        self._mark = _Mark(str(identity.identity_directory))
+        self._mark = _Mark(str(identity.identity_directory), member=identity.member)
         self._path = get_mark_path(identity)
         self._descriptor: int | None = None
         try:
             _prepare_directory(self._path.parent)
             self._descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600)
-            stored = _read_mark(self._path) or self._mark
-            self._write_mark(replace(stored, identity_directory=self._mark.identity_directory))
+            self._write_mark(_adopt_mark(_read_mark(self._path), self._mark))
         except OSError as error:
             self._discard_file(error)
 
@@ -92,8 +131,18 @@ class HighWaterMark:
 
     @property
     def membership_index(self) -> int:
-        """The highest `KnownMembership.index` that the host has had."""
+        """The latest `KnownMembership.index` that the host has had."""
         return self._mark.membership_index
+
+    @property
+    def membership_epoch(self) -> int | None:
+        """The `KnownMembership.epoch` of `membership_index`."""
+        return self._mark.membership_epoch
+
+    @property
+    def acknowledged_position(self) -> Position:
+        """The head of the last `progress`, which stays when that becomes None."""
+        return self._mark.acknowledged_position
 
     def _write_mark(self, mark: _Mark) -> None:
         self._mark = mark
@@ -106,11 +155,17 @@ class HighWaterMark:
     def record_progress(self, progress: DiskProgress | None) -> None:
         """Store `progress`. The host must not have told any other host of it yet."""
         if progress != self._mark.progress:
-            self._write_mark(replace(self._mark, progress=progress))
+            position = progress.head_position if progress else self.acknowledged_position
+            self._write_mark(replace(self._mark, progress=progress, acknowledged_position=position))
 
-    def record_membership(self, index: int) -> None:
-        """Raise `membership_index` to `index`."""
-        self._write_mark(replace(self._mark, membership_index=max(index, self.membership_index)))
+    def record_membership(self, index: int, epoch: int | None = None) -> None:
+        """Store the position of a change of members, unless a later one is stored."""
+        if (epoch or 0, index) > (self.membership_epoch or 0, self.membership_index):
+            self.replace_membership(index, epoch)
+
+    def replace_membership(self, index: int, epoch: int | None) -> None:
+        """Store the position of a change of members. The stored one may be of another history."""
+        self._write_mark(replace(self._mark, membership_index=index, membership_epoch=epoch))
 
     def close(self) -> None:
         """Close the file, which stays."""

@@ -229,6 +229,7 @@ class LedgerHost:
         elif (
             host.admission != "admitted"
             or self.state.position < self.term
+            or host.is_missing_blobs
             or host.is_stuck(time.monotonic())
         ):
             reason = f"the host is catching up with leader {self.leader_name}"
@@ -498,7 +499,7 @@ class LedgerHost:
         """Resume service from a bare majority of intact hosts, if the cluster is waiting."""
         with suppress(UnavailableError):
             return await self._confirm_with_leader(LEADER_TIMEOUT_S)
-        await self._election.force_recovery()
+        await self._driver.send_request(events.FORCE_RECOVERY, time.time())
         return await self._confirm_with_leader(_RECOVERY_TIMEOUT_S)
 
     async def _serve_append(self, request: AppendRequest) -> AppendResponse:

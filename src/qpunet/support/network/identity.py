@@ -4,12 +4,15 @@ DATA_DIRECTORY/
   authority.json       in a cluster of one machine: its `AuthorityFile`
   join.json            in a cluster of several machines: the `JoinFile` of this machine's host
   single-host.declared   the operator has declared that the host of `join.json` has no peer
-  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json, revoked.*
+  identity/<name>/     host.json, ca.pem, certificate.pem, key.pem, membership.json, revoked.*,
+                       synced-position.json
   <name>/              the host's state, which it can rebuild from the other hosts
-  <name>.fork-<position>/   a backup of a ledger with records that the cluster's lacks
+  <name>.fork-<record>/   a backup of a ledger with records that the cluster's lacks
 """
 
+import logging
 import shutil
+import zlib
 from dataclasses import dataclass
 from pathlib import Path
 from typing import TypeVar
@@ -33,6 +36,8 @@ SINGLE_HOST_FILE_NAME = "single-host.declared"
 _MEMBERSHIP_FILE_NAME = "membership.json"
 PORTS_PER_HOST = 3
 """The agents' RPC port, then etcd's client and peer ports."""
+
+_logger = logging.getLogger(__name__)
 
 
 class AuthorityFile(msgspec.Struct, frozen=True):
@@ -74,11 +79,15 @@ class KnownMembership(msgspec.Struct, frozen=True):
 
     It is kept apart from the host's state. A state from before a change has a former membership,
     whose majority need not include any host that could tell it that it is old.
+
+    Attributes:
+        epoch: that of the record at `index`. Version 1 has neither this nor a checksum.
     """
 
     index: int = 0
     names: frozenset[str] = frozenset()
-    version: int = 1
+    version: int = 2
+    epoch: int | None = None
 
 
 @dataclass(frozen=True)
@@ -137,9 +146,9 @@ class HostIdentity:
         path = self.identity_directory / "chain.pem"
         return path if path.exists() else self.credentials.certificate_path
 
-    def get_fork_directory(self, position_token: str) -> Path:
-        """Return the directory for the backup of a fork that ended at `position_token`."""
-        return self.data_directory / f"{self.name}.fork-{position_token}"
+    def get_fork_directory(self, record_name: str) -> Path:
+        """Return the directory for the backup of a fork that ended with `record_name`."""
+        return self.data_directory / f"{self.name}.fork-{record_name}"
 
 
 def read_document(path: Path, document_type: type[Document]) -> Document:
@@ -151,6 +160,20 @@ def read_document(path: Path, document_type: type[Document]) -> Document:
 
 def write_document(path: Path, document: object) -> None:
     write_durably(path, msgspec.json.format(msgspec.json.encode(document)))
+
+
+def encode_checksummed(document: object) -> bytes:
+    """Return a JSON array of a checksum and `document`."""
+    data = msgspec.json.encode(document)
+    return msgspec.json.encode((zlib.crc32(data), msgspec.Raw(data)))
+
+
+def decode_checksummed(data: bytes, document_type: type[Document]) -> Document:
+    """Undo `encode_checksummed`, or raise `ValueError` or `msgspec.DecodeError`."""
+    checksum, document = msgspec.json.decode(data, type=tuple[int, msgspec.Raw])
+    if checksum != zlib.crc32(document):
+        raise ValueError("it does not match its checksum")
+    return msgspec.json.decode(document, type=document_type)
 
 
 def load_identity(data_directory: Path, name: str) -> HostIdentity:
@@ -185,11 +208,18 @@ def delete_host(host: HostIdentity) -> None:
 
 
 def read_known_membership(host: HostIdentity) -> KnownMembership:
-    """Return what `write_known_membership` last stored, or index 0."""
+    """Return what `write_known_membership` last stored, or index 0 if that is lost or damaged."""
     path = host.identity_directory / _MEMBERSHIP_FILE_NAME
-    return read_document(path, KnownMembership) if path.exists() else KnownMembership()
+    try:
+        if (data := path.read_bytes()).startswith(b"{"):  # Version 1.
+            return msgspec.json.decode(data, type=KnownMembership)
+        return decode_checksummed(data, KnownMembership)
+    except (OSError, ValueError, msgspec.DecodeError) as error:
+        if path.exists():
+            _logger.warning("%s is damaged, and is rewritten from the ledger: %s", path, error)
+        return KnownMembership()
 
 
 def write_known_membership(host: HostIdentity, membership: KnownMembership) -> None:
     """Store `membership` beside the host's identity."""
-    write_document(host.identity_directory / _MEMBERSHIP_FILE_NAME, membership)
+    write_durably(host.identity_directory / _MEMBERSHIP_FILE_NAME, encode_checksummed(membership))

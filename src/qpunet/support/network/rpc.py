@@ -21,7 +21,7 @@ from qpunet.support.network.streams import MessageStream
 from qpunet.support.network.tls import get_server_name
 from qpunet.support.resource_limits import HANDSHAKE_FILE_FRACTION
 
-_PROTOCOL = "qpunet/5"
+_PROTOCOL = "qpunet/6"
 _REVOKED_LABEL = "RevokedCertificate"
 _CONNECT_TIMEOUT_S = 2.0
 _MAX_UNRESPONSIVE_S = 2.0
@@ -94,21 +94,25 @@ class RpcEndpoint:
     Attributes:
         sent_bytes: of requests and successful responses, by method name, without TLS framing.
         is_revoked: says whether to refuse calls from and to the certificate with a serial number.
-        is_refused: a peer has refused this endpoint's certificate as revoked.
         handle_disconnection: called when a peer has closed its connection to this endpoint.
     """
 
     def __init__(self, identity: HostIdentity) -> None:
         self.sent_bytes: Counter[str] = Counter()
         self.is_revoked: Callable[[str], bool] = lambda _: False
-        self.is_refused = False
         self.handle_disconnection: Callable[[], object] = lambda: None
         self._identity = identity
+        self._refusing_names: set[str] = set()
         self._client_context = identity.credentials.create_context(is_server=False)
         self._handlers: dict[str, tuple[Method[Any, Any], Callable[[Any], Awaitable[Any]]]] = {}
         self._connections: dict[tuple[str, str, int], asyncio.Task[_Connection | OSError]] = {}
         self._listener: Listener | None = None
         self._tasks = TaskSet()
+
+    @property
+    def is_refused(self) -> bool:
+        """Whether the last answer of some peer refused this endpoint's certificate as revoked."""
+        return bool(self._refusing_names)
 
     def register(
         self, method: Method[Request, Response], handler: Callable[[Request], Awaitable[Response]]
@@ -238,7 +242,10 @@ class RpcEndpoint:
             raise UnavailableError(message) from None
         if frame is None:
             raise UnavailableError(f"the connection to host {peer.name} closed")
-        self.is_refused |= frame.label == _REVOKED_LABEL
+        if frame.label == _REVOKED_LABEL:
+            self._refusing_names.add(peer.name)
+        else:
+            self._refusing_names.discard(peer.name)
         return RpcReply(frame.label, frame.body).decode(method.response_type)
 
     async def call_all(

@@ -1,5 +1,6 @@
 """The cluster's certificate authority, and mutual TLS between hosts and to etcd."""
 
+import re
 import secrets
 import ssl
 from collections.abc import Set
@@ -55,9 +56,10 @@ class Credentials:
         return read_serial(self.certificate_path.read_text())
 
     def read_revoked_serials(self) -> frozenset[str]:
-        """Return what `write_revoked_serials` last stored."""
+        """Return what `write_revoked_serials` last stored, without any damaged lines."""
         path = self.revoked_serials_path
-        return frozenset(path.read_text("ascii").split() if path.exists() else ())
+        text = path.read_text("ascii", "replace") if path.exists() else ""
+        return frozenset(re.findall("^(?!00)(?:[0-9A-F]{2}){1,20}$", text, re.MULTILINE))
 
     def write_revoked_serials(self, serials: Set[str]) -> None:
         """Store `serials`. etcd checks no signature of its list, so the host's own key signs it."""

@@ -81,12 +81,14 @@ class Election:
         self._failed_etcd_epoch: int | None = None
         self._epoch_failure: str | None = None
         self._forced_deadline = self._abstention_deadline = self._backoff_deadline = 0.0
+        self._clock_offset_s = 0.0
         self._failure_count = 0
         self._poll_time = self._runner.now
         self._leaderless_time: float | None = None
 
-    async def force_recovery(self) -> None:
+    async def force_recovery(self, unix_time: float) -> None:
         """Accept a bare majority of intact hosts for the next new epoch."""
+        self._clock_offset_s = unix_time - self._runner.now
         if issue := (await poll_hosts(self._host)).find_issue(is_forced=True):
             raise UnavailableError(f"cannot recover: {issue.reason}")
         self._forced_deadline = self._runner.now + _RECOVERY_WINDOW_S
@@ -163,7 +165,8 @@ class Election:
 
     def _require_leaderless_majority(self, poll: Poll) -> None:
         """Raise unless a majority lacks a leader, so that a cut-off host deposes nobody."""
-        if self._host.health.is_revoked:
+        issue = poll.find_issue(self._is_forced)
+        if self._host.health.is_revoked and (issue or self._name not in poll.members):
             reason = "this host is not a voting member of the cluster: its certificate is revoked"
             if self._replica.is_intact:
                 raise ElectionError(ReadinessCause.REVOKED, reason)
@@ -172,10 +175,12 @@ class Election:
             if refusal := self._host.health.join_refusal:
                 raise ElectionError(ReadinessCause.JOIN_REFUSED, refusal)
             raise UnavailableError("the replica is empty, and no leader has called this host yet")
-        if (index := poll.best.head.position.index) < self._host.settings.membership_index:
+        if issue and issue.cause is ReadinessCause.COMMITS_LOST:
+            raise ElectionError(*issue)
+        if (report := poll.reports[self._name]).knows_later_members(end := poll.best.head.position):
             raise UnavailableError(
-                f"the disk is rolled back: the reachable ledgers end at index {index}, but the "
-                f"members changed at index {self._host.settings.membership_index}"
+                f"the disk is rolled back: the reachable ledgers end at index {end.index}, but the "
+                f"members changed at index {report.membership_index}"
             )
         if self._host.rollback_reason:
             raise UnavailableError(self._host.rollback_reason)
@@ -188,7 +193,7 @@ class Election:
         self._host.require_usable_disk(poll.reports)
         if self._runner.now < self._abstention_deadline:
             raise UnavailableError("the other hosts cannot call this one")
-        if issue := poll.find_issue(self._is_forced):
+        if issue:
             raise ElectionError(*issue)
         names = (
             n for n, report in poll.reports.items() if report.leader_name in (None, self._name)
@@ -235,6 +240,7 @@ class Election:
         if (
             len(etcd_hosts) > get_etcd_size(poll.members) // 2
             and poll.has_admitted_majority
+            and not poll.has_several_histories
             and epoch != self._failed_etcd_epoch
             and all(report.promised_epoch <= epoch for report in poll.reports.values())
         ):
@@ -283,8 +289,9 @@ class Election:
     async def _start_epoch(self, poll: Poll) -> None:
         """Fence all earlier epochs, and continue the ledger in a new etcd."""
         self._leaderless_time = None
-        coordinator = EpochCoordinator(self._host, poll, self._epoch_failure)
-        promises = await coordinator.collect_promises(self._is_forced)
+        recovery_time = self._runner.now + self._clock_offset_s if self._is_forced else None
+        coordinator = EpochCoordinator(self._host, poll, self._epoch_failure, recovery_time)
+        promises = await coordinator.collect_promises()
         renewal = ProcedureGroup(self._runner)
         renewal.start(coordinator.renew_promises())
         try:

@@ -12,6 +12,7 @@ from qpunet.control.replication.protocol.host_state import HostState
 from qpunet.control.replication.protocol.messages import (
     LEADER_TIMEOUT_S,
     POLL_TIMEOUT_S,
+    RECOVERY_EPOCH_GAP,
     PromiseRequest,
     ReplicaReport,
     StartEtcdRequest,
@@ -29,10 +30,25 @@ _logger = logging.getLogger(__name__)
 
 
 class EpochCoordinator:
-    """One attempt to start an epoch above the highest one in `poll`."""
+    """One attempt to start an epoch above the highest one in `poll`.
 
-    def __init__(self, host: HostState, poll: Poll, last_failure: str | None) -> None:
-        self.epoch = max(report.promised_epoch for report in poll.reports.values()) + 1
+    An epoch that only `cluster recover` permits may lack records of the absent hosts, and must win
+    when those return. So it skips more epochs than they can have counted. The clock only orders it
+    after an earlier recovery that none of the present hosts knows of.
+
+    Args:
+        recovery_time: the Unix time in seconds, if the operator has forced a recovery.
+    """
+
+    def __init__(
+        self, host: HostState, poll: Poll, last_failure: str | None, recovery_time: float | None
+    ) -> None:
+        highest_epoch = max(report.promised_epoch for report in poll.reports.values())
+        self.epoch, self._is_forced = highest_epoch + 1, False
+        if recovery_time is not None and poll.find_issue(is_forced=False):
+            self.epoch = max(highest_epoch + RECOVERY_EPOCH_GAP, int(recovery_time * 1e6))
+            self._is_forced = True
+        self._is_retry = highest_epoch > poll.best.head.position.epoch
         self._host = host
         self._runner = host.runner
         self._members = poll.members
@@ -48,7 +64,7 @@ class EpochCoordinator:
         responses = await self._call_peers(timeout)
         return {name: response.report for name, response in responses.items() if response.report}
 
-    async def _wait_for_promises(self, is_forced: bool) -> dict[str, ReplicaReport]:
+    async def _wait_for_promises(self) -> dict[str, ReplicaReport]:
         """Wait for slow disks only while the others are too few. Each call renews the promises."""
         deadline = self._runner.now + _MAX_SYNC_TIME_S
         while True:
@@ -56,25 +72,25 @@ class EpochCoordinator:
             reports = {name: r.report for name, r in responses.items() if r.report}
             is_sufficient = self._host.member.name in reports and not Poll(
                 reports, self._members
-            ).find_issue(is_forced)
+            ).find_issue(self._is_forced)
             if is_sufficient or len(reports) == len(responses) or self._runner.now > deadline:
                 return reports
             self._host.require_usable_disk(reports)
 
-    async def collect_promises(self, is_forced: bool) -> Poll:
+    async def collect_promises(self) -> Poll:
         """Return the hosts that refuse all earlier epochs, with their final positions.
 
         The second round drops a host that restarted, and perhaps forgot, after the first one.
         """
         _logger.info("starting epoch %d", self.epoch)
-        first = await self._wait_for_promises(is_forced)
+        first = await self._wait_for_promises()
         self._peers = [report.member for report in first.values()]
         second = await self._request_promises(LEADER_TIMEOUT_S)
         reports = {n: r for n, r in second.items() if r.incarnation == first[n].incarnation}
         if self._host.member.name not in reports:
             raise UnavailableError(f"this host could not promise epoch {self.epoch}")
         promises = await create_poll(self._host, reports)
-        if issue := promises.find_issue(is_forced):
+        if issue := promises.find_issue(self._is_forced):
             raise UnavailableError(f"too few hosts promised epoch {self.epoch}: {issue.reason}")
         return promises
 
@@ -90,8 +106,7 @@ class EpochCoordinator:
         No report shows that a running member cannot be reached. So after an epoch without a
         record, each one tries other hosts. If a majority works, over half of the choices do.
         """
-        is_retry = self.epoch > promises.best.head.position.epoch + 1
-        seed = self.epoch if is_retry else None
+        seed = self.epoch if self._is_retry else None
         hosts = list_etcd_candidates(promises.members, promises.reports.values(), seed)
         hosts = hosts[: get_etcd_size(promises.members)]
         peer_urls = {host.member.name: get_peer_url(host.member) for host in hosts}

@@ -1,5 +1,6 @@
 """A host's answers to leaders, to the coordinators of epochs and to hosts that catch up."""
 
+from qpunet.control.ledger.history import LabeledRecordId
 from qpunet.control.ledger.records import RecordId
 from qpunet.control.replication.protocol import instructions, messages
 from qpunet.control.replication.protocol.host_state import HostState
@@ -33,11 +34,26 @@ class Follower:
         """Return the latest membership in the log."""
         return self._replica.members
 
+    async def serve_summarize_log(self, records: list[LabeledRecordId]) -> messages.LogSummary:
+        """Return who the members are, and which of `records` this host's history has."""
+        replica = self._replica
+        if replica.is_damaged:
+            raise UnavailableError(f"host {self._host.member.name} is loading its replica")
+        inclusions = list(map(replica.is_in_history, records))
+        return messages.LogSummary(replica.members, replica.list_revoked_serials(), inclusions)
+
+    def _is_ahead_of(self, request: SyncRequest) -> bool:
+        """Only a delayed request, or the leader of another history, is behind an applied record."""
+        position = self._replica.state.position
+        return request.term <= position and request.durable_index < position.index
+
     async def serve_sync(self, request: SyncRequest) -> ReplicaReport:
         """Follow the leader of `request` and sync its records, unless its term is obsolete."""
         host = self._host
         host.require_known_caller(request.leader)
-        if host.accepts_term(request.term) and not self._replica.is_damaged:
+        if host.accepts_term(request.term) and not (
+            self._replica.is_damaged or self._is_ahead_of(request)
+        ):
             host.highest_term = request.term
             host.follow_leader(request.leader)
             host.note_durable_index(request.durable_index)

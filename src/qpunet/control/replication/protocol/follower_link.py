@@ -2,6 +2,7 @@
 
 from qpunet.control.replication.protocol.messages import Contact, ReplicaReport
 from qpunet.control.replication.protocol.term import LeaderProgress, Term
+from qpunet.support.errors import UnavailableError
 from qpunet.support.network.members import Member
 
 
@@ -40,8 +41,14 @@ class FollowerLink:
     def accept_report(self, report: ReplicaReport, progress: LeaderProgress) -> None:
         """Count `report`, the host's answer to a request that was sent at `progress`."""
         term, replica = self._term, self._term.host.replica
+        is_new = self.report is None or report.incarnation != self.report.incarnation
+        if is_new and not report.is_from_member(self.member, replica.list_revoked_serials()):
+            raise UnavailableError(f"a former member answers at the address of {self.member.name}")
         if report.term != term.position or report.promised_epoch != term.position.epoch:
             term.resign(f"host {self.member.name} has seen a later term or epoch")
+            return
+        if report.head.position > replica.head.position:
+            term.resign(f"host {self.member.name} has another history with this epoch")
             return
         previous_index = self.synced_index
         self.report, self._has_answered = report, True

@@ -7,6 +7,7 @@ from typing import Protocol
 import msgspec
 
 from qpunet.control.ledger.entries import Outcome
+from qpunet.control.ledger.history import LabeledRecordId
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.records import Record, RecordId
 from qpunet.control.replication.protocol.events import HostHealth
@@ -56,6 +57,10 @@ class ReplicaView(Protocol):
     def members(self) -> dict[str, Member]: ...
     @property
     def referenced_blobs(self) -> set[str]: ...
+    @property
+    def last_applied(self) -> LabeledRecordId: ...
+    def is_in_history(self, record: LabeledRecordId) -> bool: ...
+    def list_revoked_serials(self) -> frozenset[str]: ...
     def get_record(self, index: int) -> Record | None: ...
     def has_record(self, record_id: RecordId) -> bool: ...
     def read_page(self, previous: RecordId) -> list[Record] | None: ...
@@ -79,11 +84,12 @@ class HostSettings(msgspec.Struct, frozen=True):
     """The constants of one run of a host. `StorageSettings` describes the storage limits.
 
     Attributes:
-        membership_index: a ledger index that was durable before this host started.
+        membership_index, membership_epoch: of a change that was durable before this host started.
         engine_version: goes into the first record of each term, and so precedes all scheduling.
         previous_progress: the last `HostState.progress` of the previous run, if that is known.
         may_lead_alone: if false, a ledger with one voter is an old disk. Up to version 0.4 a
             cluster grew from one voter.
+        acknowledged_position: the last record that an earlier run is known to have synced.
     """
 
     member: Member
@@ -93,6 +99,9 @@ class HostSettings(msgspec.Struct, frozen=True):
     engine_version: int | None = None
     previous_progress: DiskProgress | None = None
     may_lead_alone: bool = True
+    membership_epoch: int | None = None
+    certificate_serial: str = ""
+    acknowledged_position: Position = Position()
 
 
 class HostState:
@@ -106,6 +115,9 @@ class HostState:
         promise: the last request that this incarnation granted.
         has_current_disk: this incarnation began with all that the previous run had synced.
         demotion_deadline: the end of `ReplicaReport.is_demoted`.
+        acknowledged_position: the last record that this host has synced while it counted.
+        later_revocations: another host's position, and the certificates that its log revokes.
+        is_missing_blobs: the last comparison found a blob missing. Otherwise any is on its way.
         rollback_reason: see `require_known_caller`.
     """
 
@@ -128,6 +140,8 @@ class HostState:
         self.open_snapshot_count = 0
         self.demotion_deadline = 0.0
         self.rollback_reason: str | None = None
+        self.acknowledged_position = settings.acknowledged_position
+        self.later_revocations: tuple[Position, frozenset[str]] = Position(), frozenset()
         self._previous_progress = settings.previous_progress
         self.start_incarnation()
 
@@ -145,6 +159,7 @@ class HostState:
         self.highest_term = Position()
         self.promise: PromiseRequest | None = None
         self.missing_blobs: set[str] = set()
+        self.is_missing_blobs = False
         self.lost_blobs: set[str] = set()
         self._leader: Member | None = None
         self._leader_deadline = 0.0
@@ -167,6 +182,11 @@ class HostState:
         if not (self.is_admitted or self.has_current_disk):
             return None
         return DiskProgress(self.replica.head.position, self.replica.promised_epoch)
+
+    def note_progress(self) -> None:
+        """Update `acknowledged_position`. It stays while the disk may have lost records."""
+        if (self.is_admitted or self.has_current_disk) and not self.replica.is_damaged:
+            self.acknowledged_position = self.replica.head.position
 
     def require_usable_disk(self, reports: Mapping[str, ReplicaReport]) -> None:
         """Raise if this host's disk has stalled, unless no majority's `reports` are any better."""
@@ -288,10 +308,14 @@ class HostState:
             is_writable=self.health.is_writable,
             leader_name=leader.name if (leader := self.leader) else None,
             etcd=self.health.etcd,
-            membership_index=self.settings.membership_index,
+            membership_index=0 if self.is_admitted else self.settings.membership_index,
             has_current_disk=self.has_current_disk,
             disk_state=self.health.disk_state,
             can_call_leader=self.health.unreachable_term != self.term,
             is_demoted=self.runner.now < self.demotion_deadline,
             has_initial_ledger=self.has_initial_ledger,
+            membership_epoch=None if self.is_admitted else self.settings.membership_epoch,
+            certificate_serial=self.settings.certificate_serial,
+            last_applied=self.replica.last_applied,
+            acknowledged_position=self.acknowledged_position,
         )

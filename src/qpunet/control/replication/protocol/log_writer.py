@@ -65,6 +65,7 @@ class LogWriter:
         try:
             if deferred_digests:
                 await runner.execute(instructions.RetainBlobs(deferred_digests))
+                host.lost_blobs -= deferred_digests
                 host.missing_blobs.update(d for d in deferred_digests if d not in host.blobs)
             if required_digests:
                 await runner.execute(instructions.FetchBlobs(required_digests, source))
@@ -89,6 +90,11 @@ class LogWriter:
         self._page_timeout_s = TRANSFER_TIMEOUT_S
         return page
 
+    def _is_conflicting(self, record: Record) -> bool:
+        """Only another history has other records at equal positions, and a snapshot replaces it."""
+        own = self._replica.get_record(record.position.index)
+        return own is not None and own.position == record.position and own.digest != record.digest
+
     async def catch_up(self, source: Member, epoch: int) -> None:
         """Make this host's log equal to that of `source`, on the authority of `epoch`."""
         replica = self._replica
@@ -98,7 +104,7 @@ class LogWriter:
             if page.head.position < replica.head.position:
                 raise UnavailableError(f"host {source.name} is behind this host")
             applied = replica.get_record(replica.state.position.index)
-            if page.records is not None:
+            if page.records is not None and not any(map(self._is_conflicting, page.records)):
                 await self.store_records(page.records, epoch, source, page.durable_index)
                 previous = page.records[-1].id if page.records else previous
                 if replica.has_record(previous):
@@ -182,6 +188,7 @@ class LogWriter:
             await self._runner.execute(instructions.InstallSnapshot(snapshot_name, epoch))
         finally:
             self._host.open_snapshot_count -= 1
+        self._host.lost_blobs.clear()  # The skipped records may have brought them back.
         self.find_missing_blobs()
         self._runner.emit(instructions.PublishState(is_reset=True))
 
@@ -199,8 +206,11 @@ class LogWriter:
     def find_missing_blobs(self) -> None:
         """Compare the referenced blobs with the stored ones, and start to repair the difference."""
         host = self._host
-        referenced = self._replica.referenced_blobs.union(*self._deferred_digests) - host.lost_blobs
-        host.missing_blobs = {digest for digest in referenced if digest not in host.blobs}
+        referenced = self._replica.referenced_blobs.union(*self._deferred_digests)
+        absent = {digest for digest in referenced if digest not in host.blobs}
+        host.lost_blobs &= absent
+        host.missing_blobs = absent - host.lost_blobs
+        host.is_missing_blobs = bool(host.missing_blobs.difference(*self._deferred_digests))
         self._start_repair()
 
     def _start_repair(self) -> None:

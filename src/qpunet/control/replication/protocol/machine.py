@@ -25,6 +25,7 @@ from qpunet.support.network.methods import Method
 PEER_METHODS: tuple[Method[Any, Any], ...] = (
     messages.REPORT,
     messages.LIST_MEMBERS,
+    messages.SUMMARIZE_LOG,
     messages.SYNC,
     messages.PROMISE,
     messages.START_ETCD,
@@ -60,6 +61,7 @@ class StateMachine:
         self._handlers: dict[str, Callable[[Any], Awaitable[object]]] = {
             messages.REPORT.name: follower.serve_report,
             messages.LIST_MEMBERS.name: follower.serve_list_members,
+            messages.SUMMARIZE_LOG.name: follower.serve_summarize_log,
             messages.SYNC.name: follower.serve_sync,
             messages.PROMISE.name: follower.serve_promise,
             messages.START_ETCD.name: follower.serve_start_etcd,
@@ -72,7 +74,7 @@ class StateMachine:
             events.COPY_INITIAL_LEDGER.name: writer.copy_initial_ledger,
             events.PROPOSE.name: lambda request: self.get_own_leader().serve_proposal(request),
             events.CONFIRM_WITH_PEERS.name: lambda _: confirm_with_peers(host),
-            events.FORCE_RECOVERY.name: lambda _: self.election.force_recovery(),
+            events.FORCE_RECOVERY.name: self.election.force_recovery,
         }
 
     def handle_events(self, new_events: Iterable[events.Event], now: float) -> list[Instruction]:
@@ -98,7 +100,9 @@ class StateMachine:
                     host.procedures.start(self.election.run_elections())
                 case events.Stopped():
                     host.procedures.cancel()
-        return self._runner.advance_procedures(now)
+        output = self._runner.advance_procedures(now)
+        host.note_progress()
+        return output
 
     def get_own_leader(self) -> Leader:
         """Return this host's leadership, or raise `UnavailableError` if it has none."""

@@ -1,12 +1,13 @@
 """The messages and timeouts of ledger replication. Timeouts affect progress, never correctness."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 from types import NoneType
 from typing import Literal
 
 import msgspec
 
 from qpunet.control.ledger.entries import Outcome
+from qpunet.control.ledger.history import LabeledRecordId
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.records import Record, RecordId
 from qpunet.support.network.members import Member
@@ -24,6 +25,9 @@ _MIN_BYTES_PER_S = 2e6
 
 MIN_VOTER_COUNT = 2
 """No change of members starts or ends with fewer, so no disk image is a majority by itself."""
+
+RECOVERY_EPOCH_GAP = 10**6
+"""The least that `cluster recover` adds to the epoch. No absent host has counted that many."""
 
 MemberAction = Literal["join", "drain", "resume", "remove"]
 Admission = Literal["none", "pending", "admitted"]
@@ -81,11 +85,14 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
         is_intact: its replica is not empty or half filled, though it may be old.
         has_blobs: it holds every blob that its records refer to.
         leader_name: the leader, or coordinator of a new epoch, that it has heard from lately.
-        membership_index: a ledger index that it knows to be durable, even if its replica is older.
+        membership_index, membership_epoch: of a change of members that it knows to be durable,
+            even if its replica is older. Up to version 0.5, hosts stored no epoch.
         has_current_disk: it restarted, but its high-water mark proves that its disk lost nothing.
         can_call_leader: false once its calls to the leader of `term` have failed for seconds.
         is_demoted: its last epochs or terms failed, so other candidates stand first.
         has_initial_ledger: it holds the ledger with which the cluster was created, and no more.
+        certificate_serial: tells it from a former member of the same name and address.
+        acknowledged_position: the last record that it knows that it once synced.
     """
 
     member: Member
@@ -106,6 +113,32 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
     can_call_leader: bool = True
     is_demoted: bool = False
     has_initial_ledger: bool = False
+    membership_epoch: int | None = None
+    certificate_serial: str = ""
+    last_applied: LabeledRecordId = LabeledRecordId()
+    acknowledged_position: Position = Position()
+
+    def knows_later_members(self, head: Position) -> bool:
+        """Return whether a log that ends at `head` predates the change at `membership_index`."""
+        return is_before_change(head, self.membership_epoch, self.membership_index)
+
+    def is_from_member(self, member: Member, revoked_serials: Container[str]) -> bool:
+        """Return whether `member` itself wrote this report, and no other host of its name."""
+        return member.is_same_host(self.member) and self.certificate_serial not in revoked_serials
+
+
+def is_before_change(position: Position, change_epoch: int | None, change_index: int) -> bool:
+    """Compare `position` with that of a change. Without an epoch, they must be of one history."""
+    epoch = position.epoch if change_epoch is None else change_epoch
+    return position < Position(epoch, change_index)
+
+
+class LogSummary(msgspec.Struct, frozen=True):
+    """The members at the end of a log, and whether its history has each record of the request."""
+
+    members: dict[str, Member]
+    revoked_serials: frozenset[str]
+    inclusions: list[bool]
 
 
 def find_highest_report(reports: Iterable[ReplicaReport]) -> ReplicaReport:
@@ -239,6 +272,7 @@ class MemberChange(msgspec.Struct, frozen=True):
 REPORT = Method("ledger.report", NoneType, ReplicaReport)
 PING = Method("ledger.ping", bytes, NoneType)
 LIST_MEMBERS = Method("ledger.list_members", NoneType, dict[str, Member])
+SUMMARIZE_LOG = Method("ledger.summarize_log", list[LabeledRecordId], LogSummary)
 SYNC = Method("ledger.sync", SyncRequest, ReplicaReport)
 PROMISE = Method("ledger.promise", PromiseRequest, PromiseResponse)
 START_ETCD = Method("ledger.start_etcd", StartEtcdRequest, NoneType)

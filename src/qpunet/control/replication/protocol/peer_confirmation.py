@@ -37,7 +37,9 @@ async def confirm_with_peers(host: HostState) -> Position:
 
     async def add_report(peer: Member) -> None:
         with suppress(UnavailableError):
-            reports.append(await host.runner.call(peer, REPORT, None, POLL_TIMEOUT_S))
+            report = await host.runner.call(peer, REPORT, None, POLL_TIMEOUT_S)
+            if report.is_from_member(peer, host.replica.list_revoked_serials()):
+                reports.append(report)
         open_peers.remove(peer)
         answered.notify()
 

@@ -15,6 +15,8 @@ class ReadinessCause(StrEnum):
     NO_LEADER = "no_leader"
     MISSING_HOSTS = "missing_hosts"
     RECOVERY_REQUIRED = "recovery_required"
+    COMMITS_LOST = "commits_lost"
+    """All hosts answer, and none has a record that a majority of them once synced."""
     UNDECLARED_SOLE_VOTER = "undeclared_sole_voter"
     DISK_FAILURE = "disk_failure"
     ETCD_FAILURE = "etcd_failure"

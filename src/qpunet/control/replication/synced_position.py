@@ -1,0 +1,49 @@
+"""The position of a host's last synced record, kept on its disk apart from the ledger.
+
+SQLite silently drops the commits that follow damage to its write-ahead log. This file shows that,
+and a rollback of the state directory, also after a reboot. It is written after the record, so it is
+never ahead of an undamaged ledger.
+"""
+
+import logging
+import os
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from qpunet.control.ledger.model import Position
+from qpunet.support.durable_files import sync_path
+from qpunet.support.network.identity import HostIdentity, decode_checksummed, encode_checksummed
+
+_FILE_BYTES = 128
+"""The file is overwritten in place, which needs no free space."""
+
+_logger = logging.getLogger(__name__)
+
+
+def get_position_path(identity: HostIdentity) -> Path:
+    """Return the file of the position."""
+    return identity.identity_directory / "synced-position.json"
+
+
+def read_synced_position(identity: HostIdentity) -> Position:
+    """Return the stored position, or the lowest one if the file is missing or damaged."""
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        return decode_checksummed(get_position_path(identity).read_bytes(), Position)
+    return Position()
+
+
+def write_synced_position(identity: HostIdentity, position: Position, *, is_durable: bool) -> None:
+    """Store `position`. A failure leaves a lower one, which is no reason to refuse the record."""
+    path = get_position_path(identity)
+    try:
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
+            is_new = not os.fstat(file.fileno()).st_size
+            file.write(encode_checksummed(position).ljust(_FILE_BYTES))
+            if is_durable:
+                os.fdatasync(file.fileno())
+        if is_new:
+            sync_path(path.parent)
+    except OSError as error:
+        _logger.info("cannot write %s: %s", path, error)
