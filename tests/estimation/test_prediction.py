@@ -14,6 +14,7 @@ from qpunet.simulation.estimation.prediction import (
     DetectorGraph,
     measure_distances,
     predict_error_rate,
+    predict_errors,
 )
 from qpunet.simulation.estimation.prediction_walks import build_logical_class
 from tests.support.estimates import create_estimator
@@ -221,3 +222,34 @@ def test_lowered_distance_is_that_of_stim(basis, packing):
     assert (distance < 7) == (packing == "full")
     expected = {"before": 7, "after": distance} if distance < 7 else None
     assert compiled.summary["lowered_distance"] == expected
+
+
+@pytest.mark.parametrize(("basis", "distance", "qpu_count"), [("z", 4, 1), ("x", 3, 2)])
+def test_honeycomb_code_that_keeps_its_distance_has_no_lowered_distance(basis, distance, qpu_count):
+    text = generate_circuit_text(f"honeycomb_code:memory_{basis}", distance, distance, 0.001)
+    plan = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
+    network = {"qpu_count": qpu_count, "data_qubits": 100}
+    compiled = compile_text(text, {"network": network, "plan": plan})
+    assert len(stim.Circuit(compiled.export()).shortest_graphlike_error()) == distance
+    assert compiled.summary["predicted_error_rate"] and not compiled.summary["lowered_distance"]
+
+
+def build_ring_circuit(ring_count, short_ring=None):
+    """Rings of 6 qubits with one observable. In `short_ring`, one fault flips two neighbours."""
+    qubits = " ".join(map(str, range(6 * ring_count)))
+    lines = [f"X_ERROR(0.01) {qubits}"]
+    if short_ring is not None:
+        lines.append(f"E(0.01) X{6 * short_ring + 2} X{6 * short_ring + 3}")
+    lines.append(f"M {qubits}")
+    for first in range(-6 * ring_count, 0, 6):
+        lines += [f"DETECTOR rec[{first + i}] rec[{first + (i + 1) % 6}]" for i in range(6)]
+        lines.append(f"OBSERVABLE_INCLUDE(0) rec[{first}]")
+    return "\n".join(lines)
+
+
+@pytest.mark.parametrize("short_ring", [0, 63, 64, 69])
+def test_lowered_distance_is_found_on_any_cycle_without_a_boundary(short_ring):
+    texts = build_ring_circuit(70, short_ring), build_ring_circuit(70)
+    after, before = (len(stim.Circuit(text).shortest_graphlike_error()) for text in texts)
+    prediction = predict_errors(*map(parse_circuit, texts))
+    assert prediction.lowered_distance == {"before": before, "after": after} and after == 5

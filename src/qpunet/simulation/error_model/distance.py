@@ -27,13 +27,26 @@ def compute_distance(circuit: Circuit) -> int:
     model = build_error_model(circuit, should_decompose=False)
     if not (model.faults.elements >= model.detector_count).any():
         raise RefusalError("no fault flips an observable")
-    edges = model.select(np.flatnonzero(model.list_detectors().sizes <= 2))
-    graphs = find_logical_graphs(list_edge_ends(edges.list_detectors()), edges.pack_observables())
-    sizes = [graph.measure_distance(graph.cut_nodes) for graph in graphs.values()]
-    sizes += _search_hyperedges(model) if model.list_detectors().sizes.all() else [1]
+    sizes = [*measure_graphlike_distances(model).values()]
+    if model.count_detectors().all():
+        sizes += _search_hyperedges(model)
     if not any(sizes):
         raise RefusalError(f"the search found no logical error of up to {MAX_FAULT_COUNT} faults")
     return min(filter(None, sizes))
+
+
+def measure_graphlike_distances(model: ErrorModel) -> dict[int, int]:
+    """Return the exact distance of each observable, among faults with at most two detectors."""
+    counts = model.count_detectors()
+    edges = model.select(np.flatnonzero(counts <= 2))
+    graphs = find_logical_graphs(list_edge_ends(edges.list_detectors()), edges.pack_observables())
+    distances = {
+        index: distance
+        for index, graph in graphs.items()
+        if (distance := graph.measure_distance(graph.cut_nodes))
+    }
+    undetected = model.faults.select(np.flatnonzero(counts == 0)).elements - model.detector_count
+    return distances | dict.fromkeys(undetected.tolist(), 1)
 
 
 def _search_hyperedges(model: ErrorModel) -> list[int]:

@@ -64,10 +64,11 @@ class LogicalGraph(NamedTuple):
 
     def measure_distance(self, nodes: Iterable[int]) -> int | None:
         """Return the fewest edges of an odd closed walk through the boundary or one of `nodes`."""
-        arcs, distance = _link_arcs(self.states, self.node_count), _UNREACHED
-        for node in (BOUNDARY, *nodes):
-            depths = _compute_depths(*arcs, np.array([node], np.int64), distance // 2)
-            distance = min(distance, int((depths[::2] + depths[1::2]).min()))
+        arcs, sources = _link_arcs(self.states, self.node_count), np.fromiter(nodes, np.int64)
+        depths = _compute_depths(*arcs, np.array([BOUNDARY], np.int64))
+        distance = min(_UNREACHED, int((depths[::2] + depths[1::2]).min()))
+        for start in range(0, len(sources), 64):
+            distance = _search_cycles(self.states, self.node_count, sources[start:][:64], distance)
         return distance if distance < _UNREACHED else None
 
 
@@ -86,7 +87,7 @@ def find_logical_graph(ends: Array, is_odd: Array) -> LogicalGraph | None:
     # Adding detectors to the observable leaves inner odd edges only on a thin cut of odd cycles.
     roots = np.unique(components[is_used], return_index=True)[1]
     arcs = _link_arcs(states.compress(is_inner, axis=1), node_count)
-    depths = _compute_depths(*arcs, roots, _UNREACHED)
+    depths = _compute_depths(*arcs, roots)
     states[1] ^= np.logical_xor(*(depths[1::2] < depths[::2])[nodes])
     cut_nodes = np.unique(nodes[:, (states[1] & 1 == 1) & is_inner].min(axis=0))
     return LogicalGraph(edges, states, node_count, cut_nodes)
@@ -130,16 +131,43 @@ def _link_arcs(states: Array, node_count: int) -> tuple[Array, Array]:
 
 
 @kernel
-def _compute_depths(firsts: Array, arcs: Array, sources: Array, max_depth: int) -> Array:
+def _compute_depths(firsts: Array, arcs: Array, sources: Array) -> Array:
     """Return the fewest edges from the even states of the nodes `sources` to each state."""
     depths, queue = np.full(2 * len(firsts), _UNREACHED), np.empty(2 * len(firsts), np.int64)
     head, tail = 0, len(sources)
     for index, node in enumerate(sources):
         queue[index], depths[2 * node] = 2 * node, 0
-    while head < tail and depths[queue[head]] < max_depth:
+    while head < tail:
         state, arc, head = queue[head], firsts[queue[head] >> 1], head + 1
         while arc >= 0:
             target, arc = arcs[arc, 0] ^ state & 1, arcs[arc, 1]
             if depths[target] == _UNREACHED:
                 queue[tail], depths[target], tail = target, depths[state] + 1, tail + 1
     return depths
+
+
+@kernel
+def _search_cycles(states: Array, node_count: int, sources: Array, limit: int) -> int:
+    """Return the fewest edges of an odd closed walk through one of `sources`, or else `limit`.
+
+    Each of up to 64 sources has one bit in the masks of the states that it has reached.
+    """
+    masks, length = np.zeros(2 * node_count, np.uint64), 1
+    for bit, node in enumerate(sources):
+        masks[2 * node] |= np.uint64(1) << np.uint64(bit)
+    while length < limit:
+        previous, is_even, is_growing = masks.copy(), False, False
+        for edge in range(states.shape[1]):
+            for parity in range(2):
+                first, second = states[0, edge] ^ parity, states[1, edge] ^ parity
+                masks[first] |= previous[second]
+                masks[second] |= previous[first]
+        for state, mask in enumerate(masks):
+            if mask & previous[state ^ 1]:
+                return length
+            is_even |= mask & masks[state ^ 1] != 0
+            is_growing |= mask != previous[state]
+        if is_even:
+            return length + 1
+        length = length + 2 if is_growing else limit
+    return limit

@@ -16,6 +16,7 @@ from qpunet.simulation.error_model.detector_model import (
     select_possible_faults,
     sum_fault_sites,
 )
+from qpunet.simulation.error_model.distance import measure_graphlike_distances
 from qpunet.simulation.error_model.fault_sites import list_fault_sites
 from qpunet.simulation.error_model.graphs import BOUNDARY, find_logical_graphs, list_edge_ends
 from qpunet.simulation.error_model.sensitivities import Sensitivities, propagate_sensitivities
@@ -168,9 +169,9 @@ def measure_distances(circuit: Circuit) -> dict[int, int]:
     )
     model.probabilities[sensitivities.operation_sets[is_channel | ~is_channel.any()]] = 1
     model.probabilities[sensitivities.record_sets] = 1
-    model = model.select(np.flatnonzero(model.probabilities * (model.count_detectors() <= 2)))
-    ends = list_edge_ends(model.list_detectors())
-    return DetectorGraph(ends, model.pack_observables(), {}).distances
+    return measure_graphlike_distances(
+        model.select(np.flatnonzero(model.probabilities * model.count_detectors()))
+    )
 
 
 def build_prediction_model(
@@ -205,7 +206,7 @@ def _sum_class_errors(
     distances: Mapping[int, int],
     max_source_work: int,
     count_class_errors: Callable[[LogicalClass, Array], float],
-) -> tuple[float, DetectorGraph]:
+) -> float:
     model = split_hyperedges(model)
     ends = list_edge_ends(model.list_detectors())
     graph = DetectorGraph(ends, model.pack_observables(), distances, max_source_work)
@@ -215,7 +216,7 @@ def _sum_class_errors(
     for item in graph.classes.values():
         renumbered = item._replace(edges=np.arange(len(item.edges)))
         error_count += count_class_errors(renumbered, probabilities[item.edges])
-    return error_count + math.fsum(model.probabilities[graph.is_undetectable]), graph
+    return error_count + math.fsum(model.probabilities[graph.is_undetectable])
 
 
 def count_logical_errors(
@@ -226,7 +227,7 @@ def count_logical_errors(
     Raises:
         HyperedgeError: a fault of `model` does not split into edges.
     """
-    return _sum_class_errors(model, distances, max_source_work, walks.count_class_errors)[0]
+    return _sum_class_errors(model, distances, max_source_work, walks.count_class_errors)
 
 
 class Prediction(NamedTuple):
@@ -270,21 +271,30 @@ def predict_errors(
         if not is_graphlike(model.count_detectors()):
             return Prediction()
         distances = get_distances(uncut)
-        error_count, graph = _sum_class_errors(
-            model, distances, _MAX_SOURCE_WORK, _predict_class_errors
-        )
+        error_count = _sum_class_errors(model, distances, _MAX_SOURCE_WORK, _predict_class_errors)
+        lowered_distance = _find_lowered_distance(model, uncut, distances)
     except RefusalError:
         return Prediction()
     max_rate = 1 - 0.5**model.observable_count
+    return Prediction(error_count / (1 + error_count / max_rate), lowered_distance)
+
+
+def _find_lowered_distance(
+    model: ErrorModel, uncut: Circuit, distances: Mapping[int, int]
+) -> LoweredDistance | None:
+    """`distances` lack the correlated faults of `uncut`, so they are only upper bounds."""
     losses = sorted(
-        (distance, distances[index])
-        for index, distance in graph.distances.items()
-        if distance < distances.get(index, 0)
+        (after, distances[index], index)
+        for index, after in measure_graphlike_distances(model).items()
+        if after < distances.get(index, 0)
     )
-    return Prediction(
-        error_count / (1 + error_count / max_rate),
-        next((LoweredDistance(before=before, after=after) for after, before in losses), None),
-    )
+    if not losses:
+        return None
+    uncut_distances = measure_graphlike_distances(build_error_model(uncut, should_decompose=True))
+    for after, bound, index in losses:
+        if after < (before := min(bound, uncut_distances.get(index, bound))):
+            return LoweredDistance(before=before, after=after)
+    return None
 
 
 def predict_error_rate(distributed: Circuit, uncut: Circuit) -> float | None:
