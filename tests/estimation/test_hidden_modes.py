@@ -5,6 +5,7 @@ import math
 
 import numpy as np
 import pytest
+import stim
 from scipy.stats import binom, nbinom
 
 from benchmarks.estimation.estimator_cases import draw_sampled_case
@@ -148,7 +149,18 @@ def test_late_pair_that_cannot_be_sampled_is_refused(tmp_path, monkeypatch):
         create_estimator(compile_text(text, sections), tmp_path)
 
 
-@pytest.mark.xfail(reason="the check of listed chains cancels the rate", raises=AssertionError)
+def enumerate_postselected_rate(circuit):
+    """Return the probability that observable 0 flips, given that no detector does."""
+    states = np.arange(2 << circuit.num_detectors)
+    probabilities = (states == 0).astype(float)
+    for error in circuit.detector_error_model():
+        if error.type == "error":
+            [probability], targets = error.args_copy(), error.targets_copy()
+            mask = sum(2 << x.val if x.is_relative_detector_id() else 1 for x in targets)
+            probabilities += probability * (probabilities[states ^ mask] - probabilities)
+    return probabilities[1] / probabilities[:2].sum()
+
+
 def test_postselected_code_with_a_rare_hyperedge_has_a_useful_interval(tmp_path, monkeypatch):
     """Only some pilots show the fault, so one alone would pass or fail with the random bits."""
     probabilities = [6e-4, 4e-3, 6e-5, 5e-4, 2e-5, 6e-3, 9e-3, 1.5e-3]
@@ -163,13 +175,14 @@ def test_postselected_code_with_a_rare_hyperedge_has_a_useful_interval(tmp_path,
         "qpu": {"t1": math.inf, "t2": math.inf},
     }
     compiled = compile_text("\n".join([*lines, "OBSERVABLE_INCLUDE(0) rec[-1]"]), sections)
+    expected_rate = enumerate_postselected_rate(stim.Circuit(compiled.export()))
     for key in range(8):
         monkeypatch.setattr("qpunet.simulation.estimation.settings._PILOT_KEY", key)
         estimator = create_estimator(compiled, tmp_path)
         runs = [estimator.execute_run(5, index) for index in range(MIN_RUN_COUNT)]
         estimate = decide_estimate(runs, EstimateInputs(precision=1.3)).document
         low, high = estimate["confidence_interval"]
-        assert high < 100 * low
+        assert high < 2 * low and low / 1.02 < expected_rate < 1.02 * high
 
 
 @pytest.mark.xfail(reason="five late pairs at once are sampled too rarely", raises=RefusalError)

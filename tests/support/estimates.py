@@ -18,3 +18,9 @@ def finish_estimate(estimator, stream_key, precision=1.3):
     while not (decision := decide_estimate(runs, inputs)).is_finished:
         runs.append(estimator.execute_run(stream_key, len(runs)))
     return decision.document, runs
+
+
+def check_first_runs(estimator, expected_rate, run_count):
+    """Compare the mean of a few runs with `expected_rate`, where an estimate takes too long."""
+    rates = [estimator.execute_run(1, index).rate for index in range(run_count)]
+    assert 1 / 3 < sum(rates) / run_count / expected_rate < 3

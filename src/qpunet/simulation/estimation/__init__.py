@@ -21,7 +21,10 @@ Two kinds of failure get a splitting of their own, and a shot counts in only one
   thousandth of the rate. Three pilots must agree on that. If it cannot follow the wait, the
   estimate is `refused`, unless the logical paths or a sample show that even the longest waits add
   under 1% to the rate. That bound also ends the search for several late pairs at once, and any
-  search after 16 steps.
+  search after 16 steps. Shots with waits of two or more causes at once are further kinds.
+
+Raised noise adds the same probability to each case of an exclusive channel, so that it erases
+nearly every qubit that can be erased, and flips half of them.
 
 Each run also moves its planted failures at the real noise, which measures splitting's share a
 second time. If that is significantly higher, the estimate uses it. Otherwise the interval is
@@ -46,9 +49,7 @@ The method has these limits:
 - The search for early pairs, races, rare retries and rare expiry is a sample too. It follows waits
   that make the logical paths of some length 100 times likelier to fail, or the faults of one
   failure 100 times likelier together. The latter applies to faults that are on no planted path,
-  flip three or more detectors, or gain over 1% in probability. It does not combine the causes: a
-  failure that needs both a rare retry and a rarely early pair, for example, is reached only by
-  chance.
+  flip three or more detectors, or gain over 1% in probability.
 - A search for late pairs that has not ended after 64 steps makes the estimate `refused`.
 - A shot keeps the draws of 16,384 elementary pairs, up to 4,096 for one request, or else 8 for each
   request. Longer runs of expired pairs are reached only by chance.
@@ -58,5 +59,6 @@ The method has these limits:
   still has over 15% of the rate, the estimate is a `conflict`.
 - A run's time grows with the faults in a shot, and with the square of the rate's logarithm.
 
-See journal/estimator-splitting.md, estimator-hidden-modes.md and estimator-cost.md.
+See journal/estimator-splitting.md, estimator-hidden-modes.md, estimator-thresholds.md and
+estimator-cost.md.
 """

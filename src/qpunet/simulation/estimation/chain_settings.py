@@ -40,6 +40,8 @@ _FIRST_LIMIT_FACTOR = 16
 """The first limit on chains' weights, relative to their mean."""
 _MAX_SPLITTING_SHARE = 0.05
 """The limit on chains' weights rises until they take this share of splitting's shots."""
+_MAX_POSTSELECTED_SHARE = 1 / (8 * CHECK_RATIO)
+"""Moves cannot cross discarded shots to reach that share, so even the check must take little."""
 _MAX_LIMIT = 1 / CHECK_RATIO
 """A limit also takes up to that share of unrelated failures, which the moves never reach."""
 
@@ -117,7 +119,8 @@ def _choose_limits(
     first_limit = max(_FIRST_LIMIT_FACTOR * math.fsum(planted[:-1]) / (2 * count), _MIN_RATE)
     limit, weights = first_limit, np.hstack([planter.compute_weights(*p[:2]) for p in populations])
     masses = np.hstack([part.weights for part in populations]) / len(populations)
-    max_rate = _MAX_SPLITTING_SHARE * math.fsum(masses)
+    share = _MAX_POSTSELECTED_SHARE if sampler.has_postselection else _MAX_SPLITTING_SHARE
+    max_rate = share * math.fsum(masses)
     while LIMIT_RATIO * limit < _MAX_LIMIT and max_rate >= math.fsum(
         masses * np.minimum(LIMIT_RATIO * limit / weights, 1)
     ):

@@ -27,10 +27,20 @@ _LOG_GROWTH_STEP, _LOG_SIZE_STEP = 0.08, 0.7
 
 
 class CodePart(NamedTuple):
-    """Some faults (bool, by fault), and the most faults of a shortest logical path through one."""
+    """Some faults (bool, by fault), and the most faults of a shortest logical path through one.
+
+    Attributes:
+        has_competing_faults: whether a site has several cases. Planted paths and listed chains
+            miss a failure that needs the erasure of qubits which do not flip.
+    """
 
     fault_mask: Array
     distance: float
+    has_competing_faults: bool
+
+    @property
+    def needs_splitting(self) -> bool:
+        return self.distance >= _MIN_DISTANCE or self.has_competing_faults
 
 
 def list_code_parts(model: FaultModel, scale: float) -> Iterator[list[CodePart]]:
@@ -42,22 +52,26 @@ def list_code_parts(model: FaultModel, scale: float) -> Iterator[list[CodePart]]
         np.minimum.at(node_values, nodes.elements, values[rows])
     flips = model.list_bits(model.observable_start, 64 * len(model.base_row)).sizes > 0
     relevant = np.unique(components[nodes.elements[flips[rows]]])
+    is_competing = model.find_competing_faults()
+    is_large = np.bincount(components)[relevant] >= _MIN_DISTANCE - 1
+    has_competing = np.isin(relevant, components[nodes.elements[is_competing[rows]]])
 
     def build_part(node_mask: Array) -> CodePart:
         finite = distances[node_mask & (distances < np.inf)]
+        fault_mask = nodes.count_marked(node_mask[nodes.elements]) > 0
         return CodePart(
-            nodes.count_marked(node_mask[nodes.elements]) > 0, finite.max(initial=0) or np.inf
+            fault_mask, finite.max(initial=0) or np.inf, bool(is_competing[fault_mask].any())
         )
 
     kinds: dict[tuple[int, int], list[int]] = {}
-    for component in relevant[np.bincount(components)[relevant] >= _MIN_DISTANCE - 1]:
+    for component in relevant[is_large | has_competing]:
         is_member = components == component
         part, growth = build_part(is_member), growths[is_member].min()
         if growth == np.inf:  # Listed chains cover a small code without paths.
             growth = model.intensities[part.fault_mask].min()
-            if is_member.sum() < MAX_FAULT_COUNT:
+            if is_member.sum() < MAX_FAULT_COUNT and not part.has_competing_faults:
                 continue
-        if part.distance >= _MIN_DISTANCE:
+        if part.needs_splitting:
             key = (
                 int(compute_log(growth + 1e-300) // _LOG_GROWTH_STEP),
                 int(compute_log(float(part.fault_mask.sum())) // _LOG_SIZE_STEP),
@@ -69,7 +83,7 @@ def list_code_parts(model: FaultModel, scale: float) -> Iterator[list[CodePart]]
         is_member &= growths < np.inf
         bounds = _list_growth_bounds(growths[is_member], distances[is_member])
         parts += [build_part(is_member & (growths <= bound)) for bound in reversed(bounds)]
-        yield [part for part in parts if part.distance >= _MIN_DISTANCE]
+        yield [part for part in parts if part.needs_splitting]
 
 
 def _list_growth_bounds(growths: Array, distances: Array) -> list[float]:

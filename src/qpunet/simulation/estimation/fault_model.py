@@ -10,6 +10,7 @@ the decoder's nodes, the postselected detectors and the observables.
 """
 
 import dataclasses
+import itertools
 from typing import NamedTuple
 
 import numpy as np
@@ -33,6 +34,12 @@ from qpunet.support.arrays import Array, ArrayBundle
 
 INDEPENDENT = -1
 _ROUNDING_TOLERANCE = 1e-13
+_MIN_FACTORED_SHARE = 1000 * _ROUNDING_TOLERANCE
+"""A channel with a rarer case stays exclusive, because rounding could remove that case."""
+_SATURATED_SHARE = 0.98
+"""The share of the probability that a site has no fault which raised noise gives to its cases."""
+_MAX_HERALDED_PROBABILITY = 0.6
+"""No case of an erasure exceeds 1/2, so a likelier one is an announced error."""
 
 
 class FaultModel(NamedTuple):
@@ -42,8 +49,10 @@ class FaultModel(NamedTuple):
         bit_offsets, bits: a `SetTable` of each fault's ascending bits.
         site_starts: int32, by fault and one more: the first fault of its site, or `INDEPENDENT`.
         intensities: float64: each fault's mean number of occurrences, with the mean link noise.
+        saturations: float64: the most that raised noise adds to each fault's intensity.
         base_row: uint64: the row of a shot without faults, as the decoder sees it.
         bit_sectors: int32, by bit: its component, if the X and Z parts of a fault count apart.
+        exclusive_start: the first fault of an exclusive site. All earlier saturations are 1.
         node_count: the number of the decoder's nodes.
         observable_start: the bit of the first observable.
     """
@@ -52,8 +61,10 @@ class FaultModel(NamedTuple):
     bits: Array
     site_starts: Array
     intensities: Array
+    saturations: Array
     base_row: Array
     bit_sectors: Array
+    exclusive_start: int
     node_count: int
     observable_start: int
     observable_count: int
@@ -71,6 +82,24 @@ class FaultModel(NamedTuple):
         These are the nodes or, if the decoder has none, the postselected detectors.
         """
         return self.node_count or self.observable_start
+
+    def find_competing_faults(self) -> Array:
+        """Return a mask of the faults whose site has several cases, such as an erasure."""
+        mask: Array = self.saturations != 1
+        return mask
+
+    def has_logical_error(self) -> bool:
+        """Return whether some faults together flip an observable and no detector."""
+        pivots: dict[int, set[int]] = {}
+        for start, stop in itertools.pairwise(self.bit_offsets.tolist()):
+            bits = set(self.bits[start:stop].tolist())
+            while bits and (pivot := min(bits)) in pivots:
+                bits ^= pivots[pivot]
+            if bits:
+                if pivot >= self.observable_start:
+                    return True
+                pivots[pivot] = bits
+        return False
 
     def list_bits(self, start: int, stop: int) -> SetTable:
         """Return each fault's bits from `start` to before `stop`."""
@@ -149,13 +178,38 @@ def build_fault_model(
         target_bits[fault_sets.elements].astype(np.int32),
         site_starts,
         intensities,
+        _compute_saturations(site_starts, intensities),
         np.packbits(base_bits, bitorder="little").view(np.uint64),
         label_components(parts._replace(elements=target_bits[parts.elements]), len(base_bits)),
+        int(np.count_nonzero(site_starts[:-1] == INDEPENDENT)),
         len(nodes),
         int(starts[2]),
         len(circuit.observables),
     )
     return model, TimelineFaults(constant_intensities, site_faults)
+
+
+@kernel
+def _compute_saturations(site_starts: Array, intensities: Array) -> Array:
+    """Return saturations at which all cases of a site have gained the same probability.
+
+    With equal saturations the first case would mask the others, and an erased qubit would rarely
+    flip. Any positive values keep the estimate unbiased, so a series replaces the exponential.
+    """
+    saturations = np.ones(len(intensities))
+    for stop in range(1, len(site_starts)):
+        start = site_starts[stop - 1]
+        if start == INDEPENDENT or stop - start == 1 or site_starts[stop] == start:
+            continue
+        # `survival` is the probability that no fault from `fault` on occurs.
+        survival, hazard = 1.0, compute_hazard(_SATURATED_SHARE)
+        for fault in range(stop - 1, start - 1, -1):
+            value = intensities[fault]
+            survival /= 1 + value * (1 + value / 2 * (1 + value / 3 * (1 + value / 4)))
+            share = _SATURATED_SHARE * (fault - start) / (stop - start)
+            earlier_hazard = compute_hazard(share * survival)
+            saturations[fault], hazard = hazard - earlier_hazard, earlier_hazard
+    return saturations
 
 
 def _select_detectors(circuit: Circuit, indices: Array) -> Circuit:
@@ -168,7 +222,7 @@ def _list_all_cases(circuit: Circuit, is_general: Array) -> tuple[SetTable, _Cas
     """Return all sets, the cases, and the set ids of a shot without faults and of cases' parts.
 
     Cases are relative to the likeliest one of their site. Raised noise must make rare events
-    likelier, and the absence of a likely error is one.
+    likelier, and the absence of a likely error is one. The absence of an erasure causes no failure.
     """
     sensitivities = propagate_deterministic(circuit)
     pool, (singles, pairs, flips, heralds) = list_fault_sites(
@@ -198,7 +252,7 @@ def _list_all_cases(circuit: Circuit, is_general: Array) -> tuple[SetTable, _Cas
         generators = 1 << np.arange(sites.generator_sets.shape[1])
         is_split = (values[:, generators] > 0).all(axis=1) | (sites is heralds)
         part_sets += [sites.generator_sets.ravel(), set_ids[~is_split][values[~is_split] > 0]]
-        likeliest, is_exclusive = _convert_channels(set_ids, values)
+        likeliest, is_exclusive = _convert_channels(set_ids, values, sites is heralds)
         parts.append(_list_cases(set_ids, values, is_exclusive))
         parts[-1].timeline_slots[:] = -1
         certain_sets.append(set_ids[likeliest > 0, likeliest[likeliest > 0]])
@@ -279,7 +333,7 @@ def _convert_chains(
 def _convert_members(offsets: Array, sets: Array, values: Array) -> Array:
     """Replace probabilities by intensities, and return the likeliest set of each member's chain.
 
-    A member that is likelier than no error is replaced by that.
+    A member that is likelier than no error is replaced by that, unless the chain can be an erasure.
     """
     likeliest_sets = np.zeros(len(sets), np.int32)
     for chain in range(len(offsets) - 1):
@@ -287,8 +341,9 @@ def _convert_members(offsets: Array, sets: Array, values: Array) -> Array:
         likeliest_set, likeliest_value = np.int32(EMPTY_SET), 1.0
         for member in range(start, stop):
             likeliest_value = max(likeliest_value - values[member], 0.0)
+        min_value = 0.5 if likeliest_value > 1 - _SATURATED_SHARE else 0.0
         for member in range(start, stop):
-            if values[member] > likeliest_value:
+            if values[member] > max(likeliest_value, min_value):
                 sets[member], likeliest_set = likeliest_set, sets[member]
                 values[member], likeliest_value = likeliest_value, values[member]
         for member in range(start, stop):
@@ -299,7 +354,7 @@ def _convert_members(offsets: Array, sets: Array, values: Array) -> Array:
 
 
 @kernel
-def _convert_channels(set_ids: Array, values: Array) -> tuple[Array, Array]:
+def _convert_channels(set_ids: Array, values: Array, is_heralded: bool) -> tuple[Array, Array]:
     """Replace probabilities by intensities. Returns the likeliest cases and `is_exclusive`."""
     site_count, case_count = values.shape
     likeliest, is_exclusive = np.zeros(site_count, np.int64), np.zeros(site_count, np.bool_)
@@ -309,8 +364,13 @@ def _convert_channels(set_ids: Array, values: Array) -> tuple[Array, Array]:
         row[0] = 1.0
         for case in range(1, case_count):
             row[0] -= row[case]
+        for case in range(case_count):
+            probabilities[case] = row[case]
+        if is_heralded:
+            _merge_equal_cases(set_ids[site], probabilities)
+            probabilities[0] = _MAX_HERALDED_PROBABILITY
         for case in range(1, case_count):
-            if row[case] > row[likeliest[site]]:
+            if probabilities[case] > probabilities[likeliest[site]]:
                 likeliest[site] = case
         for case in range(case_count):
             probabilities[case] = row[case ^ likeliest[site]]
@@ -374,6 +434,8 @@ def _factor_channel(set_ids: Array, probabilities: Array, intensities: Array) ->
         intensities[case] = 2 * intensities[case] - total
     _merge_equal_cases(set_ids, intensities)
     for case, intensity in enumerate(intensities):
+        if 0 < probabilities[case] < _MIN_FACTORED_SHARE * total:
+            return False
         if abs(intensity) <= _ROUNDING_TOLERANCE * total:
             intensities[case] = 0
         elif intensity < 0:

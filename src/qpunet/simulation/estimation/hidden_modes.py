@@ -52,9 +52,13 @@ def _choose_code_modes(
             try:
                 chosen = choose_splitting(restricted)
             except RefusalError:
-                if part.distance > MAX_CHECKED_DISTANCE:
+                # Postselection refuses the pilot of a code whose erasures are all discarded.
+                is_erased = part.has_competing_faults and not sampler.has_postselection
+                if part.distance > MAX_CHECKED_DISTANCE or is_erased:
                     raise
                 continue
+            # Saturation divides the logarithm of a rate by over 30, so a code that fails at no
+            # scale is far below `RATE_FLOOR`.
             if not chosen or chosen.start_scale * chosen.level_factor <= start_scale:
                 continue
             chosen = chosen._replace(level_factor=max(chosen.level_factor, _MIN_LEVEL_FACTOR))

@@ -70,6 +70,7 @@ def choose_thresholds(
     kind: LevelKind,
     *,
     min_probability: float,
+    other_intensities: Array | None = None,
 ) -> Array:
     """Return `LatenessTest` thresholds for the faults that its low levels raise unusually.
 
@@ -77,6 +78,7 @@ def choose_thresholds(
         draws: those of the timelines that count as usual, or None for independent ones.
         exponent: the power of the noise with which the failure rate grows.
         min_probability: rarer timelines are negligible.
+        other_intensities: by fault, those that waits with other causes reach.
     """
     timeline_sampler = sampler.timeline_sampler
     statistics = np.zeros((_GROUP_COUNT, 3, 2, len(waits.faults)), np.float32)
@@ -122,7 +124,9 @@ def choose_thresholds(
     log_gain = _compute_log_gain(increases[is_raised], exponent)
     intensities = sampler.model.intensities.copy()
     intensities[waits.faults] += _MAX_WAIT_SPREADS * increases * means * is_raised
-    if log_gain > _MIN_LOG_GAIN and not _has_small_path_gain(sampler, intensities):
+    if log_gain > _MIN_LOG_GAIN and not _has_small_path_gain(
+        sampler, intensities, other_intensities
+    ):
         thresholds[waits.faults[is_raised]] = (medians + margins)[is_raised]
     return thresholds
 
@@ -185,12 +189,9 @@ def _bound_failure_rate(sampler: Sampler, intensities: Array) -> float:
     return (failure_count + 3) / shot_count
 
 
-def compute_minor_probability(sampler: Sampler, test: LatenessTest, rate: float) -> float:
-    """Return the probability below which the late timelines of `test` hardly affect `rate`.
-
-    It assumes the longest waits on all of the test's faults at once.
-    """
-    planter, waits, means = sampler.planter, test.waits, sampler.model.intensities
+def _compute_max_increases(sampler: Sampler, test: LatenessTest) -> Array:
+    """Return what the longest waits of one cause add to the intensities of `test.waits.faults`."""
+    waits = test.waits
     timeline_sampler, added = sampler.timeline_sampler, 2 * test.rule.thresholds[waits.faults]
     for group in range(_GROUP_COUNT):
         draws = timeline_sampler.sample_draws(sampler.generator, LANE_COUNT)
@@ -204,25 +205,46 @@ def compute_minor_probability(sampler: Sampler, test: LatenessTest, rate: float)
         for level, kind in probes:
             values = waits.compute_intensities(level, group, first_draws, kind)
             added = np.maximum(added, values.max(axis=1))
-    intensities = means.copy()
-    intensities[waits.faults] += added
+    return np.asarray(added)
+
+
+def compute_minor_probability(sampler: Sampler, test: LatenessTest, rate: float) -> float:
+    """Return the probability below which the late timelines of `test` hardly affect `rate`.
+
+    It assumes the longest waits on all of the faults of the test and its conditions at once.
+    """
+    planter, means, causes = sampler.planter, sampler.model.intensities, test.list_causes()
+    intensities, faults = means.copy(), np.hstack([cause.waits.faults for cause in causes])
+    for cause in causes:
+        intensities[cause.waits.faults] += _compute_max_increases(sampler, cause)
     failure_rate = _bound_failure_rate(sampler, intensities)
     probability = _MAX_UNSAMPLED_SHARE * rate / failure_rate
     # Sampled failures take precedence, because the bounds lack the paths that are not planted.
     is_measured = failure_rate > _BOUND_FAILURE_COUNT / _BOUND_SHOT_COUNT
-    if is_measured or not planter.has_paths or _find_unbounded_faults(sampler)[waits.faults].any():
+    if is_measured or not planter.has_paths or _find_unbounded_faults(sampler)[faults].any():
         return probability
     usual_bounds, bounds = map(planter.compute_path_bounds, (means, intensities))
     ratios = usual_bounds[bounds > 0] / bounds[bounds > 0]
     return max(probability, _MAX_UNSAMPLED_SHARE * float(ratios.min(initial=1.0)))
 
 
-def _has_small_path_gain(sampler: Sampler, intensities: Array) -> bool:
-    """Return whether `intensities` raise some logical paths, but those of no length much."""
+def _has_small_path_gain(
+    sampler: Sampler, intensities: Array, other_intensities: Array | None = None
+) -> bool:
+    """Return whether `intensities` raise some logical paths, but those of no length much.
+
+    A path that is minor in the usual timelines can be the likeliest with `other_intensities`.
+    """
     if not sampler.planter.has_paths:
         return False
     if (intensities > sampler.model.intensities)[_find_unbounded_faults(sampler)].any():
         return False
+    if other_intensities is not None:
+        bounds = sampler.planter.compute_path_bounds(np.maximum(intensities, other_intensities))
+        if (
+            bounds > _SMALL_PATH_GAIN * sampler.planter.compute_path_bounds(other_intensities)
+        ).any():
+            return False
     bounds = sampler.planter.compute_path_bounds(intensities)
     usual_bounds = sampler.planter.compute_path_bounds(sampler.model.intensities)
     if not (bounds > usual_bounds).any():
@@ -449,7 +471,7 @@ def sample_late_timelines(
     """
     test = sampler.timeline_sampler.tests[test_index]
     count = LANE_COUNT if is_minor else _get_particle_count(sampler, test.needs_large_population)
-    level_count = len(test.levels)
+    level_count = test.level_count
     results = itertools.islice(_iterate_levels(sampler, test_index, count), level_count - 1, None)
     result, sampler.timeline_sampler.counted_test = next(results, None), None
     return result
@@ -469,11 +491,11 @@ def _iterate_levels(
     """
     generator, timeline_sampler = sampler.generator, sampler.timeline_sampler
     probability = 1.0
-    timeline_sampler.counted_test = timeline_sampler.tests[test_index]
+    timeline_sampler.counted_test = test = timeline_sampler.tests[test_index]
     timelines = timeline_sampler.draw_timelines(generator, count)
-    level_count = len(timeline_sampler.tests[test_index].levels)
+    level_count = test.level_count
     proposals = [timeline_sampler.propose_timelines]
-    if timeline_sampler.tests[test_index].kind == LevelKind.SHIFTED:
+    if any(cause.kind == LevelKind.SHIFTED for cause in test.list_causes()):
         proposals.append(timeline_sampler.redraw_remainders)
     proposals *= _RETRY_MOVE_COUNT if timeline_sampler.has_retries else _MOVE_COUNT
     for index in range(level_count):

@@ -107,7 +107,10 @@ def measure_fault_paths(model: FaultModel, scale: float) -> Array:
         intensities = model.intensities[faults]
         lengths, raised_lengths = (
             _compute_bound_lengths(np.bincount(rows, values))
-            for values in (intensities, scale_intensities(intensities, scale))
+            for values in (
+                intensities,
+                scale_intensities(intensities, model.saturations[faults], scale),
+            )
         )
         # The low digits of a sum of `weights` hold the measure of the path that the high ones pick.
         weights = lengths * _MEASURE_RANGE + np.maximum(lengths - raised_lengths, 0)

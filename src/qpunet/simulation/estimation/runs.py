@@ -52,6 +52,8 @@ class Estimator:
         ]
         for test, late in zip(self.sampler.timeline_sampler.tests, self._late_strata, strict=True):
             test.needs_large_population = bool(late["needs_large_population"])
+            if "condition_index" in late:
+                test.condition = self.sampler.timeline_sampler.tests[int(late["condition_index"])]
 
     def execute_run(self, stream_key: int, run_index: int) -> RunResult:
         """Return an unbiased estimate that depends only on the two files and the arguments."""

@@ -4,6 +4,7 @@ Runs never adapt to their own shots, which would bias them. Seconds are predicte
 so that all machines choose alike. The sizes are explained in journal/estimator-splitting.md.
 """
 
+import functools
 import math
 from typing import NamedTuple
 
@@ -37,6 +38,8 @@ _EXPONENT_SHOT_COUNT = 1024
 _MAX_RETRY_FAULT_COUNT = 2e8
 """Ends a pilot that is repeated with more shots, which could otherwise take many minutes."""
 _LEVEL_LOG_RATIO = 1.2
+_MAX_EXPONENT_RATIO = 2.0
+"""The steepest level of an erasure may have this multiple of `_LEVEL_LOG_RATIO`."""
 _LIKELY_INTENSITY, _MAX_LIKELY_FAULT_COUNT = 0.4, 384
 _DECODES_PER_LEVEL = 27
 # Relative variances: what a level adds for one particle, and what a run should have.
@@ -189,9 +192,8 @@ def _predict_decoder_seconds(sampler: Sampler, scale: float, defect_count: int =
     """Return the decoder's time for a shot at `scale` that fails, or nearly does."""
     model, intensities = dict(sampler.decoder_model), sampler.model.intensities
     if (fault_mask := sampler.restriction.fault_mask) is not None:
-        scale = math.fsum(scale_intensities(intensities[fault_mask], scale)) / math.fsum(
-            intensities
-        )
+        scaled = scale_intensities(intensities, sampler.model.saturations, scale)
+        scale = math.fsum(scaled[fault_mask]) / math.fsum(intensities)
     # Likely faults saturate long before the scale that the rarest ones need.
     scaled_count = model.get("defect_count", np.zeros(1)) * scale
     model["defect_count"] = np.minimum(scaled_count, len(model["node_detectors"])) + defect_count
@@ -243,10 +245,11 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] 
     noise = sampler.build_noise(1.0)
     intensities = sampler.restriction.get_intensities(sampler.timelines)
     medians = np.median(intensities[:: len(intensities) // _MEDIAN_TIMELINE_COUNT + 1], axis=0)
+    sum_medians = functools.partial(_sum_intensities, medians, sampler.model.saturations)
     # Faults that are saturated at scale 1 must not count as progress.
-    stop_total = 0.1 * _sum_intensities(medians, 1.0) + 0.9 * _sum_intensities(medians, 1e30)
+    stop_total = 0.1 * sum_medians(1.0) + 0.9 * sum_medians(1e30)
     # Failures may need a few rare faults, which saturate long after the others.
-    usual = np.where(medians > 0, medians, noise.envelope)
+    usual = np.where(medians > 0, medians, noise.envelope) / sampler.model.saturations
     stop_scale = 9 / usual.min(initial=np.inf, where=usual > 0)
     failures, retry_fault_count, seconds = sampler.draw_shots(noise, 0), 0, 0.0
     while True:
@@ -259,7 +262,7 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] 
         failures = FaultShots.from_parts([failures, shots.select(np.flatnonzero(is_failing))])
         if failures.shot_count >= _PILOT_FAILURE_COUNT:
             return noise, failures
-        is_saturated = _sum_intensities(medians, noise.scale) >= stop_total
+        is_saturated = sum_medians(noise.scale) >= stop_total
         if (is_saturated and noise.scale >= stop_scale) or not is_kept.any():
             return None
         if shot_count > _PILOT_SHOT_COUNT:
@@ -272,9 +275,9 @@ def _raise_noise(sampler: Sampler, shot_count: int) -> tuple[Noise, FaultShots] 
         )
 
 
-def _sum_intensities(intensities: Array, scale: float) -> float:
+def _sum_intensities(intensities: Array, saturations: Array, scale: float) -> float:
     """A cumulative sum has the same order, and so the same bits, on every machine."""
-    return float(np.cumsum(scale_intensities(intensities, scale))[-1:].sum())
+    return float(np.cumsum(scale_intensities(intensities, saturations, scale))[-1:].sum())
 
 
 def _measure_exponent(sampler: Sampler, noise: Noise, failures: FaultShots) -> float:
@@ -284,11 +287,26 @@ def _measure_exponent(sampler: Sampler, noise: Noise, failures: FaultShots) -> f
         shots, count = sampler.draw_shots(noise, _EXPONENT_SHOT_COUNT), _EXPONENT_SHOT_COUNT // 2
         shots = shots.select(np.flatnonzero(sampler.find_failures(shots)))
         failures = FaultShots.from_parts([failures, shots])
-    parents = failures.select(np.arange(count) % failures.shot_count)
-    scales = (noise.scale, 0.9 * noise.scale, 0.9 * noise.scale)
-    survivors = sampler.find_failures(change_shots(sampler.generator, noise, parents, scales))
-    fraction = (int(survivors.sum()) + 1) / (len(survivors) + 1)
-    return max(compute_log(fraction) / compute_log(0.9), 3.0)
+    scale, factor = noise.scale, 0.9
+    exponent, failures = _thin_failures(sampler, noise, failures, count, (scale, factor))
+    envelope = noise.envelope[sampler.model.find_competing_faults()]
+    if envelope.max(initial=0) > _LIKELY_INTENSITY:  # The power of an erasure rises as it falls.
+        while (scale := scale * factor) > 1 and failures.shot_count:
+            factor = max(1 - _LEVEL_LOG_RATIO / 2 / exponent, 0.9)
+            power, failures = _thin_failures(sampler, noise, failures, count, (scale, factor))
+            exponent = max(exponent, power / _MAX_EXPONENT_RATIO)
+    return exponent
+
+
+def _thin_failures(
+    sampler: Sampler, noise: Noise, failures: FaultShots, count: int, step: tuple[float, float]
+) -> tuple[float, FaultShots]:
+    """Thin `count` copies by `step`: a scale and a factor. Returns the power and the survivors."""
+    parents, (scale, factor) = failures.select(np.arange(count) % failures.shot_count), step
+    shots = change_shots(sampler.generator, noise, parents, (scale, factor * scale, factor * scale))
+    survivors = shots.select(np.flatnonzero(sampler.find_failures(shots)))
+    fraction = (survivors.shot_count + 1) / (count + 1)
+    return max(compute_log(fraction) / compute_log(factor), 3.0), survivors
 
 
 def _choose_weight_limit(

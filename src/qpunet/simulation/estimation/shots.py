@@ -146,22 +146,22 @@ def draw_entry(generator: Generator, offsets: Array, weights: Array, row: int) -
 
 
 @inline_kernel
-def scale_intensity(intensity: Any, scale: float) -> Any:
-    """Return about `scale * intensity`. It saturates, so that likely faults stay few."""
-    return scale * intensity * (1.0 + intensity) / (1.0 + scale * intensity)
+def scale_intensity(intensity: Any, saturation: float, scale: float) -> Any:
+    """Return about `scale * intensity`, adding at most `saturation`, so likely faults stay few."""
+    return scale * intensity * (saturation + intensity) / (saturation + scale * intensity)
 
 
 @kernel
-def scale_intensities(intensities: Array, scale: float) -> Array:
+def scale_intensities(intensities: Array, saturations: Array, scale: float) -> Array:
     scaled = np.empty(len(intensities))
     for fault, intensity in enumerate(intensities):
-        scaled[fault] = scale_intensity(intensity, scale)
+        scaled[fault] = scale_intensity(intensity, saturations[fault], scale)
     return scaled
 
 
 def build_noise(model: FaultModel, hops: HopTable, intensities: Array, scale: float) -> Noise:
     """Return the noise for `intensities` (float32, shape (timeline_count, fault_count))."""
-    envelope = scale_intensities(intensities.max(axis=0), scale)
+    envelope = scale_intensities(intensities.max(axis=0), model.saturations, scale)
     aliases, total = build_alias_table(envelope)
     return Noise(model, hops, len(envelope), intensities.ravel(), scale, envelope, aliases, total)
 
@@ -170,6 +170,13 @@ def build_noise(model: FaultModel, hops: HopTable, intensities: Array, scale: fl
 def get_intensity(noise: Noise, timeline: int, fault: int) -> Any:
     """Return the intensity at scale 1."""
     return np.float64(noise.intensities[timeline * noise.fault_count + fault])
+
+
+@inline_int64_kernel
+def compute_scaled_intensity(noise: Noise, timeline: int, fault: int, scale: float) -> Any:
+    """Return the intensity at `scale`. The comparison saves most faults a cache miss."""
+    saturation = 1.0 if fault < noise.model.exclusive_start else noise.model.saturations[fault]
+    return scale_intensity(get_intensity(noise, timeline, fault), saturation, scale)
 
 
 @inline_kernel
@@ -195,8 +202,9 @@ def draw_faults(
         prefetch(noise.intensities, timeline * noise.fault_count + fault)
         prefetch(noise.envelope, fault)
     for fault in drawn:
-        faults[count], intensity = fault, get_intensity(noise, timeline, fault)
-        added = scale_intensity(intensity, high_scale) - scale_intensity(intensity, low_scale)
+        added = compute_scaled_intensity(noise, timeline, fault, high_scale)
+        added -= compute_scaled_intensity(noise, timeline, fault, low_scale)
+        faults[count] = fault
         count += draw_uniform(generator) * fraction * noise.envelope[fault] < added
     return count
 
@@ -222,12 +230,8 @@ def draw_hop(generator: Generator, noise: Noise, timeline: int, fault: int, scal
         return fault
     node = model.bits[start + int(draw_uniform(generator) * (stop - start))]
     other: int = hops.faults[draw_entry(generator, hops.offsets, hops.weights, node)]
-    current = (
-        scale_intensity(get_intensity(noise, timeline, fault), scale) * model.intensities[other]
-    )
-    proposed = (
-        scale_intensity(get_intensity(noise, timeline, other), scale) * model.intensities[fault]
-    )
+    current = compute_scaled_intensity(noise, timeline, fault, scale) * model.intensities[other]
+    proposed = compute_scaled_intensity(noise, timeline, other, scale) * model.intensities[fault]
     return other if draw_uniform(generator) * current < proposed else fault
 
 
@@ -293,10 +297,9 @@ def _change_faults(
         for index in range(old_offsets[shot], old_offsets[shot + 1]):
             faults[size], uniform = old_faults[index], draw_uniform(generator)
             if uniform * old_scale >= kept_scale:
-                intensity = get_intensity(noise, timeline, faults[size])
-                if uniform * scale_intensity(intensity, old_scale) >= scale_intensity(
-                    intensity, kept_scale
-                ):
+                old = compute_scaled_intensity(noise, timeline, faults[size], old_scale)
+                kept = compute_scaled_intensity(noise, timeline, faults[size], kept_scale)
+                if uniform * old >= kept:
                     continue
             if hop_probability and draw_uniform(generator) < hop_probability:
                 faults[size] = draw_hop(generator, noise, timeline, faults[size], kept_scale)

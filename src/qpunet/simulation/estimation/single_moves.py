@@ -36,12 +36,11 @@ from qpunet.simulation.estimation.shots import (
     FaultShots,
     Noise,
     change_count,
+    compute_scaled_intensity,
     draw_faults,
     draw_hop,
-    get_intensity,
     get_max_growth,
     prefetch_faults,
-    scale_intensity,
 )
 from qpunet.simulation.kernels.hints import keep_code_compact
 from qpunet.simulation.kernels.intrinsics import get_pointers
@@ -180,8 +179,8 @@ def _prefetch_moves(chain: _Chain, removed: Array, added: Array) -> None:
 
 @inline_int64_kernel
 def _compute_intensity_ratio(noise: Noise, timeline: int, fault: int, low_scale: float) -> float:
-    intensity = get_intensity(noise, timeline, fault)
-    ratio: float = scale_intensity(intensity, low_scale) / scale_intensity(intensity, noise.scale)
+    intensity = compute_scaled_intensity(noise, timeline, fault, low_scale)
+    ratio: float = intensity / compute_scaled_intensity(noise, timeline, fault, noise.scale)
     return ratio
 
 

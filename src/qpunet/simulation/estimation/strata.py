@@ -1,11 +1,14 @@
 """Divides the timelines into strata: one for each kind of late pair, and the usual timelines.
 
 A timeline belongs to the first stratum that contains it. Each stratum has its own mean intensities,
-and so its own pilot, planted paths, listed chains and hidden modes.
+and so its own pilot, planted paths, listed chains and hidden modes. A *combined* stratum has the
+timelines that belong to strata of different causes at once, such as a late pair and a retry.
 """
 
 import contextlib
+import copy
 import functools
+import itertools
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -67,7 +70,11 @@ def choose_strata(sampler: Sampler) -> dict[str, Array]:
     strata = _StratumSearch(sampler, min_rate).list_strata(settings.exponent)
     values = choose_hidden_modes(sampler, settings, min_rate) | settings._asdict()
     if settings is NO_FAILURE_SETTINGS and not any(late["has_failures"] for late in strata):
-        raise RefusalError("no shot fails at any noise scale, so the rate is probably 0")
+        if sampler.model.has_logical_error():
+            raise RefusalError("a logical error exists, but no sampled shot fails at raised noise")
+        raise RefusalError(
+            "no shot fails at any noise scale and no logical error exists: the rate is probably 0"
+        )
     values |= chains._asdict() | {"late_stratum_count": len(strata)}
     for index, stratum in enumerate(strata):
         values |= {f"late{index}_{name}": value for name, value in stratum.items()}
@@ -91,12 +98,15 @@ class _LateStratum(NamedTuple):
     first_draws: Array
     arrays: dict[str, Array]
 
+    def measure_overlap(self, other: "_LateStratum") -> float:
+        """Return the share of its timelines that `other` contains."""
+        return float(other.test.find_late_lanes(0, self.first_draws).mean())
+
     def takes_precedence(self, other: "_LateStratum") -> bool:
         """Return whether its levels reach the common timelines better than another kind does."""
         if self.test.kind == other.test.kind:
             return False
-        share = float(other.test.find_late_lanes(0, self.first_draws).mean())
-        other_share = float(self.test.find_late_lanes(0, other.first_draws).mean())
+        share, other_share = self.measure_overlap(other), other.measure_overlap(self)
         if min(share, other_share) < _MIN_OVERLAP:
             return share >= _MIN_OVERLAP
         ratio = self.probability * share / (other.probability * other_share)
@@ -121,6 +131,17 @@ def _order_strata(strata: list[_LateStratum]) -> Iterator[_LateStratum]:
         yield pending.pop(next(indices, 0))
 
 
+class _SearchState(NamedTuple):
+    """The timelines and thresholds of a search's last step, and its last stratum's probability."""
+
+    draws: Array | None = None
+    thresholds: Array = np.zeros(1, np.float32)
+    probability: float = 1.0
+
+
+_FIRST_STATE = _SearchState()
+
+
 class _StratumSearch:
     """Follows each unusual wait to ever rarer timelines.
 
@@ -135,27 +156,94 @@ class _StratumSearch:
 
     def list_strata(self, exponent: float) -> list[dict[str, Array]]:
         """Return the arrays of each late stratum."""
-        if self._sampler.timeline_sampler.size:
-            waits = self._sampler.timeline_sampler.build_waits()
-            for kind in waits.kinds:
-                self._follow_waits(waits, exponent, kind)
+        if not self._sampler.timeline_sampler.size:
+            return []
+        groups = self._follow_causes(exponent)
+        combined = sorted(self._combine_causes(groups), key=lambda stratum: stratum.probability)
         self._tests.clear()
-        return [stratum.arrays for stratum in _order_strata(self._strata)]
+        strata = [*combined, *_order_strata([*itertools.chain(*groups)])]
+        tests: list[LatenessTest | None] = [stratum.test for stratum in strata]
+        for stratum in combined:
+            stratum.arrays["condition_index"] = np.array(tests.index(stratum.test.condition))
+        return [stratum.arrays for stratum in strata]
 
-    def _follow_waits(self, waits: StretchedWaits, exponent: float, kind: LevelKind) -> None:
-        """Each step has the waits that are unusual even in the timelines of the earlier ones."""
-        draws, thresholds, probability = None, np.zeros(1, np.float32), 1.0
+    def _follow_causes(self, exponent: float) -> list[list[_LateStratum]]:
+        """Return the strata of each cause. The first is a late pair."""
+        waits, groups, states = self._sampler.timeline_sampler.build_waits(), [], []
+        for kind in waits.kinds:
+            self._strata = []
+            states.append(self._follow_waits(waits, exponent, kind))
+            groups.append(self._strata)
+        others = [stratum.arrays["intensities"] for group in groups[1:] for stratum in group]
+        if others and states[0]:
+            self._strata = groups[0]
+            self._follow_waits(waits, exponent, waits.kinds[0], states[0], np.max(others, axis=0))
+        return groups
+
+    def _combine_causes(self, groups: list[list[_LateStratum]]) -> list[_LateStratum]:
+        """Return the combined strata that may matter, with at most one stratum of each group."""
+        self._strata, earlier = [], list[_LateStratum]()
+        for group in groups:
+            pairs = sorted(
+                itertools.product([*earlier, *self._strata], group),
+                key=lambda pair: -pair[0].probability * pair[1].probability,
+            )
+            for pair in pairs:
+                self._add_combined_stratum(*pair)
+            earlier += group
+        return self._strata
+
+    def _add_combined_stratum(self, first: _LateStratum, second: _LateStratum) -> None:
+        """Sample the levels of `second` within the timelines of `first`, unless they are minor."""
+        probability = first.probability * second.probability
+        overlap = max(first.measure_overlap(second), second.measure_overlap(first))
+        if probability < self._min_rate or overlap >= _MAX_LATE_PROBABILITY:
+            return
+        self._tests[:] = [test := copy.copy(second.test)]
+        test.condition = first.test
+        test.needs_large_population |= first.test.needs_large_population
+        if probability < (limit := self._compute_minor_probability(test)):
+            return
+        results = self._sample_populations()
+        if self._is_repeatable(results):
+            self._add_stratum(*results[-1])
+        # Each cause is sampled by itself, so without any population they exclude each other.
+        elif sum(result[1] for result in results) > PILOT_ATTEMPT_COUNT * limit:
+            raise RefusalError("shots with two rare waits at once could not be sampled repeatedly")
+
+    def _follow_waits(
+        self,
+        waits: StretchedWaits,
+        exponent: float,
+        kind: LevelKind,
+        state: _SearchState = _FIRST_STATE,
+        other_intensities: Array | None = None,
+    ) -> _SearchState | None:
+        """Each step has the waits that are unusual even in the timelines of the earlier ones.
+
+        Returns:
+            The state at which no further wait mattered, or None if the rest is too improbable.
+        """
+        draws, thresholds, probability = state
         kinds, step_probabilities = [kind], []
         if kind == LevelKind.STRETCHED:  # One of its levels can need a rare retry or expiry.
             kinds += [LevelKind.MULTIPLIED, *{LevelKind.EXPIRING}.intersection(waits.kinds)]
         for step in _iterate_steps():
             chosen = choose_thresholds(
-                self._sampler, waits, draws, exponent, kind, min_probability=self._min_rate
+                self._sampler,
+                waits,
+                draws,
+                exponent,
+                kind,
+                min_probability=self._min_rate,
+                other_intensities=other_intensities,
             )
+            if np.isinf(np.maximum(thresholds, chosen)).all():
+                return _SearchState(draws, thresholds, probability)
             thresholds = np.maximum(thresholds, chosen)
             rule = LatenessRule(thresholds, np.full(len(thresholds), LATE_SCORE))
-            if np.isinf(thresholds).all() or not (result := self._sample_any_kind(rule, kinds)):
-                return
+            if not (result := self._sample_any_kind(rule, kinds)):
+                break
             draws, test = result[0].draws, self._tests[0]
             if result[1] < _MAX_LATE_PROBABILITY * probability:
                 probability = result[1]
@@ -166,7 +254,8 @@ class _StratumSearch:
                 max(step_probabilities[-_COMPARED_STEP_COUNT:])
                 < self._compute_minor_probability(test)
             ):
-                return
+                break
+        return None
 
     def _compute_minor_probability(self, test: LatenessTest) -> float:
         return compute_minor_probability(self._sampler, test, self._min_rate / NEGLIGIBLE_SHARE)
@@ -214,17 +303,26 @@ class _StratumSearch:
         test.levels = choose_levels(sampler, 0, limit, get_limit)
         if not test.levels:
             return None
-        results = []
-        for _ in range(PILOT_ATTEMPT_COUNT):
-            if result := sample_late_timelines(sampler, 0):
-                results.append(result)
-                if not test.needs_large_population or len(results) == _MIN_SURVIVOR_COUNT:
-                    return result
-            test.needs_large_population = True
+        if self._is_repeatable(results := self._sample_populations()):
+            return results[-1]
         test.levels = range(1, LEVEL_COUNT + 1)
         if not choose_levels(sampler, 0, get_limit(), get_limit):
             return None
         raise RefusalError("shots with a rarely late pair could not be sampled repeatedly")
+
+    def _sample_populations(self) -> list[tuple[Timelines, float]]:
+        """Return the populations of test 0 that survive, as soon as they are repeatable."""
+        results = []
+        for _ in range(PILOT_ATTEMPT_COUNT):
+            if result := sample_late_timelines(self._sampler, 0):
+                results.append(result)
+                if self._is_repeatable(results):
+                    break
+            self._tests[0].needs_large_population = True
+        return results
+
+    def _is_repeatable(self, results: list[tuple[Timelines, float]]) -> bool:
+        return len(results) >= (_MIN_SURVIVOR_COUNT if self._tests[0].needs_large_population else 1)
 
     def _add_stratum(self, timelines: Timelines, probability: float) -> None:
         arrays = _run_late_pilot(self._sampler, timelines, self._min_rate / probability)

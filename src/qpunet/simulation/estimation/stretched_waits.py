@@ -163,6 +163,7 @@ class LatenessTest:
             to waits that retries cause, so a timeline that passes without retries passes none.
 
     Attributes:
+        condition: a test of another cause that a late timeline passes too. Its levels come first.
         needs_large_population: whether one of the usual size has died out in the pilot.
         has_steep_level: whether the pilot had a level that very few of its timelines passed.
     """
@@ -172,8 +173,18 @@ class LatenessTest:
     ) -> None:
         self.waits, self.rule, self.levels, self.kind = waits, rule, levels, kind
         self.needs_large_population = self.has_steep_level = False
+        self.condition: LatenessTest | None = None
         self._thresholds = rule.thresholds[waits.faults, None]
         self._scores = rule.scores[waits.faults]
+
+    @property
+    def level_count(self) -> int:
+        """The number of its levels and those of its conditions."""
+        return sum(len(test.levels) for test in self.list_causes())
+
+    def list_causes(self) -> "list[LatenessTest]":
+        """Return its conditions, and then this test."""
+        return [*self.condition.list_causes(), self] if self.condition else [self]
 
     def find_raised_faults(self, level: int, key: int, first_draws: Array) -> Array:
         """Return whether each of `waits.faults` exceeds its threshold in each lane."""
@@ -197,10 +208,20 @@ class LatenessTest:
             is_late &= self._find_passing_lanes(level, key, first_draws)
             if not is_late.any():
                 return is_late
+        if self.condition:
+            is_late &= self.condition.find_late_lanes(key, first_draws)
         return is_late & self._find_reachable_lanes(key, first_draws)
 
     def count_levels(self, key: int, first_draws: Array) -> Array:
         """Return for each lane how many levels it passes, from the first."""
+        if not self.condition:
+            return self._count_own_levels(key, first_draws)
+        counts = self.condition.count_levels(key, first_draws)
+        if (is_late := counts == self.condition.level_count).any():
+            counts += is_late * self._count_own_levels(key, first_draws)
+        return counts
+
+    def _count_own_levels(self, key: int, first_draws: Array) -> Array:
         if self.kind != LevelKind.STRETCHED:
             return self._count_shifted_levels(key, first_draws)
         counts, is_passing = np.zeros(LANE_COUNT, np.int64), np.ones(LANE_COUNT, np.bool_)

@@ -118,6 +118,7 @@ class TimelineSampler:
 
     def __init__(self, arrays: ArrayBundle) -> None:
         self._noise = noise = LinkNoise._make(arrays[name] for name in LinkNoise._fields)
+        self._saturations = arrays["saturations"]
         self.tests, self.has_retries = list[LatenessTest](), False
         self.counted_test: LatenessTest | None = None
         self.size, self._depth, self._draw_count = 0, 1, 0
@@ -150,7 +151,7 @@ class TimelineSampler:
 
     def find_late(self, timelines: Timelines) -> Array:
         """Return whether each timeline is late in each test: shape (timeline_count, len(tests))."""
-        is_late: Array = timelines.level_counts == [len(test.levels) for test in self.tests]
+        is_late: Array = timelines.level_counts == [test.level_count for test in self.tests]
         return is_late
 
     def sample_draws(self, generator: Generator, count: int) -> Array:
@@ -209,10 +210,11 @@ class TimelineSampler:
         shots = shots._replace(timelines=np.arange(shots.shot_count))
         if not (count := int(move_count + draw_uniforms(generator, 1)[0])):
             return timelines, shots
-        likelihoods = _compute_log_likelihoods(restriction.get_intensities(timelines), shots, scale)
+        arguments = self._saturations, shots, scale
+        likelihoods = _compute_log_likelihoods(restriction.get_intensities(timelines), *arguments)
         for _ in range(count):
             moved = self.propose_timelines(generator, timelines)
-            proposed = _compute_log_likelihoods(restriction.get_intensities(moved), shots, scale)
+            proposed = _compute_log_likelihoods(restriction.get_intensities(moved), *arguments)
             is_accepted = likelihoods - proposed < _draw_exponentials(generator, len(proposed))
             is_late, was_late = self.find_late(moved), self.find_late(timelines)
             if (index := restriction.test_index) is not None:
@@ -243,7 +245,7 @@ class TimelineSampler:
                 level_counts[rows, index] = (
                     test.count_levels(key, first_draws)
                     if test is self.counted_test
-                    else test.find_late_lanes(key, first_draws) * len(test.levels)
+                    else test.find_late_lanes(key, first_draws) * test.level_count
                 )
         return Timelines(draws, intensities, level_counts[: len(draws)])
 
@@ -286,15 +288,18 @@ def _add_link_noise(
 
 
 @kernel
-def _compute_log_likelihoods(intensities: Array, shots: FaultShots, scale: float) -> Array:
+def _compute_log_likelihoods(
+    intensities: Array, saturations: Array, shots: FaultShots, scale: float
+) -> Array:
     """Return the logarithm of the probability density of each shot in the row with its index."""
     likelihoods = np.empty(len(intensities))
     for shot, row in enumerate(intensities):
         total = 0.0
         for fault in range(len(row)):
-            total -= scale_intensity(row[fault], scale)
+            total -= scale_intensity(row[fault], saturations[fault], scale)
         for index in range(shots.faults.offsets[shot], shots.faults.offsets[shot + 1]):
-            intensity = scale_intensity(row[shots.faults.elements[index]], scale)
+            fault = shots.faults.elements[index]
+            intensity = scale_intensity(row[fault], saturations[fault], scale)
             total += compute_log(intensity) if intensity else -np.inf
         likelihoods[shot] = total
     return likelihoods
@@ -325,7 +330,9 @@ def load_kernels() -> None:
     noise = LinkNoise(np.zeros(0), np.zeros(0, WAIT_TERM), np.zeros((0, 3), np.int32))
     rows = np.zeros((0, 0), np.float32)
     _add_link_noise(noise, rows.view(np.int32), rows[None], rows)
-    _compute_log_likelihoods(rows, FaultShots.from_timelines(np.zeros(0, np.int64)), 1.0)
+    _compute_log_likelihoods(
+        rows, np.zeros(0), FaultShots.from_timelines(np.zeros(0, np.int64)), 1.0
+    )
     _move_draws(create_generator(0), rows)
     add_stretched_waits(noise.wait_terms, rows.view(np.int32), 1.0, rows)
     list_raised_rows(rows, rows, np.zeros(0))
