@@ -14,7 +14,7 @@ from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.released.entries import ReleasedEntry
 from qpunet.control.ledger.tables import encode_value
 
-FORMAT_VERSION = 9
+FORMAT_VERSION = 10
 """Of the records and the rows. An earlier release would misread a later format."""
 
 

@@ -64,7 +64,7 @@ from qpunet.control.ledger.model import (
     Certificate,
     User,
 )
-from qpunet.control.ledger.records import FORMAT_VERSION, Record
+from qpunet.control.ledger.records import Record
 from qpunet.control.ledger.released import transitions as released_transitions
 from qpunet.control.ledger.released.conversion import convert_state
 from qpunet.control.ledger.released.entries import ReleasedEntry
@@ -75,6 +75,8 @@ from qpunet.control.ledger.state import LedgerState, format_row_key
 from qpunet.control.ledger.statuses import require_active, require_status
 
 _AnyEntry = Entry | ReleasedEntry
+_CONVERTED_FORMAT_VERSION = 9
+"""That of the rows after `convert_state`. Later formats only add tables and optional fields."""
 
 
 def apply_record(state: LedgerState, record: Record) -> list[Outcome]:
@@ -86,7 +88,7 @@ def apply_record(state: LedgerState, record: Record) -> list[Outcome]:
         return _apply_released_entries(ReleasedState(state), record.entries)
     if state.versions.get("ledger") is None:
         convert_state(ReleasedState(state))
-        state.versions["ledger"] = FORMAT_VERSION
+        state.versions["ledger"] = _CONVERTED_FORMAT_VERSION
     return [_apply_once(state, entry) for entry in record.entries]
 
 
