@@ -30,7 +30,6 @@ def test_single_faults_of_a_herald_that_is_no_erasure_are_corrected(name, librar
     assert tally_shots(CIRCUITS[name], library, shots).errors == 0
 
 
-@pytest.mark.xfail(reason="given a herald, the bases count as independent", raises=AssertionError)
 def test_auto_corrects_a_herald_of_x_or_z():
     shots = sample_shots(CIRCUITS["X or Z"], 2000)
     assert tally_shots(CIRCUITS["X or Z"], "auto", shots).errors == 0

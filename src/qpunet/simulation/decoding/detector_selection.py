@@ -14,12 +14,11 @@ from qpunet.simulation.error_model.detector_model import (
 )
 from qpunet.simulation.error_model.fault_sites import list_fault_sites
 from qpunet.simulation.error_model.graphs import label_components
-from qpunet.simulation.kernels.set_pool import get_table
+from qpunet.simulation.kernels.jit import kernel
+from qpunet.simulation.kernels.set_pool import MAX_ELEMENT_COUNT, get_table
 from qpunet.simulation.kernels.set_table import SetTable
 from qpunet.support.arrays import Array
-
-_MAX_ELIMINATION_STEPS = 1 << 23
-"""Bounds the search for redundant detectors in dense models. Those that it misses are decoded."""
+from qpunet.support.errors import RefusalError
 
 _MAX_CANCELLED_SHARE = 0.01
 """A decoder takes a silent herald for proof that none of its channels fired. A detector for which
@@ -152,19 +151,19 @@ def _find_redundant_detectors(circuit: Circuit, keeps_global_sums: bool) -> Arra
     """Mark one detector of each linear dependency: the one that adds most to hyperedges."""
     is_redundant = np.zeros(len(circuit.detectors), np.bool_)
     faults = _list_generators(circuit)
-    if len(faults.elements) > _MAX_ELIMINATION_STEPS:
-        return is_redundant
     # In this order, most detectors lead with a fault of their own and need no elimination.
     faults = faults.select(np.argsort(faults.elements[faults.offsets[:-1]], stable=True))
     detector_faults = faults.transpose(len(is_redundant))
-    rows: dict[tuple[int, ...], int] = {}
+    rows: dict[bytes, int] = {}
+    offsets, elements = detector_faults
     for detector in np.flatnonzero(detector_faults.sizes).tolist():
-        row = tuple(detector_faults.get_set(detector))
+        row = elements[offsets[detector] : offsets[detector + 1]].tobytes()
         is_redundant[detector] = rows.setdefault(row, detector) != detector
     excesses = np.maximum(faults.count_marked(~is_redundant[faults.elements]) - 2, 0)
     weights = np.bincount(faults.elements, np.repeat(excesses, faults.sizes), len(is_redundant))
     sizes = detector_faults.sizes
-    sums = _find_sums(rows, np.lexsort((sizes, weights)))
+    distinct = np.fromiter(rows.values(), np.int32)
+    sums = _find_sums(detector_faults, distinct, np.lexsort((sizes, weights)))
     is_redundant[list(sums)] = True
     max_size = _MAX_GLOBAL_SUM_SIZE_RATIO * sizes[~is_redundant].max(initial=0)
     # Elimination can chain local sums into one that only looks global.
@@ -173,28 +172,58 @@ def _find_redundant_detectors(circuit: Circuit, keeps_global_sums: bool) -> Arra
     return is_redundant
 
 
-def _find_sums(rows: dict[tuple[int, ...], int], order: Array) -> dict[int, int]:
-    """Return the detectors that are sums of those before them in `order`, with the term counts.
+def _find_sums(detector_faults: SetTable, detectors: Array, order: Array) -> dict[int, int]:
+    """Return the `detectors` that are sums of those before them in `order`, with the term counts.
 
-    This is Gaussian elimination on sparse rows, each a heap of negated faults followed by the
-    detectors that were added into it. A row whose faults cancel leads with its last detector.
+    This is Gaussian elimination on sparse rows, each with its faults from the last to the first,
+    and then the detectors that were added into it. A row whose faults cancel leads with its last
+    detector.
 
-    Args:
-        rows: by the faults that flip it, each detector.
+    Raises:
+        RefusalError: the reduced rows have more than `MAX_ELEMENT_COUNT` entries.
     """
-    keys = np.argsort(order[::-1]).tolist()
-    pivots: dict[int, list[int]] = {}
-    step_count = 0
-    for faults, detector in rows.items():
-        heap = [*(~fault for fault in reversed(faults)), keys[detector]]
-        row = set(heap)
-        while heap[0] not in row or heap[0] in pivots:
-            if (pivot := heapq.heappop(heap)) in row:
-                row.symmetric_difference_update(pivots[pivot])
-                for entry in row.intersection(pivots[pivot]):
-                    heapq.heappush(heap, entry)
-                step_count += len(pivots[pivot])
-        pivots[heap[0]] = list(row)
-        if step_count > _MAX_ELIMINATION_STEPS:
-            break
-    return {int(order[~key]): len(row) - 1 for key, row in pivots.items() if key >= 0}
+    offsets, faults = detector_faults.select(detectors)
+    fault_count = int(faults.max(initial=-1)) + 1
+    keys = fault_count + np.argsort(order[::-1])[detectors]
+    columns = np.insert(fault_count - 1 - faults, offsets[1:], keys)
+    rows = SetTable.from_sizes(np.diff(offsets) + 1, columns)
+    if len(sizes := _eliminate_rows(rows, fault_count + len(order))[fault_count:]) < len(order):
+        raise RefusalError(
+            f"the search for redundant detectors exceeds {MAX_ELEMENT_COUNT:,} entries; declare "
+            'detectors that fewer faults flip, or use decoder = "none"'
+        )
+    return {int(order[~key]): int(sizes[key]) - 1 for key in np.flatnonzero(sizes)}
+
+
+@kernel
+def _eliminate_rows(rows: SetTable, column_count: int) -> Array:
+    """Return, by column, the size of the reduced row that starts there, or nothing if too large.
+
+    The rows must be linearly independent.
+    """
+    starts, sizes = np.zeros(column_count, np.int64), np.zeros(column_count, np.int64)
+    is_set, is_queued = np.zeros(column_count, np.bool_), np.zeros(column_count, np.bool_)
+    reduced = [np.int32(0)]
+    for row in range(len(rows.offsets) - 1):
+        heap = list(rows.elements[rows.offsets[row] : rows.offsets[row + 1]])
+        heapq.heapify(heap)
+        for column in heap:
+            is_set[column] = is_queued[column] = True
+        while not is_set[heap[0]] or sizes[heap[0]]:
+            pivot = heapq.heappop(heap)
+            is_queued[pivot] = False
+            for index in range(starts[pivot], starts[pivot] + sizes[pivot] * is_set[pivot]):
+                column = reduced[index]
+                is_set[column] ^= True
+                if is_set[column] and not is_queued[column]:
+                    is_queued[column] = True
+                    heapq.heappush(heap, column)
+        starts[heap[0]] = len(reduced)
+        for column in heap:
+            if is_set[column]:
+                reduced.append(column)
+            is_set[column] = is_queued[column] = False
+        sizes[heap[0]] = len(reduced) - starts[heap[0]]
+        if len(reduced) > MAX_ELEMENT_COUNT:
+            return sizes[:0]
+    return sizes

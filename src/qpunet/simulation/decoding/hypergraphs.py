@@ -17,6 +17,7 @@ from qpunet.simulation.decoding.graph import (
     keep_connected_faults,
     remove_likely_faults,
 )
+from qpunet.simulation.decoding.heralded_faults import scale_exclusive_faults
 from qpunet.simulation.error_model.detector_model import ErrorModel, build_error_model
 from qpunet.simulation.error_model.graphs import label_components
 from qpunet.support.arrays import Array
@@ -65,6 +66,7 @@ def build_hypergraph_model(
         circuit = clear_detectors(circuit, ~(is_connected[: parts.detector_count] | is_herald))
         whole = build_error_model(circuit, should_decompose=False)
     _check_size(sector if is_costly else whole)
+    whole = scale_exclusive_faults(circuit, whole, is_herald)
     faults, flips = remove_likely_faults(whole)
     if not has_sectors:
         matrix = build_check_matrix(faults)

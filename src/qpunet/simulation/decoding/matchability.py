@@ -8,6 +8,7 @@ one decoder, whichever hyperedges their shared pairs add.
 
 import dataclasses
 import itertools
+from typing import NamedTuple, Self
 
 import numpy as np
 
@@ -18,15 +19,20 @@ from qpunet.simulation.decoding.detector_selection import (
     find_heralds,
     remove_redundant_detectors,
 )
+from qpunet.simulation.decoding.ensemble.sectors import project_faults
 from qpunet.simulation.decoding.graph import (
-    build_check_matrix,
     build_matching_graph,
+    keep_connected_faults,
     remove_likely_faults,
 )
 from qpunet.simulation.decoding.matching import Matcher, build_matching_tables
 from qpunet.simulation.error_model.decomposition import HyperedgeError, split_hyperedges
 from qpunet.simulation.error_model.detector_model import ErrorModel, build_error_model
-from qpunet.simulation.error_model.graphs import find_logical_graphs, list_edge_ends
+from qpunet.simulation.error_model.graphs import (
+    find_logical_graphs,
+    label_components,
+    list_edge_ends,
+)
 from qpunet.simulation.kernels.set_table import SetTable
 from qpunet.support.arrays import Array
 
@@ -34,7 +40,7 @@ MAX_FAILURE_RATIO = 1.25
 """How much more often than the best decoder the matcher may fail on a single fault."""
 
 _SPLIT_FAILURE_TOLERANCE = 0.01
-"""The share of all faults that the matcher may mispredict although it corrects their parts."""
+"""The share of a region's faults that may be mispredicted although their parts are corrected."""
 
 _MAX_AMBIGUITY_RATIO = 2
 """How much more often than whole faults their parts may be ambiguous, as under pure Y noise."""
@@ -75,6 +81,8 @@ def is_matchable(circuit: Circuit) -> bool:
     A circuit without Pauli channels gets its errors from the network, and is judged with trial
     noise instead.
     """
+    if _needs_other_basis(circuit):
+        return False
     if not _has_pauli_noise(circuit):
         circuit = _add_trial_noise(circuit)
     circuit, parts = remove_redundant_detectors(circuit)
@@ -89,22 +97,76 @@ def is_matchable(circuit: Circuit) -> bool:
         return True
     edges = graph["edge_nodes"], graph["edge_weights"], graph["edge_observables"]
     matcher = Matcher(build_matching_tables(len(graph["node_detectors"]), *edges))
-    part_failures = _sum_mispredicted_faults(parts, matcher, graph["node_detectors"])
-    if parts.has_hyperedges() and part_failures > MAX_FAILURE_RATIO * _sum_ambiguous_faults(parts):
-        return False
-    pairs = _pair_hyperedges(parts)
-    if pairs.probabilities.any() and _sum_mispredicted_faults(
-        pairs, matcher, graph["node_detectors"]
+    parts, _ = keep_connected_faults(parts)
+    part_failures = _weigh_mispredicted_faults(parts, matcher, graph["node_detectors"])
+    if parts.has_hyperedges():
+        regions = _Regions.from_failures(parts, part_failures)
+        ambiguous = regions.sum_faults(parts, _weigh_ambiguous_faults(parts))
+        if (regions.sum_faults(parts, part_failures) > MAX_FAILURE_RATIO * ambiguous).any():
+            return False
+    pairs, _ = keep_connected_faults(_pair_hyperedges(parts))
+    if (
+        pairs.probabilities.any()
+        and _weigh_mispredicted_faults(pairs, matcher, graph["node_detectors"]).any()
     ):
         return False
     faults, _ = remove_likely_faults(build_error_model(circuit, should_decompose=False))
-    failures = _sum_mispredicted_faults(faults, matcher, graph["node_detectors"])
-    tolerance = _SPLIT_FAILURE_TOLERANCE * float(faults.probabilities.sum())
-    if failures <= tolerance:
+    faults, _ = keep_connected_faults(faults)
+    weights = _weigh_mispredicted_faults(faults, matcher, graph["node_detectors"])
+    sum_faults = _Regions.from_failures(faults, weights).sum_faults
+    failures = sum_faults(faults, weights)
+    tolerance = _SPLIT_FAILURE_TOLERANCE * sum_faults(faults, faults.probabilities)
+    if (failures <= tolerance).all():
         return True
-    unresolved = _MAX_AMBIGUITY_RATIO * _sum_ambiguous_faults(faults)
-    resolved = max(_sum_ambiguous_faults(parts) - unresolved, 0)
-    return failures <= MAX_FAILURE_RATIO * (part_failures - resolved) + tolerance
+    unresolved = _MAX_AMBIGUITY_RATIO * sum_faults(faults, _weigh_ambiguous_faults(faults))
+    resolved = np.maximum(sum_faults(parts, _weigh_ambiguous_faults(parts)) - unresolved, 0)
+    excused = np.maximum(sum_faults(parts, part_failures) - resolved, 0)
+    return bool((failures <= MAX_FAILURE_RATIO * excused + tolerance).all())
+
+
+class _Regions(NamedTuple):
+    """The connected surroundings of some faults. Each is judged alone, whatever the circuit's size.
+
+    Attributes:
+        labels: by detector: its region from 1 on, or 0 if none of those faults flips it.
+    """
+
+    labels: Array
+
+    @classmethod
+    def from_failures(cls, faults: ErrorModel, failures: Array) -> Self:
+        """Return the regions of the `faults` whose entry of `failures` is not 0."""
+        detectors, is_marked = faults.list_detectors(), np.zeros(faults.detector_count, np.bool_)
+        is_marked[detectors.select(np.flatnonzero(failures)).elements] = True
+        marked = detectors.keep_elements(is_marked[detectors.elements])
+        return cls((1 + label_components(marked, faults.detector_count)) * is_marked)
+
+    def sum_faults(self, faults: ErrorModel, weights: Array) -> Array:
+        """Return, by region, the summed `weights` of the `faults` that flip a detector of it."""
+        detectors, labels = faults.list_detectors(), np.zeros(len(weights), np.int64)
+        np.maximum.at(labels, detectors.list_rows(), self.labels[detectors.elements])
+        return np.bincount(labels, weights, len(self.labels) + 1)[1:]
+
+
+def _needs_other_basis(circuit: Circuit) -> bool:
+    """Return whether only detectors of the other basis tell some herald's faults apart.
+
+    Given a herald, a matcher takes the bases for independent, as they are after an erasure.
+    """
+    if not (is_herald := find_heralds(circuit)).any():
+        return False
+    whole = build_error_model(circuit, should_decompose=False)
+    parts = build_error_model(clear_detectors(circuit, is_herald), should_decompose=True)
+    detectors, regions = whole.list_detectors(), _Regions(is_herald.cumsum() * is_herald)
+    heralded = whole.select(np.flatnonzero(detectors.count_marked(is_herald[detectors.elements])))
+    labels = label_components(parts.faults, parts.detector_count + parts.observable_count)
+    is_seen = np.isin(labels, labels[parts.detector_count :])
+    is_seen[: parts.detector_count] |= is_herald
+    seen, _ = project_faults(heralded, is_seen, heralded.probabilities)
+    seen_sums, whole_sums = (
+        regions.sum_faults(faults, _weigh_ambiguous_faults(faults)) for faults in (seen, heralded)
+    )
+    return bool((seen_sums > MAX_FAILURE_RATIO * whole_sums).any())
 
 
 def _corrects_every_fault(parts: ErrorModel, edge_weights: Array) -> bool:
@@ -131,28 +193,25 @@ def _pair_hyperedges(parts: ErrorModel) -> ErrorModel:
     return parts._replace(faults=parts.faults.append(sums), probabilities=probabilities)
 
 
-def _sum_mispredicted_faults(faults: ErrorModel, matcher: Matcher, node_detectors: Array) -> float:
-    """Return the probability of the faults that `matcher` mispredicts when they occur alone."""
-    matrix = build_check_matrix(faults)
-    detectors = matrix["node_detectors"][matrix["column_nodes"]]
-    syndromes = SetTable(matrix["column_offsets"], np.searchsorted(node_detectors, detectors))
+def _weigh_mispredicted_faults(
+    faults: ErrorModel, matcher: Matcher, node_detectors: Array
+) -> Array:
+    """Return each fault's probability if `matcher` mispredicts it when it occurs alone, else 0."""
+    offsets, detectors = faults.list_detectors()
+    syndromes = SetTable(offsets, np.searchsorted(node_detectors, detectors))
     predictions, _ = matcher.decode(*syndromes.keep_elements(np.isin(detectors, node_detectors)))
-    is_mispredicted = (predictions != matrix["column_observables"]).any(axis=1)
-    return float(matrix["column_probabilities"][is_mispredicted].sum())
+    weights: Array = faults.probabilities * (predictions != faults.pack_observables()).any(axis=1)
+    return weights
 
 
-def _sum_ambiguous_faults(faults: ErrorModel) -> float:
-    """Return the probability of the faults that have the detectors of a likelier one."""
-    detectors = faults.list_detectors()
-    likeliest: dict[tuple[int, ...], int] = {}
-    order = np.argsort(-faults.probabilities, kind="stable").tolist()
-    return float(
-        sum(
-            faults.probabilities[fault]
-            for fault in order
-            if likeliest.setdefault(tuple(detectors.get_set(fault)), fault) != fault
-        )
-    )
+def _weigh_ambiguous_faults(faults: ErrorModel) -> Array:
+    """Return each fault's probability if it has the detectors of a likelier one, else 0."""
+    is_detector = np.arange(faults.detector_count + faults.observable_count) < faults.detector_count
+    _, syndromes = project_faults(faults, is_detector, faults.probabilities)
+    order = np.argsort(-faults.probabilities, stable=True)
+    weights: Array = faults.probabilities.copy()
+    weights[order[np.unique(syndromes[order], return_index=True)[1]]] = 0
+    return weights
 
 
 def _has_pauli_noise(circuit: Circuit) -> bool:

@@ -229,6 +229,7 @@ def load_kernels() -> None:
     """Compile or load the kernels that only some decoders need."""
     circuit = parse_circuit("X_ERROR(0.1) 0\nM 0\nDETECTOR rec[-1]\nOBSERVABLE_INCLUDE(0) rec[-1]")
     build_decoder_model("pymatching-correlated", circuit)
+    remove_redundant_detectors(parse_circuit("X_ERROR(0.1) 0\nM 0" + "\nDETECTOR rec[-1]" * 2))
     for name in ("bp-ensemble", "matching-correlated"):
         if predict := load_decoder(add_lookup_tables(build_decoder_model(name, circuit)), 1):
             predict(np.ones((1, 1), np.uint64))

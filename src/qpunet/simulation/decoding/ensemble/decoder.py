@@ -29,6 +29,7 @@ from qpunet.simulation.decoding.ensemble.state import (
 )
 from qpunet.simulation.decoding.packed_rows import list_defects
 from qpunet.simulation.kernels.jit import kernel, leaf_kernel
+from qpunet.simulation.kernels.set_table import SetTable
 from qpunet.support.arrays import Array, ArrayBundle
 
 _CHUNK_SHOTS = 512
@@ -49,9 +50,24 @@ class BpEnsemble:
         self._passes = [(sector, allocate_lanes(sector), EdgeMatcher(sector)) for sector in sectors]
         self._observables = np.vstack([sector.observables for sector in sectors])
         self._search = load_search_model(model) if "fault_nodes" in model else None
+        self._announced = None
+        if "announced_bits" in model:
+            self._announced = SetTable(model["announced_offsets"], model["announced_bits"])
 
     def predict(self, syndromes: Array) -> Array:
         """Implement `bundles.Predict`."""
+        if self._announced is None:
+            return self._decode_syndromes(syndromes)
+        offsets, nodes = list_defects(syndromes)
+        toggles, word_count = self._announced.select(nodes), syndromes.shape[1]
+        shots = np.repeat(np.arange(len(syndromes)), np.diff(toggles.offsets[offsets]))
+        words = np.pad(syndromes, ((0, 0), (0, self._observables.shape[1])))
+        masks = np.uint64(1) << (toggles.elements & 63).astype(np.uint64)
+        np.bitwise_xor.at(words, (shots, toggles.elements >> 6), masks)
+        flips: Array = words[:, word_count:] ^ self._decode_syndromes(words[:, :word_count].copy())
+        return flips
+
+    def _decode_syndromes(self, syndromes: Array) -> Array:
         column_count, word_count = self._observables.shape
         flips = np.zeros((len(syndromes), word_count), np.uint64)
         is_pending = np.bitwise_or.reduce(syndromes, axis=1) != 0

@@ -103,7 +103,7 @@ def _update_rows(sector: Sector, lanes: Lanes) -> None:
     scale = broadcast_short(np.int16(sector.message_scale))
     for row in range(len(offsets) - 1):
         sign = load_short(lanes.signs, row * LANES)
-        smallest = second = broadcast_short(np.int16(sector.max_message))
+        smallest = second = broadcast_short(np.int16(MAX_MEMORY))
         for entry in range(offsets[row], offsets[row + 1]):
             marginal = load_short(marginals, columns[np.uint32(entry)] * LANES)
             incoming = marginal - load_short(messages, entry * LANES)
@@ -117,10 +117,12 @@ def _update_rows(sector: Sector, lanes: Lanes) -> None:
         for entry in range(offsets[row], offsets[row + 1]):
             incoming = load_short(messages, entry * LANES)
             is_smallest = max(incoming, 0 - incoming) == smallest
-            magnitude = select(is_smallest, scaled_second, scaled_smallest)
+            column = columns[np.uint32(entry)]
+            limit = broadcast_short(sector.max_messages[np.uint32(column)])
+            magnitude = min(select(is_smallest, scaled_second, scaled_smallest), limit)
             message = select(sign ^ incoming < 0, 0 - magnitude, magnitude)
             store(messages, entry * LANES, message)
-            store(marginals, columns[np.uint32(entry)] * LANES, incoming + message)
+            store(marginals, column * LANES, incoming + message)
 
 
 @leaf_kernel

@@ -11,6 +11,7 @@ import numpy as np
 
 from qpunet.simulation.decoding.ensemble.state import MIN_WEIGHT
 from qpunet.simulation.decoding.graph import MAX_WEIGHT, WEIGHT_SCALE
+from qpunet.simulation.decoding.heralded_faults import remove_announced_flips
 from qpunet.simulation.error_model.detector_model import ErrorModel
 from qpunet.simulation.kernels.set_table import SetTable
 from qpunet.support.arrays import Array
@@ -110,6 +111,8 @@ def build_sectors(model: ErrorModel, groups: list[Array], is_herald: Array) -> d
 
     Returns:
         sector_count: shape (1,): the number of nonempty sectors.
+        announced_offsets, announced_bits: a `SetTable` of the bits that each node toggles, in a
+            syndrome's words followed by the prediction's, if there is any.
         sector<i>_observables: as `column_observables` of `graph.build_check_matrix`.
         sector<i>_detectors: int32: the detector of each row.
         sector<i>_column_offsets, sector<i>_column_rows: a `SetTable` of each column's rows.
@@ -120,6 +123,8 @@ def build_sectors(model: ErrorModel, groups: list[Array], is_herald: Array) -> d
         fault_offsets, fault_nodes, fault_weights, fault_observables, max_fault_count: the whole
             model for `search.SearchModel`, unless it is too large.
     """
+    node_detectors = np.unique(model.list_detectors().elements)
+    model, flips = remove_announced_flips(model, is_herald)
     groups = [_add_unseen_detectors(model, group) for group in groups]
     is_detector = np.arange(len(groups[0])) < model.detector_count
     is_herald = np.pad(is_herald, (0, model.observable_count)) & ~np.any(groups, axis=0)
@@ -131,9 +136,15 @@ def build_sectors(model: ErrorModel, groups: list[Array], is_herald: Array) -> d
             is_implied = ~is_unheralded if is_kept is is_herald else is_unheralded
             projections.append(_Projection(is_kept, columns, indices, is_implied))
     arrays = {
-        "node_detectors": np.unique(model.list_detectors().elements),
+        "node_detectors": node_detectors,
         "sector_count": np.array([len(projections)]),
     }
+    if len(flips.elements):
+        offsets, targets = flips.select(node_detectors)
+        observable_bits = targets - model.detector_count + 64 * -(-len(node_detectors) // 64)
+        nodes = np.searchsorted(node_detectors, targets)
+        bits = np.where(targets < model.detector_count, nodes, observable_bits)
+        arrays |= {"announced_offsets": offsets, "announced_bits": bits.astype(np.int32)}
     for index in range(len(projections)):
         sector = _build_sector(projections, index, model.probabilities)
         arrays |= {f"sector{index}_{key}": array for key, array in sector.items()}

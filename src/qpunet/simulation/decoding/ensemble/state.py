@@ -38,6 +38,7 @@ class Sector(NamedTuple):
         node_edges: the edges at each row, and then those to the boundary.
         first_column: the bit of column 0 in a solution.
         column_hashes: int16, odd: the source of each column's memory strengths.
+        max_messages: int16, by column: the greatest magnitude of a message to it.
     """
 
     nodes: Array
@@ -51,7 +52,7 @@ class Sector(NamedTuple):
     implied_weights: Array
     first_column: int
     column_hashes: Array
-    max_message: int
+    max_messages: Array
     message_scale: int
     first_strength: int
     mean_strength: int
@@ -111,7 +112,7 @@ def load_sector(model: ArrayBundle, index: int, options: dict[str, Any]) -> Sect
         implied_weights=arrays["implied_weights"],
         first_column=sum(len(model[f"sector{earlier}_weights"]) for earlier in range(index)),
         column_hashes=np.random.PCG64(0).random_raw(columns.set_count).astype(np.int16) | 1,
-        max_message=min(_MAX_MESSAGE_SUM // int(columns.sizes.max()), MAX_MEMORY),
+        max_messages=(_MAX_MESSAGE_SUM // columns.sizes).astype(np.int16),
         message_scale=min(round(options["ms_scaling_factor"] * 2**SCALE_BITS), 2**SCALE_BITS - 1),
         first_strength=int(options["gamma0"] * 2**STRENGTH_BITS),
         mean_strength=int((low + high) / 2 * 2**STRENGTH_BITS),

@@ -1,0 +1,61 @@
+"""Rewrites the faults of heralds for the decoders of hypergraphs, which assume independent faults.
+
+The cases of one heralded channel exclude each other, and a herald can make a flip likelier than
+not. See journal/bugs/decoders/heralds-that-are-no-erasures.md.
+"""
+
+import numpy as np
+
+from qpunet.simulation.circuit import model
+from qpunet.simulation.circuit.model import Circuit
+from qpunet.simulation.error_model.detector_model import ErrorModel
+from qpunet.simulation.kernels.set_table import SetTable
+from qpunet.support.arrays import Array
+
+_MAX_HERALD_PROBABILITY = 0.01
+"""The odds of independent faults are then within 1% of the ratios of their probabilities."""
+_MAJORITY_SHARE = 0.5 + 1e-9
+"""An erasure flips each target in half of its cases, whatever the rounding."""
+
+
+def scale_exclusive_faults(circuit: Circuit, whole: ErrorModel, is_herald: Array) -> ErrorModel:
+    """Return `whole` with rarer faults for each herald that reads one heralded channel.
+
+    A herald is observed, so only the ratios of its faults matter. Rare independent faults have
+    those ratios as their odds, and two of them never explain a silent herald.
+    """
+    operations, detectors = circuit.operations, circuit.detectors
+    is_channel = np.zeros(circuit.record_count, np.bool_)
+    is_channel[operations["argument"][operations["kind"] == model.HERALD]] = True
+    heralds = np.flatnonzero(is_herald & (np.diff(detectors.offsets) == 1))
+    is_exclusive = np.zeros(whole.detector_count + whole.observable_count, np.bool_)
+    is_exclusive[heralds] = is_channel[detectors.records[detectors.offsets[heralds]]]
+    faults = whole.faults.keep_elements(is_exclusive[whole.faults.elements])
+    rows, factors = faults.list_rows(), np.ones(faults.set_count)
+    totals = np.bincount(faults.elements, whole.probabilities[rows], len(is_exclusive))
+    np.minimum.at(factors, rows, _MAX_HERALD_PROBABILITY / totals[faults.elements])
+    return whole._replace(probabilities=whole.probabilities * factors)
+
+
+def remove_announced_flips(whole: ErrorModel, is_herald: Array) -> tuple[ErrorModel, SetTable]:
+    """Add to each herald's faults the targets that most of them flip.
+
+    Returns:
+        The new model, and those targets for each detector. A shot of `whole` becomes one of the new
+        model if each of its defects toggles them.
+    """
+    target_count, faults = whole.detector_count + whole.observable_count, whole.faults
+    is_herald_entry = np.pad(is_herald, (0, whole.observable_count))[faults.elements]
+    heralds = faults.keep_elements(is_herald_entry).to_matrix(whole.detector_count)
+    weighted = heralds.multiply(whole.probabilities[:, None]).T.tocsr()
+    joint = weighted @ faults.keep_elements(~is_herald_entry).to_matrix(target_count)
+    joint.sort_indices()
+    totals = np.repeat(weighted @ np.ones(faults.set_count), np.diff(joint.indptr))
+    flips = SetTable(joint.indptr, joint.indices)
+    flips = flips.keep_elements(joint.data > _MAJORITY_SHARE * totals)
+    if not len(flips.elements):
+        return whole, flips
+    sums = faults.to_matrix(target_count) + heralds @ flips.to_matrix(target_count)
+    sums.sort_indices()
+    faults = SetTable(sums.indptr, sums.indices).keep_elements(sums.data & 1 > 0)
+    return whole._replace(faults=faults), flips
