@@ -7,6 +7,7 @@ from scipy import stats
 from qpunet import Results, Sweep
 from qpunet.analysis.rows import build_row
 from qpunet.spec.results import build_configuration_result
+from tests.support.commands import run_qpunet
 from tests.support.results import SURFACE_CODE, build_estimate, build_plan, build_results
 
 
@@ -322,3 +323,27 @@ def test_a_superseded_result_never_pools_with_its_successor(change):
         superseded.configurations[0][change] = {"engine_version": 6, "decoder_version": "1"}[change]
     expected = [(3, 1000)] * (change != "none") + [(20, 5000)]
     assert list_counts(superseded.merge(successor)) == expected
+
+
+def build_run(sweep_id, errors, digest, **changes):
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, batch_size=512)
+    results = build_results(sweep, [(errors,)], sweep_id)
+    results.configurations[0].update(outcome_digest=digest, **changes)
+    return results
+
+
+@pytest.mark.parametrize("digests", ["ab", "ba"])
+def test_a_file_that_was_saved_before_a_dispute_does_not_restore_its_counts(digests):
+    saved, rerun = build_run("1", 795, digests[0]), build_run("2", 810, digests[1])
+    disputed = build_run("1", 795, digests[0], disputed=True, reason="contradicted")
+    assert saved.merge(disputed).configurations[0]["disputed"]
+    (result,) = saved.merge(disputed, rerun).configurations
+    assert (result["errors"], result["disputed"]) == (810, False)
+    assert saved.merge(rerun).configurations[0]["disputed"]
+    confirmation = build_run("2", 795, digests[0])
+    assert not saved.merge(disputed, confirmation).configurations[0]["disputed"]
+
+
+def test_merge_of_a_disputed_result_exits_with_1(tmp_path):
+    build_run("1", 795, "0a", disputed=True, reason="contradicted").write_files(tmp_path / "input")
+    run_qpunet("merge", tmp_path / "input", "-o", tmp_path / "output", expected_code=1)

@@ -10,7 +10,7 @@ import pytest
 import qiskit
 import stim
 from qiskit.circuit import library
-from qiskit.quantum_info import Operator
+from qiskit.quantum_info import Operator, SparsePauliOp
 
 from qpunet.simulation.circuit.importers.conversion import convert_circuit_object
 from qpunet.support.errors import InvalidInputError
@@ -172,3 +172,18 @@ def test_cirq_gate_with_many_controls_is_refused_without_its_matrix(
     operation = FlipGate()(target).controlled_by(*controls, control_values=values)
     with pytest.raises(InvalidInputError):
         convert_circuit_object(cirq.Circuit(operation))
+
+
+@pytest.mark.parametrize("qubit_count", [2, 7])
+@pytest.mark.parametrize("is_annotated", [False, True])
+def test_evolution_is_not_replaced_by_a_clifford_trotter_step(qubit_count, is_annotated):
+    def convert_evolution(*terms):
+        operator = SparsePauliOp([term.rjust(qubit_count, "I") for term in terms])
+        gate, circuit = library.PauliEvolutionGate(operator, pi / 2), qiskit.QuantumCircuit(qubit_count)
+        modified = qiskit.circuit.AnnotatedOperation(gate, qiskit.circuit.InverseModifier())
+        circuit.append(modified if is_annotated else gate, circuit.qubits)
+        return convert_circuit_object(circuit)
+
+    assert stim.Circuit(convert_evolution("ZZ", "XX")).num_qubits == 2
+    with pytest.raises(InvalidInputError, match=r"Clifford|do not commute"):
+        convert_evolution("ZZ", "XI", "IX")

@@ -176,3 +176,13 @@ def test_a_new_cluster_repeats_the_directorys_estimates(tmp_path):
     assert expected["estimate"]["state"] == "completed"
     shutil.rmtree(output / "cluster")
     assert read_json_output(*command)["configurations"][0]["estimate"] == expected["estimate"]
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_repeated_submission_with_a_key_changes_the_priority(shared_cluster, tmp_path):
+    (tmp_path / "sweep.toml").write_text(SWEEP)
+    command = ["submit", tmp_path / "sweep.toml", "--idempotency-key", "changed-priority"]
+    for options in ([], ["--priority", 7]):
+        reply = read_json_output(*command, *options, config=shared_cluster.directory.client_file)
+    shared_cluster.client.wait_for_results(reply["sweep_id"])
+    assert shared_cluster.client.get_progress(reply["sweep_id"])["priority"] == 7

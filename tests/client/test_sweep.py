@@ -260,3 +260,15 @@ def test_a_path_with_the_copy_method_of_python_3_14_is_a_file_name(tmp_path, mon
         for value in (path, str(path))
     ]
     assert sweeps[0].configurations == sweeps[1].configurations
+
+
+@pytest.mark.parametrize(
+    ("case", "message"),
+    [('{"seed": 1, "seed": 2}', "seed is set twice"), ('{"shots": "100.000"}', "100.000")],
+)
+def test_ambiguous_cases_file_is_invalid(tmp_path, case, message):
+    (tmp_path / "cases.json").write_text(f"[{case}]")
+    header = 'circuit = {generator = "repetition_code:memory", distance = 3}\nnetwork.qpu_count = 2'
+    (tmp_path / "a.toml").write_text(f'{header}\nsweep.case = "cases.json"')
+    with pytest.raises(InvalidInputError, match=message):
+        Sweep.from_file(tmp_path / "a.toml")

@@ -190,9 +190,58 @@ def _choose_estimate(runs: Sequence[Result], merged: Result) -> Document | None:
     return by_rate[tightest] | (conflict if reason else {})
 
 
+def _get_counts(run: Result) -> tuple[object, ...]:
+    return run["outcome_digest"], run["errors"], run["discards"]
+
+
+def _is_copy(run: Result, other: Result) -> bool:
+    """Return whether two runs hold the same computed batches, as a sweep and its saved file do."""
+    has_same_source = bool(run.get("source")) and run["source"] == other.get("source")
+    if run["committed_shots"] != other["committed_shots"]:
+        return has_same_source
+    is_reused = bool(run.get("reused_shots") or other.get("reused_shots"))
+    return (has_same_source or is_reused) and _get_counts(run) == _get_counts(other)
+
+
+def _flag_copies(run: Result, runs: Sequence[Result]) -> Result:
+    """A file that was saved before a dispute lacks its flag."""
+    for other in runs:
+        if other.get("disputed") and _is_copy(run, other):
+            run = {**run, "disputed": True, "reason": other["reason"]}
+        if (other.get("estimate") or {}).get("disputed") and _is_copy(run, other):
+            run = {**run, "estimate": other["estimate"]}
+    return run
+
+
+def _flag_contradictions(runs: Sequence[Result]) -> list[Result]:
+    """Equal configurations have equal shots, so complete runs with other digests are disputed."""
+
+    def identify_shots(run: Result) -> str:
+        parameters = {k: v for k, v in run["parameters"].items() if k not in ("label", SERIES_KEY)}
+        return repr((sorted(parameters.items()), _identify_stream(run), run["committed_shots"]))
+
+    complete = [run for run in runs if run["state"] == "completed" and _identify_stream(run)[1]]
+    contradicted = {
+        id(run)
+        for group in group_by(complete, identify_shots)
+        if len({run["outcome_digest"] for run in group}) > 1
+        for run in group
+    }
+    flag = {"disputed": True, "reason": "two merged runs of this seed have different shots"}
+    return [{**run, **flag} if id(run) in contradicted else run for run in runs]
+
+
+def _select_undisputed(runs: Sequence[Result]) -> Sequence[Result]:
+    """Return the `runs` that nothing disputes, or all of them if there is none."""
+    flagged = [r for r in runs if r.get("disputed") or (r.get("estimate") or {}).get("disputed")]
+    runs = [_flag_copies(run, flagged) for run in runs]
+    runs = _flag_contradictions([run for run in runs if not run.get("disputed")]) or runs
+    return [run for run in runs if not run.get("disputed")] or runs
+
+
 def _merge_runs(runs: Sequence[Result], declarations: Document) -> Document:
     """Pool the longest undisputed run of each stream, with one estimate and `declarations`."""
-    runs = [run for run in runs if not run.get("disputed")] or runs
+    runs = _select_undisputed(runs)
     by_progress = sorted(runs, key=_measure_progress)
     longest = {_identify_stream(run): run for run in by_progress}
     counted = _list_independent_runs(longest)

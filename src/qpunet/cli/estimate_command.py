@@ -12,6 +12,7 @@ import qpunet
 from qpunet.cli.output import (
     ResultsFormat,
     ResultsFormatOption,
+    exit_if_disputed,
     exit_with_verdict,
     print_message,
     print_results,
@@ -70,5 +71,6 @@ def estimate_sweep(
     elif source != sweep_id:
         print_message(f"{source} is unchanged: estimate updates only a directory")
     print_results(results, output_format)
+    exit_if_disputed(results.configurations)
     estimates = filter(None, (result["estimate"] for result in results.configurations))
     exit_with_verdict(estimates, ("failed", "cancelled"))

@@ -136,4 +136,6 @@ def submit_sweep(
             sweep_id = client.submit(
                 sweep, idempotency_key=idempotency_key, priority=priority or 0, tags=tags or ()
             )
+            if priority is not None and priority != client.get_progress(sweep_id)["priority"]:
+                client.prioritize(sweep_id, priority)
     print_sweep_id(sweep_id, output_format)

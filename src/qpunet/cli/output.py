@@ -90,6 +90,13 @@ def print_results(
         print(results.to_csv() if output_format == ResultsFormat.CSV else results.to_json(), end="")
 
 
+def exit_if_disputed(configurations: Iterable[Mapping[str, Any]]) -> None:
+    """Exit with an error code if a configuration or its estimate is disputed."""
+    parts = (part for row in configurations for part in (row, row.get("estimate") or {}))
+    if any(part.get("disputed") for part in parts):
+        raise typer.Exit(ExitCode.FAILURE)
+
+
 def exit_with_verdict(
     configurations: Iterable[Mapping[str, Any]], failure_states: Collection[str] = ("failed",)
 ) -> None:
@@ -98,7 +105,8 @@ def exit_with_verdict(
     states = {configuration["state"] for configuration in configurations}
     estimates = filter(None, (configuration.get("estimate") for configuration in configurations))
     parts = [*configurations, *estimates]
-    if any(part["state"] in failure_states or part.get("disputed") for part in parts):
+    exit_if_disputed(configurations)
+    if any(part["state"] in failure_states for part in parts):
         raise typer.Exit(ExitCode.FAILURE)
     if "refused" in states:
         raise typer.Exit(ExitCode.REFUSED)

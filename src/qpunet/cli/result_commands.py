@@ -18,6 +18,7 @@ from qpunet.cli.output import (
     OutputDirectoryOption,
     ResultsFormat,
     ResultsFormatOption,
+    exit_if_disputed,
     exit_with_verdict,
     print_json,
     print_message,
@@ -93,6 +94,7 @@ def merge_results(
     merged.write_files(output)
     print_results(merged, output_format)
     print_message(f"Wrote results.json, results.csv and report.html to {output}")
+    exit_if_disputed(merged.configurations)
 
 
 def fit_results(

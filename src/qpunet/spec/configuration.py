@@ -13,6 +13,7 @@ from qpunet.spec.units import format_time
 from qpunet.spec.validation import (
     MAX_LABEL_LENGTH,
     NOT_BOOLEAN,
+    PLAIN_COUNT,
     Duration,
     FrozenModel,
     Label,
@@ -97,7 +98,7 @@ def _classify_circuit(value: object) -> str:
 
 _SCALAR, _LIST, _SCALAR_OR_LIST = Tag("@scalar"), Tag("@list"), Discriminator(_classify_list)
 _FAIL_FAST = Field(fail_fast=True)
-_Count = Annotated[int, Field(ge=1, le=MAX_SHOTS), NOT_BOOLEAN]
+_Count = Annotated[int, Field(ge=1, le=MAX_SHOTS), PLAIN_COUNT]
 _Index = Annotated[int, Field(ge=0, lt=1 << 31, strict=True)]
 _QubitCount = Annotated[int, Field(ge=0, le=MAX_QPU_SIZE), NOT_BOOLEAN]
 _QubitCounts = Annotated[
@@ -445,7 +446,7 @@ class Configuration(FrozenModel):
     decoder: Annotated[str, BeforeValidator(_match_decoder)] = "auto"
     decoder_options: DecoderOptions = DecoderOptions()
     max_errors: _Count | None = None
-    batch_size: Annotated[int, Field(ge=1, le=MAX_BATCH_SIZE), NOT_BOOLEAN] | None = None
+    batch_size: Annotated[int, Field(ge=1, le=MAX_BATCH_SIZE), PLAIN_COUNT] | None = None
     rounds: _Count | None = None
     postselected_detectors: Annotated[
         Annotated[Literal["all"], build_choice_validator(["all"]), _SCALAR]

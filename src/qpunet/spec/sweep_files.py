@@ -59,9 +59,10 @@ def _quote_line(text: str, error: ValueError) -> str:
 
 
 def _read_cases_file(path: Path) -> object:
+    text = read_text_file(path, MAX_CASES_FILE_BYTES)
     try:
-        return json.loads(read_text_file(path, MAX_CASES_FILE_BYTES))
-    except json.JSONDecodeError as error:
+        return json.loads(text, object_pairs_hook=merge_uniquely)
+    except (json.JSONDecodeError, InvalidInputError) as error:
         raise InvalidInputError(f"{path}: {error}") from None
 
 

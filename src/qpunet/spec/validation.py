@@ -83,6 +83,12 @@ def _reject_boolean(value: object) -> object:
     return value
 
 
+def _reject_separator(value: object) -> object:
+    if isinstance(value, str) and "." in value:
+        raise ValueError("expected an integer without a separator")
+    return _reject_boolean(value)
+
+
 def _convert_time(value: object) -> object:
     return parse_time(value) if isinstance(value, str) else _reject_boolean(value)
 
@@ -106,6 +112,8 @@ _INFINITY_AS_TEXT = PlainSerializer(
 )
 NOT_BOOLEAN = BeforeValidator(_reject_boolean)
 """Pydantic reads `true` as 1. This goes last in `Annotated`, so that bounds reach the schema."""
+PLAIN_COUNT = BeforeValidator(_reject_separator)
+"""As `NOT_BOOLEAN`, for integers that can have thousands. Pydantic reads "100.000" as 100."""
 
 Probability = Annotated[float, Field(ge=0, le=1), NOT_BOOLEAN]
 UnboundedRatio = Annotated[float, Field(ge=0), NOT_BOOLEAN, _INFINITY_AS_TEXT]

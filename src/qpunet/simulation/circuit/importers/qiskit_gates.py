@@ -16,12 +16,13 @@ from qiskit.circuit import (
 )
 from qiskit.circuit.library import (
     LinearFunction,
+    PauliEvolutionGate,
     PermutationGate,
     UnitaryGate,
     get_standard_gate_name_mapping,
 )
 from qiskit.exceptions import QiskitError
-from qiskit.quantum_info import Operator
+from qiskit.quantum_info import Operator, SparseObservable, SparsePauliOp
 from qiskit.transpiler.passes import HighLevelSynthesis
 
 from qpunet.simulation.circuit.importers.errors import (
@@ -119,6 +120,28 @@ def _is_exported_library_gate(operation: Any) -> bool:
     return bool(Operator(operation).equiv(expected.adjoint() if is_inverse else expected))
 
 
+def _replace_trotterized_gate(operation: Any) -> Any:
+    """Return the matrix of an evolution whose terms do not commute: its definition is inexact."""
+    evolution = getattr(operation, "base_gate", operation)
+    if not isinstance(evolution, PauliEvolutionGate) or evolution.is_parameterized():
+        return operation
+    parts = evolution.operator if isinstance(evolution.operator, list) else [evolution.operator]
+    terms = SparsePauliOp.sum(
+        [
+            SparsePauliOp.from_sparse_observable(x) if isinstance(x, SparseObservable) else x
+            for x in parts
+        ]
+    )
+    paulis = terms.paulis[terms.coeffs != 0]
+    if len(paulis.commutes_with_all(paulis)) == len(paulis):
+        return operation
+    if operation is not evolution or operation.num_qubits > MAX_MATRIX_QUBIT_COUNT:
+        raise UnsupportedOperationError(
+            "has terms that do not commute, so its definition is approximate; decompose it first"
+        )
+    return UnitaryGate(Operator(operation))
+
+
 def _rename_custom_gates(operation: Any) -> Any:
     """The transpiler would take a user's gate named `x` for the library's."""
     if isinstance(operation, AnnotatedOperation):
@@ -126,7 +149,7 @@ def _rename_custom_gates(operation: Any) -> Any:
     if _is_library_inverse(operation):
         return UnitaryGate(Operator(operation))
     if type(operation) is not Gate:
-        return operation
+        return _replace_trotterized_gate(operation)
     gate = Gate("custom_gate", operation.num_qubits, [])
     if (body := operation.definition) is None:
         raise UnsupportedOperationError("is not a unitary gate with a definition")
@@ -181,6 +204,7 @@ class GateConverter:
         if not isinstance(operation, Gate):
             return None
         key: Hashable
+        operation = _replace_trotterized_gate(operation)
         if isinstance(operation, UnitaryGate):
             key = operation.to_matrix().tobytes()
         elif self._are_names_unique or _is_standard(operation):
