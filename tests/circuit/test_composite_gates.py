@@ -174,6 +174,17 @@ def test_cirq_gate_with_many_controls_is_refused_without_its_matrix(
         convert_circuit_object(cirq.Circuit(operation))
 
 
+def test_equal_cirq_gates_with_different_matrices_are_converted_separately():
+    first, second = (
+        cirq.ControlledGate(cirq.PhasedXZGate(x_exponent=x, z_exponent=0, axis_phase_exponent=a))
+        for x, a in ((1, 0), (-1, 1))
+    )
+    assert first == second and not np.allclose(cirq.unitary(first), cirq.unitary(second))
+    circuit = cirq.Circuit(gate(*cirq.LineQubit.range(2)) for gate in (first, second))
+    expected = stim.Tableau.from_unitary_matrix(circuit.unitary(), endian="big")
+    assert stim.Circuit(convert_circuit_object(circuit)).to_tableau() == expected
+
+
 @pytest.mark.parametrize("qubit_count", [2, 7])
 @pytest.mark.parametrize("is_annotated", [False, True])
 def test_evolution_is_not_replaced_by_a_clifford_trotter_step(qubit_count, is_annotated):

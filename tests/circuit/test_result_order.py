@@ -251,3 +251,20 @@ def test_consecutive_repetition_ids_keep_the_order_of_their_loops(id_lists, is_n
     inner_count = 3 if is_nested else 1
     expected = "0" * inner_count * len(first_ids) + "1" * inner_count * len(second_ids)
     assert list_outcomes(convert_circuit_object(circuit)) == {expected}
+
+
+@pytest.mark.parametrize("key", ["m", "0", "7"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "X 0\nMR 0\nTICK\nREPEAT 2 {\nMR 0\nTICK\n}\nM 0",
+        "X 1\nM 0\nREPEAT 2 {\nM 1 0\nREPEAT 2 {\nX 0\nM 0\n}\n}\nM 1\nREPEAT 2 {\nM 0\n}",
+    ],
+)
+def test_stimcirq_circuit_with_a_single_key_keeps_the_order_of_its_source(text, key):
+    source = stim.Circuit(text)
+    actual = convert_circuit_object(
+        stimcirq.stim_circuit_to_cirq_circuit(source, single_measure_key=key)
+    )
+    assert "result_order" not in actual
+    assert list(stim.Circuit(actual).reference_sample()) == list(source.reference_sample())

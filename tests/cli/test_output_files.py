@@ -1,15 +1,19 @@
 """Commands lose nothing that their output path held."""
 
+import io
 import os
 import resource
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
 from qpunet import Sweep
 from qpunet.analysis.output_files import open_output_file, write_output_file
+from qpunet.client.samples import SampleBatch, write_samples
 from tests.support.commands import run_qpunet
+from tests.support.file_limits import limit_file_size
 from tests.support.results import SURFACE_CODE, build_results
 
 COMMAND = [sys.executable, "-m", "qpunet"]
@@ -86,3 +90,10 @@ def test_a_symbolic_link_loop_is_reported_and_kept(tmp_path, command, name):
     message = run_qpunet(command, tmp_path, "-o", tmp_path / name, expected_code=1).stderr
     assert message.startswith("error: ") and f"symbolic links: '{tmp_path / name}" in message
     assert (tmp_path / "loop").is_symlink()
+
+
+@pytest.mark.parametrize("sample_format", ["b8", "01"])
+def test_samples_that_stim_cannot_write_completely_raise_an_error(sample_format):
+    batch = SampleBatch(np.zeros((10_000, 2), np.uint8), 16)
+    with limit_file_size(4096), pytest.raises(OSError, match="too large"):
+        write_samples(io.BytesIO(), [batch], "detectors", sample_format)

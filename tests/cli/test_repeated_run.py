@@ -8,6 +8,7 @@ import pytest
 
 from qpunet import Results
 from qpunet.cli.run_command import _repeat_requested_estimates
+from qpunet.cli.run_records import RunRecords
 from qpunet.operations import launcher
 from qpunet.simulation.circuit.generators import generate_circuit_text
 from qpunet.support.errors import InvalidInputError
@@ -176,6 +177,51 @@ def test_a_new_cluster_repeats_the_directorys_estimates(tmp_path):
     assert expected["estimate"]["state"] == "completed"
     shutil.rmtree(output / "cluster")
     assert read_json_output(*command)["configurations"][0]["estimate"] == expected["estimate"]
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_submission_that_ends_within_a_round_trip_adds_one_sweep(shared_cluster, monkeypatch):
+    name, client = shared_cluster.add_user()
+    get_progress, sweep_ids = client.get_progress, []
+
+    def get_progress_after_cancellation(sweep_id):
+        sweep_ids.append(sweep_id)
+        assert len(sweep_ids) < 10
+        client.cancel(sweep_id)
+        return get_progress(sweep_id)
+
+    monkeypatch.setattr(client, "get_progress", get_progress_after_cancellation)
+    for expected_count in (1, 2):
+        client.submit_or_resume(create_sweep(shots=ENDLESS_SHOTS))
+        assert len(client.list_sweeps(user=name)) == expected_count
+
+
+def record_interrupted_run(project):
+    with pytest.raises(KeyboardInterrupt), create_records(project).hold_record("a"):
+        raise KeyboardInterrupt
+
+
+def create_records(project, output_name="output"):
+    return RunRecords(project / output_name, project / "study.toml")
+
+
+def test_a_copied_directory_does_not_own_the_sweeps_of_a_shared_cluster(tmp_path):
+    record_interrupted_run(tmp_path)
+    shutil.copytree(tmp_path / "output", tmp_path / "copy")
+    records = create_records(tmp_path, "copy")
+    for _ in range(2):
+        assert not records.is_interrupted_version("a", is_cluster_shared=True)
+        assert records.is_interrupted_version("a", is_cluster_shared=False)
+        with pytest.raises(KeyboardInterrupt), records.hold_record("a"):
+            raise KeyboardInterrupt
+
+
+def test_a_moved_project_owns_its_interrupted_sweep(tmp_path):
+    record_interrupted_run(tmp_path / "before")
+    project = (tmp_path / "before").rename(tmp_path / "after")
+    assert create_records(project).is_interrupted_version("a", is_cluster_shared=True)
+    other_records = RunRecords(project / "output", project / "other.toml")
+    assert not other_records.is_interrupted_version("a", is_cluster_shared=True)
 
 
 @pytest.mark.xdist_group("shared_cluster")

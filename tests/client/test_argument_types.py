@@ -1,11 +1,15 @@
 """An argument of the wrong type gets an error that names it."""
 
 import datetime
+import pickle
+import uuid
 
+import numpy as np
 import pytest
 
-from qpunet import Client, InvalidInputError, Sweep
+from qpunet import Client, InvalidInputError, QpunetError, Sweep
 from qpunet.operations.client_file import ClientSettings
+from tests.support.cluster import create_sweep
 from tests.support.results import SURFACE_CODE, build_results
 
 SETTINGS = {"circuit": SURFACE_CODE, "network.qpu_count": 2}
@@ -49,3 +53,35 @@ def test_client_refuses_an_expiry_that_is_no_duration(expires):
     settings = ClientSettings(("https://127.0.0.1:0",), "token")
     with Client(settings) as client, pytest.raises(InvalidInputError, match=r"^expires is "):
         client.renew_worker_file("a", expires=expires)
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_numpy_texts_and_uuids_are_accepted_and_unusable_paths_raise_qpunet_errors(
+    shared_cluster, tmp_path
+):
+    client, sweep = shared_cluster.client, create_sweep(shots=10)
+    results = client.wait_for_results(client.submit(sweep, tags=np.array(["draft"])))
+    key = uuid.uuid4()
+    (rerun_id,) = {client.rerun(results.sweep_id, idempotency_key=key) for _ in range(2)}
+    client.wait_for_results(rerun_id)
+    (tmp_path / "file").touch()
+    path = tmp_path / "file" / "child"
+    for write in (
+        lambda: client.download(rerun_id, path),
+        lambda: results.write_files(path),
+        lambda: sweep.plan(write_plan=path),
+    ):
+        with pytest.raises(QpunetError, match="file") as error:
+            write()
+        assert isinstance(error.value, OSError) and error.value.errno
+        assert pickle.loads(pickle.dumps(error.value)).errno == error.value.errno
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_sweep_is_listed_since_its_own_submission_time(shared_cluster):
+    _, client = shared_cluster.add_user()
+    sweep_ids = [client.submit(create_sweep(shots=10)) for _ in range(12)]
+    for sweep_id in sweep_ids:
+        client.wait_for_results(sweep_id)
+        summaries = client.list_sweeps(since=client.get_progress(sweep_id)["submitted_at"])
+        assert sweep_id in [summary["sweep_id"] for summary in summaries]

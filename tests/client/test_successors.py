@@ -3,8 +3,11 @@
 from unittest.mock import Mock
 
 import pytest
+import typer
 
 from qpunet import Client, Results, Sweep
+from qpunet.cli.output import UNFINISHED_STATES, exit_with_verdict
+from qpunet.support.errors import SweepDeletedError
 from tests.support.results import SURFACE_CODE, build_results
 
 
@@ -63,3 +66,19 @@ def test_a_repeated_submission_depends_on_the_state_of_the_successor(state, expe
     client._post_sweep = Mock(side_effect=replies)
     sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2})
     assert client.submit_or_resume(sweep) == expected_id
+
+
+def test_a_sweep_with_a_deleted_successor_fails_the_wait(caplog):
+    client = create_client(build_sweep("a", "completed", ("b", 0)))
+    get_stored = client.get_results
+
+    def get_results(sweep_id):
+        if sweep_id == "b":
+            raise SweepDeletedError
+        return get_stored(sweep_id)
+
+    client.get_results = get_results
+    with pytest.raises(typer.Exit) as error:
+        exit_with_verdict(client.wait_for_results("a").configurations, UNFINISHED_STATES)
+    assert error.value.exit_code == 1
+    assert "Sweep b is deleted" in caplog.text

@@ -263,6 +263,50 @@ def test_a_path_with_the_copy_method_of_python_3_14_is_a_file_name(tmp_path, mon
 
 
 @pytest.mark.parametrize(
+    "entry",
+    [
+        "network.switch.analyzer_count = [1, 2]",
+        "[sweep.network.switch]\nanalyzer_count = [1, 2]",
+        'case = "cases.json"',
+        "'CASE'='cases.json'",
+    ],
+)
+def test_last_entry_of_the_file_varies_fastest(tmp_path, entry):
+    (tmp_path / "cases.json").write_text('[{"seed": 1}, {"seed": 2}]')
+    header = 'circuit = {generator = "repetition_code:memory", distance = 3}\nnetwork.qpu_count = 2'
+    (tmp_path / "a.toml").write_text(f"{header}\n[sweep]\nlink.fidelity = [0.9, 0.8]\n{entry}\n")
+    configurations = Sweep.from_file(tmp_path / "a.toml").configurations
+    assert [c.link.fidelity for c in configurations] == [0.9, 0.9, 0.8, 0.8]
+
+
+def test_variant_keeps_the_names_of_circuit_objects():
+    circuits = [stim.Circuit(f"{gate} 0\nM 0") for gate in "XHS"]
+    sweep = Sweep(network={"qpu_count": 1}, sweep={"circuit": circuits})
+    variant = sweep.vary_key("seed", [(2, 5), (1, 5)])
+    assert [c.circuit.name for c in variant.configurations] == ["circuit-2", "circuit-1"]
+    (other,) = variant.vary_key("circuit", [(0, stim.Circuit("M 0"))]).configurations
+    assert other.circuit.name == "circuit-3"
+
+
+def test_qpu_count_follows_a_capacity_that_is_given_as_text():
+    sweep = Sweep(circuit=stim.Circuit("M 0 1 2 3 4"), network={"qpu_count": "auto"})
+    (configuration,) = sweep.vary_key("network.data_qubits", [(0, "2")]).configurations
+    assert configuration.network.qpu_count == 3
+
+
+@pytest.mark.parametrize("name", ["sx", "p", "u"])
+def test_openqasm_2_register_may_have_the_name_of_a_gate_that_only_qiskit_has(tmp_path, name):
+    text = (
+        f'OPENQASM 2.0; include "qelib1.inc"; qreg q[1]; creg {name}[1]; x q; measure q -> {name};'
+    )
+    (tmp_path / "a.qasm").write_text(text)
+    (text,) = Sweep(
+        circuit=tmp_path / "a.qasm", network={"qpu_count": 1}
+    ).submission.circuits.values()
+    assert list(stim.Circuit(text.decode()).reference_sample()) == [True]
+
+
+@pytest.mark.parametrize(
     ("case", "message"),
     [('{"seed": 1, "seed": 2}', "seed is set twice"), ('{"shots": "100.000"}', "100.000")],
 )

@@ -12,6 +12,7 @@ import stim
 from qpunet import InvalidInputError, QpunetError, Sweep
 from qpunet.client.sweep_archives import extract_sweep_archive
 from qpunet.spec import sweep_export
+from qpunet.spec.configuration import MAX_QPU_SIZE
 from qpunet.spec.sweep_export import SweepExport
 
 GENERATED = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.001}
@@ -22,6 +23,15 @@ SETTINGS = {
     "product": {
         "uncut_reference": True,
         "sweep": {"circuit.distance": [3, 5], "link.fidelity": [0.9, 0.99], "shots": [7]},
+    },
+    "rounds_equal_to_one_distance": {
+        "uncut_reference": True,
+        "sweep": {"circuit.rounds": [3, 5], "circuit.distance": [3, 5, 7]},
+    },
+    "one_qpu_that_is_no_reference": {
+        "sweep": {
+            "case": [{}, {"network": {"qpu_count": 1, "data_qubits": MAX_QPU_SIZE}, "seed": 1}]
+        }
     },
     "duplicates": {"sweep": {"seed": [1, 1], "shots": [5, 6]}},
     "cases": {
@@ -157,3 +167,16 @@ def test_an_archive_follows_no_symbolic_link(tmp_path, link_name):
 def test_a_label_needs_its_file(key):
     with pytest.raises(InvalidInputError, match=f"{key} = 'a' needs"):
         Sweep({"circuit": GENERATED, "network.qpu_count": 2, key: "a"})
+
+
+def test_uncut_references_do_not_repeat_the_lists_of_every_configuration(tmp_path):
+    sweep = Sweep(
+        circuit=GENERATED,
+        network={"qpu_count": 2},
+        link={"override": [{"qpus": [0, 1], "fidelity": 0.912}]},
+        uncut_reference=True,
+        sweep={"seed": range(20), "link.cutoff": [1, 2]},
+    )
+    path = export_submission(sweep.submission, tmp_path)
+    assert path.read_text().count("0.912") == 1
+    assert Sweep.from_file(path).submission == sweep.submission

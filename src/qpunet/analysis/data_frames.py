@@ -13,6 +13,7 @@ from qpunet.analysis.rows import Row, build_row, sum_expected_faults
 from qpunet.spec.result_schema import RATE_SUFFIXES
 from qpunet.support.errors import InvalidInputError
 
+_NAME_KEYS = ("label", "circuit", "plan.file", "plan.partition")
 _TIGHTEST_COLUMNS = ("rate", "rate_low", "rate_high", "rate_is_estimated")
 _SAMPLED_COLUMNS = (
     "logical_error_rate{}",
@@ -43,7 +44,10 @@ def _flatten_figures(document: Result) -> dict[str, Any]:
 
 
 def _flatten_result(result: Result) -> dict[str, Any]:
-    parameters = {k: float(v) if v == "inf" else v for k, v in result["parameters"].items()}
+    parameters = {
+        key: float(value) if value == "inf" and key not in _NAME_KEYS else value
+        for key, value in result["parameters"].items()
+    }
     parameters["requested_decoder"] = parameters.pop("decoder")
     estimate = _flatten_figures(result["estimate"]) if result.get("estimate") else {}
     tightest = build_row(result).points.get("rate") or [None] * len(_TIGHTEST_COLUMNS)

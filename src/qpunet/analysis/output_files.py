@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import BinaryIO
 
 from qpunet.support.durable_files import write_durably
+from qpunet.support.errors import convert_file_errors
 
 _DESCRIPTOR_PATH = re.compile(r"/proc/(\d+)(?:/task/\d+)?/fd/(\d+)")
 
@@ -77,6 +78,7 @@ def write_secret_file(path: Path, text: str) -> None:
         write_durably(path, text.encode())
 
 
+@convert_file_errors()
 def write_output_files(directory: str | os.PathLike[str], texts: Mapping[str, str]) -> None:
     """Write `texts` by file name. No file is replaced until all of them are on the disk."""
     with contextlib.ExitStack() as files:

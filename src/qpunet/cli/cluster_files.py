@@ -47,7 +47,11 @@ def refresh_client_file(
     output: ClientFileOption = None, output_format: FormatOption = Format.TEXT
 ) -> None:
     """Print your client file with the endpoints of all current hosts."""
+    from qpunet.client.token_files import check_replaceable
+
     with qpunet.Client() as client:
+        if output:
+            check_replaceable(client, output, client.settings.token)
         emit_client_file(client, client.settings.token, output, output_format)
 
 
@@ -55,8 +59,10 @@ def refresh_client_file(
 def write_endpoints_file(output: _OutputOption) -> None:
     """Write the cluster's endpoints and certificate, with no token, for `cluster update-file`."""
     from qpunet.analysis.output_files import write_output_files
+    from qpunet.client.token_files import check_replaceable
 
     with qpunet.Client() as client:
+        check_replaceable(client, output)
         settings = dataclasses.replace(client.settings, token="", endpoints=list_endpoints(client))
     write_output_files(output.parent, {output.name: settings.format_toml()})
     print_message(f"wrote {output}; each user runs: qpunet cluster update-file {output.name}")

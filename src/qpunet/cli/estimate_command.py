@@ -10,6 +10,7 @@ import typer
 
 import qpunet
 from qpunet.cli.output import (
+    UNFINISHED_STATES,
     ResultsFormat,
     ResultsFormatOption,
     exit_if_disputed,
@@ -20,6 +21,7 @@ from qpunet.cli.output import (
 from qpunet.cli.result_commands import is_sweep_id
 from qpunet.cli.run_command import connect_or_start
 from qpunet.cli.run_records import lock_output
+from qpunet.cli.stored_results import restore_only_copies
 from qpunet.support.errors import InvalidInputError
 
 
@@ -35,13 +37,18 @@ def _find_sweep(source: str) -> tuple[str, contextlib.AbstractContextManager[qpu
     return sweep_id, connect_or_start(directory, {}) if directory.is_dir() else qpunet.Client()
 
 
-def _update_directory(directory: Path, sweep_id: str, results: qpunet.Results) -> None:
+def _update_directory(
+    client: qpunet.Client, directory: Path, sweep_id: str, results: qpunet.Results
+) -> qpunet.Results:
+    """Return `results`, with the counts of which `directory` has the only copy."""
     with lock_output(directory):
-        if qpunet.Results.from_file(directory).sweep_id == sweep_id:
+        if (former := qpunet.Results.from_file(directory)).sweep_id == sweep_id:
+            results = restore_only_copies(client, results, former)
             results.write_files(directory)
             print_message(f"Updated results.json, results.csv and report.html in {directory}")
         else:
             print_message(f"{directory} is not updated: it now holds another sweep's results")
+    return results
 
 
 def estimate_sweep(
@@ -64,13 +71,13 @@ def estimate_sweep(
             results = client.wait_for_results(sweep_id, show_progress=True)
         else:
             results = client.get_results(sweep_id)
-    if not wait and results.get("successor_ids"):
-        print_message(f"Sweep {sweep_id} continues as {' and '.join(results['successor_ids'])}")
-    elif Path(source).is_dir():
-        _update_directory(Path(source), sweep_id, results)
-    elif source != sweep_id:
-        print_message(f"{source} is unchanged: estimate updates only a directory")
+        if not wait and results.get("successor_ids"):
+            print_message(f"Sweep {sweep_id} continues as {' and '.join(results['successor_ids'])}")
+        elif Path(source).is_dir():
+            results = _update_directory(client, Path(source), sweep_id, results)
+        elif source != sweep_id:
+            print_message(f"{source} is unchanged: estimate updates only a directory")
     print_results(results, output_format)
     exit_if_disputed(results.configurations)
     estimates = filter(None, (result["estimate"] for result in results.configurations))
-    exit_with_verdict(estimates, ("failed", "cancelled"))
+    exit_with_verdict(estimates, UNFINISHED_STATES if wait else ("failed", "cancelled"))

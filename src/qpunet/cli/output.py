@@ -18,6 +18,9 @@ if TYPE_CHECKING:
 
     from qpunet.analysis.results import Results
 
+UNFINISHED_STATES = ("failed", "cancelled", "superseded")
+"""They fail a wait. An awaited part stays `superseded` only if its successor has been deleted."""
+
 
 class ExitCode(enum.IntEnum):
     """What the process returns, other than 0."""

@@ -25,6 +25,7 @@ from qpunet.cli.output import (
     print_results,
     print_rich,
 )
+from qpunet.cli.stored_results import save_only_copies
 
 _SOURCE_HELP = "A sweep's ID, a results.json, or the directory that holds one."
 SourceArgument = Annotated[str, typer.Argument(metavar="RESULTS", help=_SOURCE_HELP)]
@@ -91,6 +92,7 @@ def merge_results(
     """Merge results into one set. Independent seeds pool, and no shot counts twice."""
     first, *others = map(_load_results, sources)
     merged = first.merge(*others, name=name)
+    save_only_copies(output, merged)
     merged.write_files(output)
     print_results(merged, output_format)
     print_message(f"Wrote results.json, results.csv and report.html to {output}")

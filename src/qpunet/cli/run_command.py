@@ -21,6 +21,7 @@ from qpunet.cli.cluster_options import (
 )
 from qpunet.cli.file_commands import SweepFileArgument
 from qpunet.cli.output import (
+    UNFINISHED_STATES,
     OutputDirectoryOption,
     ResultsFormat,
     ResultsFormatOption,
@@ -29,6 +30,7 @@ from qpunet.cli.output import (
     print_results,
 )
 from qpunet.cli.run_records import RunRecords, lock_output
+from qpunet.cli.stored_results import save_only_copies
 from qpunet.spec.aliases import Document
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
@@ -83,17 +85,17 @@ def _settle_other_sweeps(client: qpunet.Client, records: RunRecords, sweep_id: s
     """Cancel the sweep file's interrupted versions, and name the directory's other sweeps."""
     from qpunet.operations.client_file import find_client_file
 
-    other_ids = set()
+    other_ids, is_cluster_shared = set(), find_client_file() is not None
     for other_id in set(records.list_sweep_ids()) - {sweep_id}:
         with contextlib.suppress(QpunetError):  # It may be another cluster's, or another user's.
             if _has_ended(client, other_id):
                 records.delete_record(other_id)
-            elif records.is_interrupted_version(other_id):
+            elif records.is_interrupted_version(other_id, is_cluster_shared):
                 client.cancel(other_id)
                 print_message(f"Cancelled sweep {other_id}, an interrupted version of this file")
             else:
                 other_ids.add(other_id)
-    if find_client_file() is None:
+    if not is_cluster_shared:
         other_ids.update(summary["sweep_id"] for summary in client.list_sweeps(is_active=True))
     if other_ids := other_ids - {sweep_id}:
         names = textwrap.shorten(", ".join(sorted(other_ids)), _MAX_LIST_WIDTH)
@@ -268,6 +270,8 @@ def run_sweep(
             start_searches(sweep.submission)
             with connect_or_start(output / "cluster", given_options) as client:
                 results = _wait_for_sweep(client, sweep, output, records)
+                with lock_output(output):
+                    save_only_copies(output, results, client)
         else:
             print_message(f"Sweep {results.sweep_id} has already finished")
     with lock_output(output):
@@ -276,4 +280,4 @@ def run_sweep(
             records.mark_finished(content)
     print_results(results, output_format, sweep_argument=shlex.quote(str(output)))
     print_message(f"Wrote results.json, results.csv and report.html to {output}")
-    exit_with_verdict(results.configurations, ("failed", "cancelled"))
+    exit_with_verdict(results.configurations, UNFINISHED_STATES)

@@ -14,6 +14,7 @@ import qpunet
 from qpunet.analysis.formatting import format_cpu_time, make_printable
 from qpunet.analysis.output_files import open_output_file
 from qpunet.cli.output import (
+    UNFINISHED_STATES,
     Format,
     FormatOption,
     ResultsFormat,
@@ -150,7 +151,7 @@ def watch_sweep(
     with qpunet.Client() as client:
         results = client.wait_for_results(sweep_id, show_progress=True)
     print_results(results, output_format)
-    exit_with_verdict(results.configurations, ("failed", "cancelled"))
+    exit_with_verdict(results.configurations, UNFINISHED_STATES)
 
 
 def cancel_sweep(sweep_id: SweepIdArgument, output_format: FormatOption = Format.TEXT) -> None:

@@ -15,7 +15,7 @@ import typer
 import qpunet
 from qpunet.cli.cluster_options import ClientFileOption
 from qpunet.cli.output import Format, FormatOption, print_json, print_message
-from qpunet.support.errors import QpunetError
+from qpunet.support.errors import InvalidInputError, QpunetError
 
 if TYPE_CHECKING:
     from qpunet.client.cluster_client import Client
@@ -51,16 +51,21 @@ def emit_client_file(
 
 
 @contextlib.contextmanager
-def _create_account(client: "Client", name: str, is_administrator: bool) -> Iterator[str]:
+def _create_account(
+    client: "Client", name: str, is_administrator: bool, output: Path | None
+) -> Iterator[str]:
     """Add an account and yield its token. Until the block completes, a repetition yields it too.
 
     The cluster stores only the token's hash, so the token waits in the user's state directory.
     """
     from qpunet.client.connection import ClusterUnavailableError
+    from qpunet.client.token_files import check_replaceable
     from qpunet.support.durable_files import create_private_directory, delete_durably, write_durably
     from qpunet.support.paths import get_state_directory
 
     def request_account(token: str) -> str:
+        if output:
+            check_replaceable(client, output, token)
         account = {"name": name, "is_administrator": is_administrator, "token": token}
         client.request("POST", "/v1/users", json=account)
         return token
@@ -69,7 +74,7 @@ def _create_account(client: "Client", name: str, is_administrator: bool) -> Iter
     path = get_state_directory() / "new-accounts" / hashlib.sha256(key).hexdigest()
     try:
         token = request_account(path.read_text())
-    except ClusterUnavailableError:
+    except (ClusterUnavailableError, InvalidInputError):
         raise
     except (OSError, UnicodeError, QpunetError):  # No token is stored, or it has been revoked.
         token = secrets.token_urlsafe(32)
@@ -96,7 +101,10 @@ def add_user(
     if output:  # The token would be lost if the file failed after the request.
         output.parent.mkdir(parents=True, exist_ok=True)
         tempfile.TemporaryFile(dir=output.parent).close()
-    with qpunet.Client() as client, _create_account(client, name, is_administrator) as token:
+    with (
+        qpunet.Client() as client,
+        _create_account(client, name, is_administrator, output) as token,
+    ):
         emit_client_file(client, token, output, output_format, name=name)
         sys.stdout.flush()
 

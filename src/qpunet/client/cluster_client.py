@@ -26,8 +26,10 @@ from qpunet.analysis.output_files import write_secret_file
 from qpunet.analysis.results import Results
 from qpunet.client.connection import ClusterConnection, decode_document
 from qpunet.client.successors import iterate_with_successors, select_latest_results
+from qpunet.client.token_files import check_replaceable
 from qpunet.operations.client_file import (
     CLIENT_FILE_VARIABLE,
+    CREATED_HEADER,
     OUTDATED_HEADER,
     ClientSettings,
     find_client_file,
@@ -37,7 +39,7 @@ from qpunet.spec.aliases import AuditMode, Document, SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.states import FINAL_STATES
 from qpunet.spec.units import parse_duration, parse_past_time
-from qpunet.support.errors import InvalidInputError, SweepDeletedError
+from qpunet.support.errors import InvalidInputError, SweepDeletedError, convert_file_errors
 
 if TYPE_CHECKING:
     from qpunet.analysis.solutions import Solutions
@@ -61,7 +63,13 @@ def _check_text(name: str, value: object) -> str:
         raise InvalidInputError(
             f"{name} = {value!r:.80}: expected at most {_MAX_TEXT_LENGTH} characters"
         )
-    return value
+    return str(value)  # msgspec encodes no subclass, such as that of NumPy.
+
+
+def _format_key(key: object) -> str | None:
+    if key is None:
+        return None
+    return str(key) if isinstance(key, uuid.UUID) else _check_text("idempotency_key", key)
 
 
 def _get_sweep_path(sweep_id: str) -> str:
@@ -202,12 +210,12 @@ class Client:
         return dict(self.request("POST", "/v1/sweeps/dry-run", json=body).json())
 
     def _post_sweep(self, submission: Submission, key: str) -> httpx.Response:
-        body = submission.model_copy(update={"idempotency_key": key}).encode_json()
+        body = submission.model_copy(update={"idempotency_key": _format_key(key)}).encode_json()
         return self.request("POST", "/v1/sweeps", json=body)
 
     def _post_rerun(self, sweep_id: str, key: str | None) -> httpx.Response:
         path = f"{_get_sweep_path(sweep_id)}/rerun"
-        return self.request("POST", path, json={"idempotency_key": key})
+        return self.request("POST", path, json={"idempotency_key": _format_key(key)})
 
     def submit_or_resume(
         self,
@@ -222,7 +230,7 @@ class Client:
         An earlier sweep is submitted again if a part of it or of a successor is cancelled, failed
         or disputed, or has results of another version of the engine or of an optional decoder. So
         is a deleted one, and a finished one that used a decoder plug-in or whose decoder was not
-        installed. It keeps its priority unless `priority` is given.
+        installed. It keeps its priority unless `priority` is given. A call adds at most one sweep.
         """
         submission = _build_submission(sweep, 0 if priority is None else priority, tags)
         content = hashlib.sha256(repr((scope, ENGINE_VERSION)).encode())
@@ -240,7 +248,7 @@ class Client:
                 sweeps = list(iterate_with_successors(sweep_id, self.get_progress))
                 rows = (row for progress in sweeps for row in progress["configurations"])
                 states = {part["state"] for row in rows for part in (row, row["estimate"]) if part}
-                if states & {"cancelled", "failed"}:
+                if states & {"cancelled", "failed"} and CREATED_HEADER not in reply.headers:
                     continue
                 if OUTDATED_HEADER in reply.headers:
                     outdated_id = sweep_id
@@ -260,6 +268,7 @@ class Client:
             self.request("POST", f"{_get_sweep_path(sweep_id)}/prioritize", json=body).json()
         )
 
+    @convert_file_errors()
     def download(self, sweep_id: str, output_directory: str | PathLike[str]) -> Path:
         """Write the files that submit the same sweep again, and return the sweep file's path.
 
@@ -306,7 +315,7 @@ class Client:
         params |= {"user": _check_text("user", user or ""), "name": _check_text("name", name or "")}
         params |= {"tag": _list_texts("tags", tags), "state": _list_texts("state", state)}
         if since is not None:
-            params["since"] = f"{max(parse_past_time('since', since), 0):016.6f}"
+            params["since"] = f"{max(parse_past_time('since', since), 0):019.9f}"
         return list(self._get_document("/v1/sweeps", params)["sweeps"])
 
     def get_progress(self, sweep_id: str) -> Document:
@@ -362,10 +371,17 @@ class Client:
             if current_id != sweep_id:
                 message = "Sweep %s has superseded work, which runs again as the separate sweep %s"
                 _logger.warning(message, sweep_id, current_id)
-            with display_progress(is_enabled=show_progress) as update_display:
-                for progress in self._poll_progress(current_id):
-                    update_display(progress)
-            return self.get_results(current_id)
+            try:
+                with display_progress(is_enabled=show_progress) as update_display:
+                    for progress in self._poll_progress(current_id):
+                        update_display(progress)
+                return self.get_results(current_id)
+            except SweepDeletedError:
+                if current_id != sweep_id:
+                    _logger.warning(
+                        "Sweep %s is deleted, so that work stays unfinished", current_id
+                    )
+                raise
 
         return select_latest_results([*iterate_with_successors(sweep_id, wait_for_sweep)])
 
@@ -448,6 +464,7 @@ class Client:
         """Return the cluster's processes, hosts, workers and users' shares."""
         return self._get_document("/v1/cluster")
 
+    @convert_file_errors()
     def create_worker_file(
         self,
         path: str | PathLike[str],
@@ -457,10 +474,13 @@ class Client:
     ) -> Document:
         """Write a worker file to `path`, and return its summary. Only administrators may.
 
+        A file with a token that may be valid is not replaced.
+
         Args:
             expires: seconds from now, or a duration such as "12h". The default is 30 days.
             audit: "all" repeats every result of these workers, at half the throughput.
         """
+        check_replaceable(self, Path(path))
         Path(path).parent.mkdir(parents=True, exist_ok=True)
         options = _format_expiry(expires) | {"token": secrets.token_urlsafe(32), "audit": audit}
         summary = dict(self.request("POST", "/v1/worker-files", json=options).json())

@@ -46,6 +46,10 @@ _RETRY_STATUSES = (408, 429, 500, 502, 503, 504)
 _logger = logging.getLogger(__name__)
 
 
+class RejectedTokenError(QpunetError):
+    """The token is unknown, revoked or disabled. The HTTP status is 401."""
+
+
 class ClusterUnavailableError(QpunetError):
     """No host answered in time. A write may still have taken effect, and is safe to repeat."""
 
@@ -77,6 +81,8 @@ def _raise_for_status(response: httpx.Response) -> None:
         raise InvalidInputError(_get_error_message(response))
     if response.status_code == HTTPStatus.GONE:
         raise SweepDeletedError(_get_error_message(response))
+    if response.status_code == HTTPStatus.UNAUTHORIZED:
+        raise RejectedTokenError(_get_error_message(response))
     if not response.is_success:
         raise QpunetError(_get_error_message(response))
 

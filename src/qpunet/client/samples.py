@@ -1,7 +1,7 @@
 """Raw shots, and Stim's file formats for them."""
 
+import os
 import shutil
-import tempfile
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import BinaryIO, Self
@@ -12,6 +12,7 @@ import numpy.typing as npt
 import stim
 
 from qpunet.support.errors import InvalidInputError
+from qpunet.support.processes.linux import create_memory_file
 
 _PTB64_GROUP_SHOTS = 64
 
@@ -60,12 +61,16 @@ def write_samples(
 ) -> None:
     """Append `batches` of `kind` (detectors, observables or measurements) in a format of Stim's."""
     for batch in _align_batches(batches) if sample_format == "ptb64" else batches:
-        # Stim writes only to a path, and truncates it.
-        with tempfile.NamedTemporaryFile() as converted:
+        # Stim writes only to a path, and ignores write errors. Only a limit on the size of files or
+        # on memory stops a write to this one, and then makes the next write raise the error.
+        with open(create_memory_file("samples"), "r+b") as converted:
             stim.write_shot_data_file(
                 data=batch.packed,
-                path=converted.name,
+                path=f"/proc/self/fd/{converted.fileno()}",
                 format=sample_format,
                 **{f"num_{kind}": batch.bit_count},
             )
+            size = os.fstat(converted.fileno()).st_size
+            os.pwrite(converted.fileno(), b"\0", size)
+            converted.truncate(size)
             shutil.copyfileobj(converted, file)

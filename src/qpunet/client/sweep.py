@@ -16,7 +16,7 @@ from qpunet.spec.expansion import SweepExpansion
 from qpunet.spec.submission import Submission
 from qpunet.spec.sweep_files import read_sweep_file
 from qpunet.spec.validation import check_index, format_value
-from qpunet.support.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError, convert_file_errors
 from qpunet.support.interrupts import enforce_interrupts
 from qpunet.support.paths import get_plan_cache_directory
 from qpunet.support.processes.resources import count_cores
@@ -104,6 +104,7 @@ class Sweep:
         return f"<Sweep {self.name!r} with {len(self)} configurations>"
 
     @enforce_interrupts()
+    @convert_file_errors()
     def plan(
         self,
         *,

@@ -20,6 +20,9 @@ HEARTBEAT_HEADER = "Qpunet-Heartbeat"
 IDEMPOTENCY_HEADER = "Idempotency-Key"
 """Equal in all attempts of one change, which then takes effect at most once."""
 
+CREATED_HEADER = "Qpunet-Created"
+"""In the reply to a submission, if the sweep was not stored when the request arrived."""
+
 OUTDATED_HEADER = "Qpunet-Outdated"
 """In the reply to a repeated submission, if a new sweep may give other results."""
 

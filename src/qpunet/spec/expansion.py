@@ -11,7 +11,7 @@ from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, Self
 
-from pydantic import Field, ValidationError
+from pydantic import Field, TypeAdapter, ValidationError
 
 from qpunet.spec.configuration import (
     DEFAULT_DATA_QUBITS,
@@ -82,6 +82,7 @@ class CircuitOptions(FrozenModel):
 CircuitLoader = Callable[[object, CircuitOptions, FileReader], bytes]
 """Returns the Stim text of a `Path` or a circuit object."""
 
+_INTEGER = TypeAdapter(int)
 _CIRCUIT_KINDS = ("circuit.path", "circuit.generator")
 _PLAN_LABEL_KEYS = ("partition_name", "file_name")
 
@@ -155,12 +156,25 @@ def _list_swept_keys(axes: list[list[Settings]]) -> tuple[str, ...]:
     return tuple(dict.fromkeys(names.get(key, key) for key in keys))
 
 
-def _build_uncut_reference(configuration: Configuration) -> Configuration:
+def build_uncut_reference(configuration: Configuration) -> Configuration:
     network = Network(qpu_count=1, data_qubits=MAX_QPU_SIZE)
     defaults = {"link": Link(), "plan": PlanOptions(), "budget": Budget(), "label": None}
     qpu = configuration.qpu.model_copy(update={"override": ()})
     changes = {"network": network, "qpu": qpu, "series": None}
     return configuration.model_copy(update=changes | defaults)
+
+
+@dataclass(frozen=True, eq=False)
+class _CircuitObject:
+    """Compares by identity, and keeps `circuit` alive, so that no other object gets its ID."""
+
+    circuit: object
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, _CircuitObject) and other.circuit is self.circuit
+
+    def __hash__(self) -> int:
+        return id(self.circuit)
 
 
 class _ConfigurationBuilder:
@@ -172,8 +186,10 @@ class _ConfigurationBuilder:
         load_circuit: CircuitLoader,
         count_qubits: QubitCounter,
         files: Mapping[Path, bytes],
+        circuit_names: Mapping[object, str],
     ) -> None:
         self.files = dict(files)
+        self.circuit_names = dict(circuit_names)
         self.circuit_texts: dict[str, bytes] = {}
         self.plan_file_texts: dict[str, bytes] = {}
         self._plan_files: dict[str, StoredPlanFile] = {}
@@ -182,7 +198,6 @@ class _ConfigurationBuilder:
         self._load_circuit = load_circuit
         self._read_partition = functools.cache(read_partition_file)
         self._digests: dict[tuple[object, CircuitOptions], str] = {}
-        self._names: dict[object, str] = {}
         self._list_entry_count = 0
 
     def _read_file(self, path: Path, max_bytes: int) -> bytes:
@@ -224,6 +239,8 @@ class _ConfigurationBuilder:
 
     def _count_required_qpus(self, tables: Mapping[str, Any]) -> int:
         capacity = tables["network"].get("data_qubits", DEFAULT_DATA_QUBITS)
+        with contextlib.suppress(ValidationError):  # `Network` accepts a number as text too.
+            capacity = _INTEGER.validate_python(capacity)
         if not isinstance(capacity, int | float) or not capacity >= 1:
             raise InvalidInputError(
                 f"network.data_qubits = {format_value(capacity)}: expected one positive number, "
@@ -308,7 +325,7 @@ class _ConfigurationBuilder:
                 "remove circuit.alternate_rounds = true"
             )
         source = self._resolve_path(path) if isinstance(path, str) else path
-        identity = source if isinstance(path, str) else id(source)
+        identity = source if isinstance(path, str) else _CircuitObject(source)
         if (identity, table.options) not in self._digests:
             # Strengths that differ by a rounding error give one text, and so one result.
             noise = table.options.noise and float(f"{table.options.noise:.12g}")
@@ -320,10 +337,8 @@ class _ConfigurationBuilder:
             self.circuit_texts[digest] = text
             self._check_total_size()
         digest = self._digests[identity, table.options]
-        default_name = self._names.setdefault(
-            identity,
-            path[-MAX_LABEL_LENGTH:] if isinstance(path, str) else f"circuit-{len(self._names)}",
-        )
+        name = path if isinstance(path, str) else f"circuit-{len(self.circuit_names)}"
+        default_name = self.circuit_names.setdefault(identity, name[-MAX_LABEL_LENGTH:])
         return StoredCircuit(
             digest=digest,
             name=table.name or default_name,
@@ -389,6 +404,7 @@ class SweepExpansion:
         check_circuits: makes the checks that need a parsed circuit.
         settings: of each configuration but the uncut references.
         files: the content of each file that they name.
+        circuit_names: the default name of each of their circuit files and objects.
     """
 
     path: Path | None
@@ -397,6 +413,7 @@ class SweepExpansion:
     check_circuits: Callable[[Submission], None]
     settings: Sequence[Settings] = ()
     files: Mapping[Path, bytes] = field(default_factory=dict)
+    circuit_names: Mapping[object, str] = field(default_factory=dict)
 
     def expand_tables(self, layers: Iterable[Mapping[str, Any]]) -> tuple[Self, Submission]:
         """Return the sweep that `layers` describe. Each has the tables of a sweep file."""
@@ -435,10 +452,12 @@ class SweepExpansion:
         self, name: str, settings: list[Settings], swept_keys: tuple[str, ...], has_reference: bool
     ) -> tuple[Self, Submission]:
         directory = self.path.parent if self.path else Path()
-        builder = _ConfigurationBuilder(directory, self.load_circuit, self.count_qubits, self.files)
+        builder = _ConfigurationBuilder(
+            directory, self.load_circuit, self.count_qubits, self.files, self.circuit_names
+        )
         configurations = [*map(builder.build_configuration, settings)]
         if has_reference:
-            configurations += list(dict.fromkeys(map(_build_uncut_reference, configurations)))
+            configurations += list(dict.fromkeys(map(build_uncut_reference, configurations)))
             _check_configuration_count(len(configurations))
         submission = Submission(
             name=name,
@@ -448,7 +467,8 @@ class SweepExpansion:
             swept_keys=swept_keys,
         )
         self.check_circuits(submission)
-        return replace(self, settings=settings, files=builder.files), submission
+        files, names = builder.files, builder.circuit_names
+        return replace(self, settings=settings, files=files, circuit_names=names), submission
 
     @contextlib.contextmanager
     def _locate_errors(self) -> Iterator[None]:

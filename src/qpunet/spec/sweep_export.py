@@ -1,12 +1,15 @@
 """Turns stored configurations back into a sweep file, and the files that it names."""
 
+import itertools
 import json
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 from qpunet.spec.aliases import Document
+from qpunet.spec.configuration import Configuration, Network, StoredCircuit
+from qpunet.spec.expansion import build_uncut_reference
 from qpunet.spec.parameters import hash_partition
 from qpunet.spec.partition_files import PARTITION_SUFFIXES, format_partition_file
 from qpunet.spec.series import ANY_SERIES
@@ -18,6 +21,8 @@ SAFE_PATH = re.compile(r"(?:\w[\w=+-]{0,49}/){0,4}\w[\w.,=+-]{0,99}\.[a-z]{1,9}"
 """A path that stays in its directory on every file system. No directory's name is a file's."""
 
 _CASES_FILE_NAME = "cases.json"
+_CUT_PREFIXES = ("network.", "link.", "plan.", "budget.", "qpu.override", "label", "series")
+"""The keys that `build_uncut_reference` replaces."""
 
 
 def _remove_nulls(value: Any) -> Any:
@@ -71,6 +76,37 @@ def _format_axes(axes: list[list[Settings]]) -> list[str]:
         if index == spans[-1]:
             lines += ["case = [", *(f"    {_format_toml(case)}," for case in cases), "]"]
     return ["", "[sweep]", *lines] if lines else []
+
+
+def _flatten_tables(tables: Document) -> Settings:
+    row: Settings = {}
+    for table, values in _remove_nulls(tables).items():
+        is_table = isinstance(values, dict)
+        row |= {f"{table}.{k}": v for k, v in values.items()} if is_table else {table: values}
+    return row
+
+
+def _select_cut_settings(row: Settings) -> Settings:
+    return {key: value for key, value in row.items() if key.startswith(_CUT_PREFIXES)}
+
+
+def _identify_experiment(row: Settings) -> Hashable:
+    """Return what an uncut reference shares with its cuts. Equal lists are one object."""
+    defaults = {"circuit.rounds": row.get("circuit.distance")}
+    items = ((k, v) for k, v in (defaults | row).items() if not k.startswith(_CUT_PREFIXES))
+    return frozenset((key, id(value) if isinstance(value, list) else value) for key, value in items)
+
+
+def _count_uncut_references(rows: Sequence[Settings]) -> int:
+    """Return how many of the last `rows` are what `uncut_reference` appends to the others."""
+    example = Configuration.model_construct(
+        circuit=StoredCircuit(digest="0" * 64, name="any"), network=Network(qpu_count=1)
+    )
+    tables = json.loads(build_uncut_reference(example).model_dump_json())
+    expected = _select_cut_settings(_flatten_tables(tables | {"series": ANY_SERIES}))
+    tail = [*itertools.takewhile(lambda row: _select_cut_settings(row) == expected, rows[::-1])]
+    experiments = dict.fromkeys(map(_identify_experiment, rows[: len(rows) - len(tail)]))
+    return len(tail) if [*experiments] == [*map(_identify_experiment, tail[::-1])] else 0
 
 
 class SweepExport:
@@ -128,16 +164,13 @@ class SweepExport:
         circuit, series = tables["circuit"], tables.get("series")
         if "digest" in circuit:
             self._export_circuit(circuit)
-        elif circuit["rounds"] == circuit["distance"] and "circuit.rounds" in (
-            series or ["circuit.rounds"]
+        elif circuit["rounds"] == circuit["distance"] and (
+            series is None or "circuit.rounds" in series
         ):
             del circuit["rounds"]
         self._export_plan(tables["plan"])
         tables["series"] = ANY_SERIES if series is None else series
-        row: Settings = {}
-        for table, values in _remove_nulls(tables).items():
-            is_table = isinstance(values, dict)
-            row |= {f"{table}.{k}": v for k, v in values.items()} if is_table else {table: values}
+        row = _flatten_tables(tables)
         for key, value in row.items():
             if isinstance(value, list):  # Many configurations may have the same long list.
                 row[key] = self._lists.setdefault(json.dumps(value), value)
@@ -145,12 +178,14 @@ class SweepExport:
 
     def format_files(self) -> Mapping[str, str]:
         """Return the text of the sweep file and of the other files but the blobs, by path."""
-        rows = self._rows
+        reference_count = _count_uncut_references(self._rows)
+        rows = self._rows[: len(self._rows) - reference_count]
         keys = list(dict.fromkeys(key for row in rows for key in row))
         varying_keys = [k for k in keys if any(row.get(k) != rows[0].get(k) for row in rows)]
         common = {key: value for key, value in rows[0].items() if key not in varying_keys}
         header = [f"{key} = {_format_toml(value)}" for key, value in self._header.items()]
         header = [OVERLONG_KEY.sub(lambda m: m[0].replace(".", r"\u002E"), x) for x in header]
+        header += ["uncut_reference = true"] * bool(reference_count)
         lines = [*header, *(f"{key} = {_format_toml(value)}" for key, value in common.items())]
         text = "\n".join([*lines, *_format_axes(_factor_axes(rows, varying_keys)), ""])
         if len(text.encode()) <= MAX_SWEEP_FILE_BYTES and not OVERLONG_KEY.search(text):

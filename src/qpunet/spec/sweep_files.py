@@ -3,6 +3,7 @@
 import json
 import re
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -18,36 +19,43 @@ MAX_KEY_PART_COUNT = 16
 _KEY_PART = r"""\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*"|'[^'\n]*+')[ \t]*+"""
 OVERLONG_KEY = re.compile(f"(?:{_KEY_PART}){{{MAX_KEY_PART_COUNT}}}")
 _ARRAY_HEADER = r"""^[ \t]*+\[\[[ \t]*+(?:sweep|"sweep"|'sweep')[ \t]*+\..*+"""
-_ARRAY_START = re.compile(rf"({_ARRAY_HEADER})|=[ \t]*+\[", re.I | re.M)
+_CASES_FILE = r"""(?<![\w.-])(?:case|"case"|'case')[ \t]*+=[ \t]*+(?:"{3}\n?|'{3}\n?|["'])"""
+_AXIS_START = re.compile(rf"({_ARRAY_HEADER})|=[ \t]*+\[|{_CASES_FILE}", re.I | re.M)
 _OFFSET_KEY = "__offset__"
 
 
 def _append_offset(match: re.Match[str]) -> str:
-    """Give an array its offset as the first item, and a `[[...]]` table as a key."""
+    """Give an array its offset as the first item, a file name as a prefix, and a table as a key."""
     if match[1]:
         return f"{match[0]}\n{_OFFSET_KEY} = {match.start()}"
     return f"{match[0]}{match.start()},"
+
+
+def _read_offset(marked: object) -> int:
+    first_item = marked[0] if isinstance(marked, list) else marked
+    if isinstance(first_item, dict):
+        return int(first_item.get(_OFFSET_KEY, 0))
+    return int(match[0]) if (match := re.match("[0-9]{1,9}", str(first_item))) else 0
+
+
+def _iterate_axes(
+    table: dict[str, Any], marked_table: dict[str, Any], prefix: str = ""
+) -> Iterator[tuple[int, str, Any]]:
+    """Yield the offset, the dotted key and the value of each entry of nested tables."""
+    for (key, value), marked in zip(table.items(), marked_table.values(), strict=True):
+        if isinstance(value, dict) and value and normalize_key(prefix + key) != "case":
+            yield from _iterate_axes(value, marked, f"{prefix}{key}.")
+        else:
+            yield _read_offset(marked), prefix + key, value
 
 
 def _order_axes(text: str, name: str, table: dict[str, Any]) -> dict[str, Any]:
     """Return the sweep table `name` by dotted key, in the order of `text`.
 
     TOML groups `link.a` and `link.b` even if another key lies between them, and tomllib gives no
-    positions. So a copy of the text is parsed in which each array starts with its own offset.
+    positions. So a copy of the text is parsed in which each axis starts with its own offset.
     """
-    marked_table = tomllib.loads(_ARRAY_START.sub(_append_offset, text))[name]
-
-    def get_offset(marked: object) -> int:
-        first_item = marked[0] if isinstance(marked, list) else 0
-        return int(first_item.get(_OFFSET_KEY, 0) if isinstance(first_item, dict) else first_item)
-
-    axes = []
-    for (key, value), marked in zip(table.items(), marked_table.values(), strict=True):
-        if isinstance(value, dict) and value and normalize_key(key) != "case":
-            for (part, values), marked_values in zip(value.items(), marked.values(), strict=True):
-                axes.append((get_offset(marked_values), f"{key}.{part}", values))
-        else:
-            axes.append((get_offset(marked), key, value))
+    axes = _iterate_axes(table, tomllib.loads(_AXIS_START.sub(_append_offset, text))[name])
     return merge_uniquely(axis[1:] for axis in sorted(axes, key=lambda axis: axis[0]))
 
 

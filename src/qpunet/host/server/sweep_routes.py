@@ -44,7 +44,7 @@ from qpunet.host.server.outdated_sweeps import is_outdated
 from qpunet.host.server.snapshots import has_plan_changed, read_row
 from qpunet.host.server.submissions import is_stored, parse_submission, rebuild_submission
 from qpunet.host.subprocess_tasks import ParsedSubmission, ParseTask
-from qpunet.operations.client_file import OUTDATED_HEADER
+from qpunet.operations.client_file import CREATED_HEADER, OUTDATED_HEADER
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.configuration import EstimateOptions
 from qpunet.spec.engine_version import ENGINE_VERSION
@@ -178,6 +178,7 @@ async def _append_sweep(
     if outcome.status == "rejected":
         agent.host.state.sweeps.require_not_deleted(entry.sweep_id)
         raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)
+    response.headers[CREATED_HEADER] = "1"
     return models.SubmitReply(sweep_id=entry.sweep_id)
 
 

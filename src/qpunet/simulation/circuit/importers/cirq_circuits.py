@@ -191,14 +191,28 @@ class _CirqConverter:
         self.are_keys_renamed = False
         self.repetition_ids: list[tuple[int, dict[str, str]]] = []
         """Per enclosing subcircuit: its index in key paths, and its lowest numeric ID by ID."""
-        self.has_stimcirq_keys = True
-        """Whether each key is the index of its first record."""
+        self.has_numbered_keys = True
+        """Whether each key is the index of its first record, as by default in stimcirq."""
+        self.has_numbered_loop_keys = True
+        """The same for the keys and records in subcircuits alone."""
+        self.loop_keys: set[str] = set()
+        self.loop_record_count = 0
+        self.outer_keys: set[tuple[str, int]] = set()
+        """Each key outside the subcircuits, with its length."""
+
+    @property
+    def has_stimcirq_keys(self) -> bool:
+        """With `single_measure_key`, stimcirq still numbers the keys in loops."""
+        has_single_key = [length for _, length in self.outer_keys] == [1]
+        has_loop_keys = bool(self.loop_keys) and self.has_numbered_loop_keys
+        return self.has_numbered_keys or (has_single_key and has_loop_keys)
 
     def _convert_gate(self, operation: Any) -> Gates | None:
         """Return the gates or the channel of `operation`, or None if it must be decomposed."""
         gate = operation.gate
-        # Cirq's gates compare by value where they can, and most of them are hashable.
-        key: Any = type(gate), len(operation.qubits), gate
+        # Equal gates can differ in a global phase, which a control makes a relative one. Their
+        # texts differ then. Most gates are hashable.
+        key: Any = type(gate), len(operation.qubits), gate, repr(gate)
         try:
             is_cached = gate is not None and key in self.gates_by_key
         except TypeError:
@@ -241,7 +255,15 @@ class _CirqConverter:
 
     def _store_result(self, key: str, bits: list[Bit], qubits: list[int]) -> None:
         if key not in self.results:
-            self.has_stimcirq_keys &= key == str(len(self.record_keys))
+            self.has_numbered_keys &= key == str(len(self.record_keys))
+        if self.repetition_ids:
+            self.has_numbered_loop_keys &= key in self.loop_keys or key == str(
+                self.loop_record_count
+            )
+            self.loop_keys.add(key)
+            self.loop_record_count += len(bits)
+        else:
+            self.outer_keys.add((key, len(bits)))
         self.results.setdefault(key, []).append(bits)
         *path, name = key.split(":")
         for depth, lowest_ids in self.repetition_ids:  # Every round sorts as the lowest one does.

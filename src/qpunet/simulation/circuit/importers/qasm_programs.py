@@ -24,6 +24,7 @@ _VERSION_2_SPELLINGS = (
     (rb"\bbit\s*(\[\s*[0-9]+\s*\])\s*(\w+)", rb"creg \2\1"),
     (rb"\b(\w++(?:\[[0-9]+\])?)\s*=\s*measure\s+([^;]*+)", rb"measure \2 -> \1"),
 )
+_REGISTER_NAME = re.compile(rb"\b[cq]reg\s++(\w++)")
 _QUANTINUUM_INCLUDE = re.compile(rb'include[ \t]*"hqslib1(?:_dev)?\.inc"[ \t]*;')
 _VERSION_DEPENDENT_OPERATOR = re.compile(rb"\^|[0-9)]\s*+/")
 """In version 3, `^` is not a power, and a division of integers rounds."""
@@ -41,9 +42,10 @@ def _parse_version_2(
 ) -> _Program:
     """Parse `source`, which has the statements of `text` in the spelling of version 2.
 
-    It may use the gates that Qiskit's exporter assumes, except those that `code` defines.
+    It may use the gates that Qiskit's exporter assumes, except the names that `code` defines.
     """
     defined_names = {*list_defined_gates(code), *(gate.name for gate in implied_gates)}
+    defined_names.update(name.decode() for name in _REGISTER_NAME.findall(code))
     gates = [gate for gate in qasm2.LEGACY_CUSTOM_INSTRUCTIONS if gate.name not in defined_names]
     parse = functools.partial(
         qasm2.loads, include_path=(), custom_instructions=[*gates, *implied_gates]

@@ -1,0 +1,106 @@
+"""Writes results to an output directory without losing counts of which it has the only copy."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import hashlib
+from collections.abc import Hashable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+import qpunet
+from qpunet.analysis.output_files import open_output_file
+from qpunet.cli.output import print_message
+from qpunet.spec.aliases import Document
+from qpunet.support.errors import InvalidInputError, QpunetError, UnavailableError
+
+_FILE_NAME = "results.json"
+
+
+def _get_counts(result: Document) -> tuple[int, int]:
+    return result["committed_shots"], (result.get("estimate") or {}).get("run_count") or 0
+
+
+def _has_counts_of(result: Document, former: Document) -> bool:
+    return all(
+        new >= old for new, old in zip(_get_counts(result), _get_counts(former), strict=True)
+    )
+
+
+def _iterate_runs(results: Iterable[Document]) -> Iterator[tuple[Hashable, Document]]:
+    """Yield each unpooled run, after a value that is equal for runs that repeat the same shots."""
+    from qpunet.analysis.rows import build_row
+
+    for result in results:
+        experiment = build_row(result).identity.experiment
+        for run in result.get("pooled_from", [result]):
+            yield (experiment, run["parameters"]["seed"], run["parameters"].get("batch_size")), run
+
+
+def _read_former_results(directory: Path) -> qpunet.Results | None:
+    """Return the results in `directory`, or None if it has none that can be read."""
+    with contextlib.suppress(InvalidInputError):
+        return qpunet.Results.from_file(directory / _FILE_NAME)
+    return None
+
+
+def _list_only_copies(client: qpunet.Client, former: qpunet.Results) -> list[int]:
+    """Return the indices of `former` with counts that the cluster lacks, as after a deletion."""
+
+    @functools.cache
+    def get_configurations(sweep_id: str | None) -> list[Document]:
+        try:
+            return client.get_results(sweep_id or "", is_detailed=False).configurations
+        except UnavailableError:
+            raise
+        except QpunetError:  # It is deleted, or another cluster's.
+            return []
+
+    indices = []
+    for index, result in enumerate(former.configurations):
+        source = result.get("source") or {"sweep_id": former.sweep_id, "index": index}
+        stored = get_configurations(source["sweep_id"])[source["index"] :][:1]
+        if any(_get_counts(result)) and not (stored and _has_counts_of(stored[0], result)):
+            indices.append(index)
+    return indices
+
+
+def restore_only_copies(
+    client: qpunet.Client, results: qpunet.Results, former: qpunet.Results
+) -> qpunet.Results:
+    """Return `results` with those configurations of `former`, of the same sweep, that it lacks."""
+    from qpunet.spec.results import build_sweep_results
+
+    configurations: list[Any] = results.configurations
+    indices = [i for i in _list_only_copies(client, former) if not configurations[i]["disputed"]]
+    if not indices:
+        return results
+    for index in indices:
+        configurations[index] = former.configurations[index]
+    print_message(f"The cluster lacks the counts of {len(indices):,} configurations, so they stay")
+    state = build_sweep_results(None, "", (), configurations)["state"]
+    return qpunet.Results({**results, "state": state, "configurations": configurations})
+
+
+def save_only_copies(
+    directory: Path, results: qpunet.Results, client: qpunet.Client | None = None
+) -> None:
+    """Copy `directory`'s `results.json` if it has counts that `results` and the cluster lack."""
+    if (former := _read_former_results(directory)) is None:
+        return
+    others = former.configurations
+    if client and not (others := [others[index] for index in _list_only_copies(client, former)]):
+        return
+    runs: dict[Hashable, list[Document]] = {}
+    for key, run in _iterate_runs(results.configurations):
+        runs.setdefault(key, []).append(run)
+    if any(
+        any(_get_counts(run)) and not any(_has_counts_of(x, run) for x in runs.get(key, ()))
+        for key, run in _iterate_runs(others)
+    ):
+        content = (directory / _FILE_NAME).read_bytes()
+        path = directory / f"results-{hashlib.sha256(content).hexdigest()[:8]}.json"
+        with open_output_file(path) as file:
+            file.write(content)
+        print_message(f"The former {_FILE_NAME} has other counts, and is kept as {path}")

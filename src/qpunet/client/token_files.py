@@ -1,0 +1,74 @@
+"""Keeps a new client or worker file from replacing the only copy of a secret."""
+
+from __future__ import annotations
+
+import contextlib
+import dataclasses
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from qpunet.client.connection import RejectedTokenError
+from qpunet.operations.client_file import ClientSettings, read_client_file
+from qpunet.support.errors import InvalidInputError, QpunetError
+
+if TYPE_CHECKING:
+    from qpunet.client.cluster_client import Client
+    from qpunet.compute.worker.worker_file import WorkerFile
+
+_MAX_FILE_BYTES = 1 << 20
+
+
+def _is_same_cluster(settings: ClientSettings, other: ClientSettings | WorkerFile) -> bool:
+    if settings.ca_certificate or other.ca_certificate:
+        return settings.ca_certificate == other.ca_certificate
+    return not set(settings.endpoints).isdisjoint(other.endpoints)
+
+
+def _is_user_token_revoked(client: Client, token: str) -> bool:
+    """The cluster also rejects a token that a restore has only disabled."""
+    settings = dataclasses.replace(client.settings, token=token)
+    with type(client)(settings) as holder, contextlib.suppress(RejectedTokenError):
+        holder.list_sweeps(limit=1)
+        return False
+    return not any(
+        user["is_disabled"] for user in client.request("GET", "/v1/users").json()["users"]
+    )
+
+
+def _is_worker_token_revoked(client: Client, worker_file_id: str) -> bool:
+    states = {file["id"]: file["state"] for file in client.list_worker_files()}
+    return states.get(worker_file_id) not in ("valid", "disabled")
+
+
+def _has_usable_secret(client: Client, path: Path, token: str) -> bool:
+    from qpunet.compute.worker.worker_file import read_worker_file
+
+    former: ClientSettings | WorkerFile
+    for read_file in (read_client_file, read_worker_file):
+        with contextlib.suppress(InvalidInputError):
+            former = read_file(path)
+            break
+    else:
+        return b"PRIVATE KEY-----" in path.read_bytes()
+    if isinstance(former, ClientSettings) and former.token == token:
+        return False
+    if _is_same_cluster(client.settings, former):
+        with contextlib.suppress(QpunetError):  # Only an administrator can tell.
+            if isinstance(former, ClientSettings):
+                return not _is_user_token_revoked(client, former.token)
+            return not _is_worker_token_revoked(client, former.id)
+    return True
+
+
+def check_replaceable(client: Client, path: Path, token: str = "") -> None:
+    """Raise `InvalidInputError` if `path` has a private key, or another token that may be valid.
+
+    Args:
+        token: the user's token that the new file will have.
+    """
+    is_small_file = path.is_file() and 0 < path.stat().st_size <= _MAX_FILE_BYTES
+    if is_small_file and _has_usable_secret(client, path, token):
+        raise InvalidInputError(
+            f"{path} has a token or key that may be valid and cannot be shown again; choose "
+            "another path, or delete that file first"
+        )
