@@ -56,9 +56,11 @@ def test_python_api_page_in_jupyter(tmp_path):
 def test_example_of_make_run(shared_cluster, tmp_path):
     command = ["run", ROOT / "examples" / "compare_cuts.toml", "--output", tmp_path]
     results = read_json_output(*command, config=shared_cluster.directory.client_file)
-    *cuts, uncut = results["configurations"]
-    assert uncut["ebits_per_shot"] == 0
-    assert all(uncut["logical_error_rate"] < cut["logical_error_rate"] for cut in cuts)
+    for basis in "xz":
+        rows = results["configurations"]
+        *cuts, uncut = (row for row in rows if row["parameters"]["circuit.basis"] == basis)
+        assert uncut["ebits_per_shot"] == 0
+        assert all(uncut["logical_error_rate"] < cut["logical_error_rate"] for cut in cuts)
 
 
 @pytest.mark.parametrize("page", ["README.md", "docs/sweep-file.md"])

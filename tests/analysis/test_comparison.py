@@ -12,13 +12,13 @@ from qpunet.analysis.rows import Point, are_distinguishable
 from qpunet.analysis.text_report import build_text_report
 from qpunet.spec.estimates import build_empty_estimate
 from qpunet.spec.rates import compute_confidence_interval
-from tests.support.results import SURFACE_CODE, build_results
+from tests.support.results import CODE_WITHOUT_BASIS, SURFACE_CODE, build_results
 
 PARTITIONS = {"plan.partition": ["auto", "graph", "hypergraph", "random"]}
 
 
 def build_sweep(axes, **keys):
-    return Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes, **keys)
+    return Sweep(circuit=CODE_WITHOUT_BASIS, network={"qpu_count": 2}, sweep=axes, **keys)
 
 
 def test_ranking_ties_and_pareto_front():
@@ -406,3 +406,32 @@ def test_reference_has_the_values_that_all_qpus_of_a_cut_share(settings, expecte
     cases.append({"network.qpu_count": 2, **settings})
     results = build_results(Sweep(circuit=SURFACE_CODE, sweep={"case": cases}), [(5,)] * 4)
     assert results.compare()["configurations"][3]["reference"] == expected
+
+
+def test_ranking_of_one_basis_names_no_overall_winner():
+    def compare_bases(bases, errors):
+        axes = {"circuit.basis": bases, "plan.remote_gate": ["gate", "state"]}
+        sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes)
+        return build_results(sweep, [(count,) for count in errors]).compare()
+
+    (group,) = compare_bases(["z"], [100, 10])["groups"]
+    assert (group["ranking"], group["winner"]) == ([1, 0], None)
+    assert "#1 has the lowest error rate in the Z basis" in group["verdict"]
+    assert "No overall winner" in group["verdict"]
+    comparison = compare_bases(["z", "x"], [100, 10, 100, 900])
+    assert not any("No overall winner" in group["verdict"] for group in comparison["groups"])
+    assert comparison["combined"]["groups"][0]["winner"] == "2+0"
+
+
+def test_schedules_with_equal_noise_but_other_times_are_not_pooled():
+    sweep = build_sweep({"seed": [0, 0]})
+    results = build_results(sweep, [(10,), (20,)])
+    for result, duration_s in zip(results.configurations, (0.41, 0.37), strict=True):
+        result["plan"]["predicted"] = {"mean_duration_s": duration_s}
+    assert sorted(result["errors"] for result in results.merge().configurations) == [10, 20]
+
+
+def test_label_that_reads_as_a_number_stays_a_text():
+    sweep = build_sweep({"case": [{"label": "inf", "qpu.t2": "inf"}]})
+    frame = build_results(sweep, [(10,)]).to_dataframe()
+    assert (frame["label"][0], frame["qpu.t2"][0]) == ("inf", np.inf)

@@ -78,10 +78,10 @@ def test_refused_end_does_not_hide_the_first_value_that_suffices(target, expecte
     assert (answer.value, answer.interval) == (expected, (expected, expected))
 
 
-def test_refused_end_does_not_hide_an_end_at_the_target():
+def test_end_at_the_target_gives_a_sufficient_value_but_no_crossing():
     requirement = Requirement("circuit.distance", 3, 25, 1e-3, 1.3)
     answer, _ = run_search(requirement, lambda d: 0.1**d if d < 14 else None, random.Random(0))
-    assert answer.interval == (3, 4)
+    assert (answer.value, answer.interval, answer.sufficient) == (None, None, 4)
 
 
 def test_only_valid_integers_are_measured():
@@ -90,11 +90,10 @@ def test_only_valid_integers_are_measured():
     assert run_search(requirement, rates.__getitem__, random.Random(0))[0].value == 12
 
 
-def test_optimum_at_the_target_is_not_placed_at_a_failing_end():
+def test_optimum_that_is_not_shown_to_meet_the_target_gives_no_value():
     requirement = Requirement("link.cutoff", 1e-4, 1.0, 2e-7, 1.3)
     answer, _ = run_search(requirement, lambda t: 1e-9 / t + 1e-5 * t, random.Random(0))
-    assert answer.sufficient is None
-    assert 0.003 < answer.value < 0.03
+    assert (answer.value, answer.interval, answer.sufficient) == (None, None, None)
 
 
 @pytest.mark.parametrize("upper_bound", [1e-4, 1e-10])

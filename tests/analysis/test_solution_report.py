@@ -1,5 +1,7 @@
 """The report of `solve` draws each answer and measurement at its own position."""
 
+import re
+
 import pytest
 from playwright.sync_api import expect
 
@@ -26,7 +28,10 @@ def build_solution(parameters, rates, estimated=()):
     ]
     values, are_met = [*map(float, rates)], [rate < TARGET for rate in rates.values()]
     index = next((i for i in range(1, len(values)) if are_met[i] != are_met[i - 1]), None)
+    met_values = [value for value, is_met in zip(values, are_met, strict=True) if is_met]
     return {
+        "sufficient_side": index and ("higher" if are_met[index] else "lower"),
+        "sufficient_ranges": [[met_values[0], met_values[-1]]] if met_values else [],
         "indices": [0],
         "parameters": {"circuit": "a.stim", **parameters},
         "value": index and (values[index - 1] + values[index]) / 2,
@@ -146,7 +151,7 @@ def test_answers_that_rest_on_estimates_are_marked(page, open_solutions):
     )
     assert values == ["16.5 s"] * 2 + ["est. 16.5 s"] * 2
     assert sufficient_values == ["30 s"] * 3 + ["est. 30 s"]
-    bands, answers, _ = page.locator("#boundary .plot").evaluate("plot => plot.data")
+    bands, answers, *_ = page.locator("#boundary .plot").evaluate("plot => plot.data")
     assert answers["marker"]["symbol"] == ["circle"] * 2 + ["diamond-open"] * 2
     assert bands["marker"]["pattern"]["shape"] == ["", "/", "", "/"]
     assert str(build_solutions(*solutions)).count("est. ") == 3
@@ -162,3 +167,17 @@ def test_fidelity_axis_spans_only_the_range(page, open_solutions):
 def test_each_time_is_printed_with_its_unit():
     solution = build_solution({}, {0.002243: 0.1, 0.00424: 1e-4})
     assert "2.243 ms to 4.24 ms" in str(build_solutions(solution))
+
+
+def test_nothing_is_shaded_between_separate_ranges(page, open_solutions):
+    ranges = {"sufficient_ranges": [[30, 30], [300, 300]]}
+    open_solutions(build_solution({"plan.partition": "auto"}, MET) | ranges)
+    bands, *_, marks = page.locator("#boundary .plot").evaluate("plot => plot.data")
+    assert (bands["base"], bands["y"], marks["y"]) == ([30, 300], [0, 0], [30, 300])
+
+
+def test_report_names_the_fixed_values():
+    solution = build_solution({"plan.partition": "auto"}, MET)
+    solution["parameters"] |= {"circuit.distance": 7, "link.fidelity": 0.97}
+    solutions = build_solutions(solution)
+    assert re.search(r"distance=7.*fidelity=0.97", solutions.to_html())

@@ -190,7 +190,10 @@ def test_equal_cirq_gates_with_different_matrices_are_converted_separately():
 def test_evolution_is_not_replaced_by_a_clifford_trotter_step(qubit_count, is_annotated):
     def convert_evolution(*terms):
         operator = SparsePauliOp([term.rjust(qubit_count, "I") for term in terms])
-        gate, circuit = library.PauliEvolutionGate(operator, pi / 2), qiskit.QuantumCircuit(qubit_count)
+        gate, circuit = (
+            library.PauliEvolutionGate(operator, pi / 2),
+            qiskit.QuantumCircuit(qubit_count),
+        )
         modified = qiskit.circuit.AnnotatedOperation(gate, qiskit.circuit.InverseModifier())
         circuit.append(modified if is_annotated else gate, circuit.qubits)
         return convert_circuit_object(circuit)

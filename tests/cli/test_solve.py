@@ -1,5 +1,6 @@
 import json
 
+import numpy as np
 import pytest
 import stim
 
@@ -128,6 +129,7 @@ def test_circuit_files_are_paired_or_the_reason_is_given(
         ("link.fidelity=0.9:2", "link.fidelity = '2'"),
         ("qpu.t2=1 s:inf", "finite numbers"),
         ("plan.remote_gate=gate:state", "finite numbers"),
+        ("shots=100:1000", "only changes how a rate is measured"),
     ],
 )
 def test_invalid_range_is_named_before_a_cluster_starts(tmp_path, vary, message):
@@ -163,5 +165,27 @@ def test_reason_names_the_basis_that_it_concerns(shared_cluster):
         sweep={"circuit": circuits},
     )
     with Client(shared_cluster.directory.client_file) as client:
-        solutions = client.solve(sweep, vary=("link.fidelity", 0.9, 0.99), target=1e-3)
+        solutions = client.solve(sweep, vary=("qpu.measurement_time", 1e-6, 1e-5), target=1e-3)
     assert "per round (X basis: no shot fails" in solutions["solutions"][0]["reason"]
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_values_inside_the_sufficient_ranges_meet_the_target(shared_cluster):
+    """The planner changes its cut with the capacity, and the rate jumps with it."""
+    circuit = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.001}
+    settings = {"circuit": circuit, "shots": 50_000, "link.fidelity": 0.95}
+    sweep = Sweep(settings, network={"qpu_count": 2})
+    with Client(shared_cluster.directory.client_file) as client:
+        for key, ends in (("network.data_qubits", (9, 14)), ("link.fidelity", (0.8, 0.999))):
+            (solution,) = client.solve(sweep, vary=(key, *ends), target=4e-3)["solutions"]
+            values = [
+                value
+                for low, high in solution["sufficient_ranges"]
+                for value in (
+                    range(low, high + 1) if isinstance(low, int) else np.linspace(low, high, 4)
+                )
+            ]
+            assert solution["sufficient_value"] in values
+            check = Sweep(settings, network={"qpu_count": 2}, seed=1, sweep={key: values})
+            for result in client.run(check).configurations:
+                assert result["confidence_interval_per_round"][0] < 4e-3

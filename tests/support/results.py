@@ -7,6 +7,7 @@ from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.results import CommittedTotals, build_configuration_result, build_sweep_results
 
 SURFACE_CODE = {"generator": "surface_code:rotated_memory_x", "distance": 3, "noise": 0.001}
+CODE_WITHOUT_BASIS = SURFACE_CODE | {"generator": "repetition_code:memory"}
 BASES = ["surface_code:rotated_memory_x", "surface_code:rotated_memory_z"]
 FORMAT_2_KEYS = ("circuit.basis", "series")
 

@@ -210,7 +210,7 @@ def _find_excluded_rows(
     return excluded_rows
 
 
-def _describe_fixed_values(parameters: Mapping[str, Any], varying_keys: Sequence[str]) -> str:
+def describe_fixed_values(parameters: Mapping[str, Any], varying_keys: Sequence[str]) -> str:
     """Name the main values that all cuts share, and every other one that is not the default."""
     main_keys = ("network.qpu_count", "link.fidelity", "qpu.t2")
     keys = [
@@ -231,6 +231,7 @@ class _Comparer:
     free_keys: Sequence[str]
     references: set[Row]
     estimate_hint: str
+    paired_indices: set[int | str]
 
     def _build_entry(self, row: Row, reference: Row | None, original: Row) -> Document:
         is_uncut, parameters = row in self.references, row.parameters
@@ -275,7 +276,9 @@ class _Comparer:
             "groups": [
                 {
                     "label": describe_parameters(group[0].parameters, group_keys),
-                    **rank_group(group, self.estimate_hint, excluded_rows[group[0]]),
+                    **rank_group(
+                        group, self.estimate_hint, excluded_rows[group[0]], self.paired_indices
+                    ),
                     "references": sorted({r.index for row in group if (r := references[row])}),
                     "unmatched_uncut": unmatched_indices[group[0]],
                 }
@@ -344,16 +347,17 @@ def compare_rows(
     keys = list_varying_keys(cuts)
     varying_keys = list(dict.fromkeys([*filter(keys.__contains__, swept_keys), *keys]))
     free_keys, has_comparable_cuts = _choose_free_keys(cuts)
-    comparer = _Comparer(varying_keys, free_keys, references, estimate_hint)
+    paired_indices = {result["index"] for row in combination.rows for result in row.results}
+    comparer = _Comparer(varying_keys, free_keys, references, estimate_hint, paired_indices)
     combined_cuts = [row for row in combination.rows if row not in references]
     cut_keys = _list_keys(rows, (*REFERENCE_IGNORED_PREFIXES, "label"))
     return {
         "varying_keys": varying_keys,
         "row_keys": [key for key in varying_keys if key in free_keys],
         "axes": build_axes([*cuts, *combined_cuts], varying_keys),
-        "fixed_label": _describe_fixed_values(cuts[0].parameters, varying_keys),
+        "fixed_label": describe_fixed_values(cuts[0].parameters, varying_keys),
         "reference_keys": [key for key in varying_keys if key not in cut_keys],
-        "reference_label": _describe_fixed_values(
+        "reference_label": describe_fixed_values(
             cuts[0].parameters, [*varying_keys, *cut_keys, _OVERRIDE_KEY]
         ),
         "has_comparable_cuts": has_comparable_cuts,

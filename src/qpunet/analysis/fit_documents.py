@@ -72,7 +72,7 @@ def _find_unusable_rows(rows: Sequence[Row], metric: str) -> Iterator[Omission]:
         elif not point.low:
             yield Omission([row], "no errors")
         elif is_saturated(row, metric):
-            yield Omission([row], "saturated: the observables are as wrong as random ones")
+            yield Omission([row], "saturated: an observable is as wrong as a random one")
 
 
 def _find_varying_values(family: CurveFamily) -> tuple[Document, Document]:

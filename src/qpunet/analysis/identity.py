@@ -111,10 +111,11 @@ def identify_routing(result: Result) -> str | None:
 
 
 def identify_plan(result: Result) -> str | None:
-    """Return the routing with the noise that it causes, in which two schedules differ."""
+    """Return the routing with its noise and its times, in which two schedules differ."""
     if not (plan := result["plan"]):
         return None
     figures = [("ebits", plan["ebits_per_shot"]), *sorted(plan["expected_faults"].items())]
+    figures += sorted((k, v) for k, v in plan.get("predicted", {}).items() if v is not None)
     return f"{identify_routing(result)} {[f'{name} {value:.9g}' for name, value in figures]}"
 
 

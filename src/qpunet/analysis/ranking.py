@@ -8,9 +8,10 @@ those per shot, and the verdict names the cuts that beat the first one per secon
 
 import bisect
 import math
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 
 from qpunet.analysis.estimate_advice import can_estimates_separate
+from qpunet.analysis.keys import BASIS_KEY
 from qpunet.analysis.naming import format_indices
 from qpunet.analysis.rows import (
     COST_METRICS,
@@ -22,10 +23,15 @@ from qpunet.analysis.rows import (
 )
 from qpunet.analysis.saturation import get_displayed_points, is_saturated
 from qpunet.spec.aliases import Document
+from qpunet.spec.bases import BASES
 from qpunet.spec.states import ACTIVE_STATES
 
 _PREDICTION_RESOLUTION = 1.3
 """Two predictions within this ratio tie. Others can still be in the wrong order."""
+_UNPAIRED_VERDICT = (
+    "No overall winner: the other basis can have another order, so sweep "
+    '"circuit.basis" = ["x", "z"] and compare X plus Z.'
+)
 
 
 def _score_point(point: Point) -> float:
@@ -69,6 +75,16 @@ def _is_active(result: Mapping[str, object] | None) -> bool:
     return bool(result and result["state"] in ACTIVE_STATES)
 
 
+def _get_basis(row: Row) -> str:
+    """Return "X" or "Z" if `row` measures only that basis, and otherwise the empty text."""
+    basis = row.parameters[BASIS_KEY]
+    return str(basis).upper() if basis in BASES else ""
+
+
+def _describe_basis(row: Row) -> str:
+    return f" in the {basis} basis" if (basis := _get_basis(row)) else ""
+
+
 def _describe_measurements(ranked: Sequence[Row], tied: Sequence[Row], estimate_hint: str) -> str:
     best = ranked[0]
     point = best.points.get("rate")
@@ -79,6 +95,7 @@ def _describe_measurements(ranked: Sequence[Row], tied: Sequence[Row], estimate_
         quantity = "share of impossible shots"
         if point:
             quantity = f"{'estimated ' * point.is_estimated}error rate"
+        quantity += _describe_basis(best)
         return f"{subject} has the lowest {quantity}, by more than sampling error."
     limit = "the estimates' precision" if point and point.is_estimated else "the shots taken"
     sentences = [f"{subject} cannot be told apart from {format_indices(tied)} at {limit}."]
@@ -93,8 +110,8 @@ def _describe_predictions(best: Row, tied: Sequence[Row]) -> str:
             f"The predicted error rates of {format_indices([best, *tied])} are too close to order."
         )
     return (
-        f"#{best.index} has the lowest predicted error rate. No rate is measured. "
-        "Predictions can misorder cuts, so run the sweep before you choose."
+        f"#{best.index} has the lowest predicted error rate{_describe_basis(best)}. "
+        "No rate is measured. Predictions can misorder cuts, so run the sweep before you choose."
     )
 
 
@@ -148,12 +165,19 @@ def _describe_lowered_distances(rows: Sequence[Row]) -> Iterator[str]:
 
 
 def rank_group(
-    rows: Sequence[Row], estimate_hint: str, excluded_rows: Iterable[Row] = ()
+    rows: Sequence[Row],
+    estimate_hint: str,
+    excluded_rows: Iterable[Row] = (),
+    paired_indices: Container[int | str] = (),
 ) -> Document:
     """Return the ranking fields of a comparison's group.
 
     Rows are ranked by their measured rates, or by their predictions while none has one. The
     verdict also names those of `excluded_rows` that beat the group's best row.
+
+    Args:
+        paired_indices: the rows of one basis that have an X plus Z. A cut can favour one basis at
+            the cost of the other, so a group with any other row of one basis has no winner.
     """
     cuts = [row for row in rows if all(result["state"] != "refused" for result in row.results)]
     measured = [row for row in cuts if row.measured_point]
@@ -172,11 +196,13 @@ def rank_group(
             "Run the sweep to compare the cuts."
         )
     elif len(identical) < len(ranked):
-        winner = None if tied else ranked[0].index
+        is_unpaired = any(_get_basis(row) and row.index not in paired_indices for row in ranked)
+        winner = None if tied or is_unpaired else ranked[0].index
         sentences += [
             _describe_measurements(ranked, tied, estimate_hint)
             if measured
             else _describe_predictions(ranked[0], tied),
+            _UNPAIRED_VERDICT if is_unpaired and not tied else "",
             _describe_second_rates(ranked),
             _describe_excluded_rows(ranked[0], excluded_rows),
         ]

@@ -41,7 +41,10 @@ _MAX_INTERPOLATED_INTEGER_COUNT = 8
 
 
 class Measurement(NamedTuple):
-    """`rate` is None if the configuration is refused at `value`, which misses any target."""
+    """`rate` is None if the configuration is refused at `value`.
+
+    That misses any target, as does a saturated rate, which is only a lower bound.
+    """
 
     value: float
     rate: Point | None
@@ -54,7 +57,7 @@ class Measurement(NamedTuple):
 
 
 class Answer(NamedTuple):
-    """The value at the target, and the measured values around it.
+    """The value at the target, and the measured values around it. It needs both of them.
 
     Attributes:
         insufficient: the end of the interval that misses the target, or None if no value does.
@@ -97,6 +100,10 @@ class Requirement:
         index = bisect.bisect_left(inner, value)
         return [*sorted(inner[max(index - 1, 0) : index + 1], key=lambda x: abs(x - value))[:1]]
 
+    def has_integer_between(self, low: float, high: float) -> bool:
+        """Return whether the key takes integers, of which one lies strictly between the two."""
+        return self.is_integer and bool(self.list_nearest_integer(low, low, high))
+
     @property
     def _strengths(self) -> tuple[float, float, float]:
         """The strengths of both ends plus an offset, which makes an end at zero positive."""
@@ -124,7 +131,8 @@ class Requirement:
         return value
 
     def is_missed(self, measurement: Measurement) -> bool:
-        return measurement.rate is None or measurement.rate.low > self.target
+        rate = measurement.rate
+        return rate is None or rate.is_lower_bound or rate.low > self.target
 
     def is_met(self, measurement: Measurement) -> bool:
         return measurement.rate is not None and measurement.rate.high < self.target
@@ -185,10 +193,15 @@ class RequirementSearch:
         return is_worse == (unknown is high)
 
     def _get_excess(self, measurement: Measurement) -> float:
-        """Return the logarithm of the rate over the target. An upper bound is never above it."""
+        """Return the logarithm of the rate over the target.
+
+        An upper bound is never above it, and the lower bound of a saturated rate is far above it.
+        """
         if (rate := measurement.rate) is None:
             return -math.log(self._requirement.target)
         excess = math.log(max(rate.plotted_value, math.ulp(0)) / self._requirement.target)
+        if rate.is_lower_bound:
+            return max(excess, _COARSE_LOG_RATIO)
         return excess if rate.value else min(excess, 0.0)
 
     @property
@@ -316,15 +329,12 @@ class RequirementSearch:
         values, count = [measurement.value for measurement in self._ordered], len(self._ordered)
         insufficient = values[self._last_missed] if self._last_missed >= 0 else None
         sufficient = values[self._first_met] if self._first_met < count else None
-        start, stop = max(self._last_missed, 0), min(self._first_met, count - 1)
-        is_located = (
-            insufficient is not None or any(m.has_value for m in self._ordered[:stop])
-        ) and (sufficient is not None or self._ordered[stop].has_value)
-        if start == stop or not is_located:
+        start, stop = self._last_missed, self._first_met
+        if insufficient is None or sufficient is None:
             return Answer(None, None, insufficient, sufficient)
         above = [index for index in range(start, stop) if self._excesses[index] > 0]
         if self._requirement.is_integer:
-            start = self._last_missed + 1
+            start += 1
             below = (i for i in range(start, stop) if self._ordered[i].has_value and i not in above)
             value = values[next(below, stop)]
         else:

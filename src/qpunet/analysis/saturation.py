@@ -1,9 +1,10 @@
-"""Finds the rows whose observables are as wrong as random ones, so that a rate is only a bound."""
+"""Finds the rows with an observable as wrong as a random one, so that a rate is only a bound."""
 
 import math
 
+from qpunet.analysis.identity import Result, count_kept_shots
 from qpunet.analysis.rows import Point, Row, build_row
-from qpunet.spec.rates import convert_to_round_rate
+from qpunet.spec.rates import compute_confidence_interval, convert_to_round_rate
 from qpunet.spec.results import count_used_observables
 
 SATURATING_RATE = 0.25
@@ -12,11 +13,24 @@ SATURATED_MARGIN_FACTOR = 2
 """Each point at that limit is a chance of a false crossing, so margins are this much wider."""
 
 
-def bound_saturated_rate(row: Row, metric: str) -> float | None:
-    """Return a lower bound on `metric` if the observables of a basis may be random, or else None.
+def _may_be_random(rate: Point, limit: float, metric: str) -> bool:
+    """Beyond `limit`, the rate of random observables, a rate per shot is valid again."""
+    margin = SATURATED_MARGIN_FACTOR * (rate.high - rate.value)
+    is_beyond = metric == "rate" and rate.value - margin > limit
+    return rate.value > 0 and rate.value + margin >= limit and not is_beyond
 
-    Beyond the rate of random observables, a rate per shot is valid again, but none per round.
-    """
+
+def _has_random_observable(result: Result, metric: str) -> bool:
+    shot_count = count_kept_shots(result)
+    rates = (
+        Point(count / shot_count, *compute_confidence_interval(count, shot_count))
+        for count in set(result["observable_errors"]) - {0}
+    )
+    return any(_may_be_random(rate, 0.5, metric) for rate in rates)
+
+
+def bound_saturated_rate(row: Row, metric: str) -> float | None:
+    """Return a lower bound on `metric` if an observable of a basis may be random, or else None."""
     if row.points["rate"].high <= SATURATING_RATE:
         return None
     bounds, is_saturated = [], False
@@ -24,8 +38,9 @@ def bound_saturated_rate(row: Row, metric: str) -> float | None:
         rate = build_row(result).points["rate"]
         count = count_used_observables(result["plan"], len(result["observable_errors"]))
         limit, margin = 1 - 0.5**count, SATURATED_MARGIN_FACTOR * (rate.high - rate.value)
-        is_beyond = metric == "rate" and rate.value - margin > limit
-        is_saturated |= rate.value > 0 and rate.value + margin >= limit and not is_beyond
+        is_saturated |= _may_be_random(rate, limit, metric) or _has_random_observable(
+            result, metric
+        )
         low = max(min(rate.value, limit) - margin, rate.low / 2)
         bounds.append(
             low if metric == "rate" else convert_to_round_rate(low, result["rounds"], count)

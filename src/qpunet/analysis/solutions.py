@@ -8,6 +8,7 @@ from typing import Any
 from rich.console import Group
 from rich.text import Text
 
+from qpunet.analysis.comparison import describe_fixed_values
 from qpunet.analysis.formatting import (
     describe_parameters,
     format_parameter,
@@ -57,6 +58,12 @@ class Solutions(dict[str, Any]):
                     "95% interval": format_values(*solution["confidence_interval"] or [None]),
                     "suffices": "est. " * (sufficient in estimated_values)
                     + format_values(sufficient),
+                    "side": solution["sufficient_side"] or format_values(None),
+                    "measured to suffice": ", ".join(
+                        format_values(*dict.fromkeys(ends))
+                        for ends in solution["sufficient_ranges"]
+                    )
+                    or format_values(None),
                     "note": make_printable("; ".join(filter(None, [solution["reason"], *changes]))),
                 }
             )
@@ -68,6 +75,13 @@ class Solutions(dict[str, Any]):
         table = build_table(list(rows[0]), (list(row.values()) for row in rows))
         return Group(Text(self._format_title()), table, *notes)
 
+    def _describe_fixed_values(self) -> str:
+        first, *others = (solution["parameters"] for solution in self["solutions"])
+        varying_keys = [key for key in first if any(x.get(key) != first[key] for x in others)]
+        return describe_fixed_values(
+            {k: v for k, v in first.items() if v is not None}, varying_keys
+        )
+
     def to_html(self) -> str:
         """Return the text of `report.html`, which needs no other file and no network."""
         labels = [
@@ -78,6 +92,7 @@ class Solutions(dict[str, Any]):
             "title": self._format_title(),
             "rows": self._format_rows(),
             "labels": labels,
+            "fixed_label": self._describe_fixed_values(),
             "time_keys": [*filter(is_time_key, [self["key"], *self["swept_keys"]])],
             "are_estimated": [*map(_rests_on_estimates, self["solutions"])],
         }

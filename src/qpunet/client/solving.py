@@ -7,6 +7,7 @@ its content. The same call therefore resumes after an interruption, and repeats 
 from __future__ import annotations
 
 import itertools
+import math
 import sys
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
@@ -25,10 +26,11 @@ from qpunet.analysis.requirement_search import (
     RequirementSearch,
 )
 from qpunet.analysis.rows import Row, build_row, group_by
+from qpunet.analysis.saturation import get_displayed_points
 from qpunet.analysis.solutions import Solutions
 from qpunet.simulation.circuit.generators import list_distances
 from qpunet.spec.aliases import Document
-from qpunet.spec.configuration import Configuration
+from qpunet.spec.configuration import Configuration, StoredCircuit
 from qpunet.spec.parameters import get_parameters
 from qpunet.spec.results import build_configuration_result
 from qpunet.spec.sweep_keys import CONFIGURATION_KEYS, check_key, normalize_key
@@ -42,6 +44,11 @@ _MAX_STEP_COUNT = 16
 _MAX_ERRORS = 2000
 _CHECK_SHOTS = 20_000
 """Where shots cannot show the target, they only bound high rates and check the estimates."""
+_SATURATION = "an observable is as wrong as a random one"
+_AUTOMATIC_DECODERS = ("matching", "matching-correlated", "bp-ensemble")
+"""What `auto` chooses from. Each suits the circuits of those before it."""
+_SAMPLING_KEYS = ("shots", "seed", "batch_size", "max_errors", "estimate.precision")
+_FILE_LABEL_KEYS = ("circuit.distance", "circuit.included_noise")
 
 
 class SweepRunner(Protocol):
@@ -70,6 +77,7 @@ class _Problem:
         points: the same, as `solutions.json` lists them.
         failure: why the search cannot go on.
         basis_note: why the configuration is not paired with what may be its other basis.
+        decoders: by index, those that replace an `auto` whose choice changes within the range.
     """
 
     row: Row
@@ -78,17 +86,37 @@ class _Problem:
     points: dict[float, Document] = field(default_factory=dict)
     failure: str | None = None
     basis_note: str | None = None
+    decoders: dict[int, str] = field(default_factory=dict)
+    step_count: int = 0
 
     @property
     def indices(self) -> list[int]:
         return [result["index"] for result in self.row.results]
 
-    def build_search(self, requirement: Requirement) -> RequirementSearch:
+    def _restrict_integers(self, requirement: Requirement) -> Requirement:
         generator = self.row.parameters["circuit.generator"]
         if generator and requirement.key == "circuit.distance":
             distances = list_distances(generator, int(requirement.low), int(requirement.high))
-            requirement = replace(requirement, valid_integers=distances)
-        return RequirementSearch(requirement, list(self.measurements.values()))
+            return replace(requirement, valid_integers=distances)
+        return requirement
+
+    def build_search(self, requirement: Requirement) -> RequirementSearch:
+        return RequirementSearch(
+            self._restrict_integers(requirement), [*self.measurements.values()]
+        )
+
+    def _list_used_decoders(self) -> list[set[str]]:
+        """Return, for each of `indices`, the decoders of the values that have a rate."""
+        rows = [self.rows[value] for value, m in self.measurements.items() if m.rate]
+        return [{row.results[i]["decoder"] for row in rows} for i in range(len(self.indices))]
+
+    def end_step(self) -> None:
+        """Start again with one decoder for each basis, if `auto` has chosen several."""
+        self.step_count += 1
+        if any(len(names) > 1 for names in self._list_used_decoders()):
+            choices = (max(x, key=_AUTOMATIC_DECODERS.index) for x in self._list_used_decoders())
+            self.decoders = dict(zip(self.indices, choices, strict=True))
+            self.rows, self.measurements, self.points, self.step_count = {}, {}, {}, 0
 
     def add_results(self, probe: _Probe, results: Sequence[Document], sweep_id: str) -> None:
         value = probe.value
@@ -105,7 +133,8 @@ class _Problem:
         self.rows[value] = row
         if row.results[0]["state"] == "completed" and not row.results[0]["observable_errors"]:
             self.failure = "the circuit has no observable"
-        rate = row.points.get("round_rate")
+        rate = get_displayed_points(row).get("round_rate")
+        is_saturated = bool(rate and rate.is_lower_bound)
         self.measurements[value] = Measurement(value, rate, probe.precision)
         self.points[value] = {
             "value": value,
@@ -113,49 +142,75 @@ class _Problem:
             "confidence_interval_per_round": [rate.low, rate.high] if rate else None,
             "is_estimated": bool(rate and rate.is_estimated),
             "ebits_per_shot": row.results[0]["ebits_per_shot"],
-            "reason": _find_reason(results),
+            "reason": _SATURATION if is_saturated else _find_reason(results),
             "sweep_id": sweep_id,
             "indices": [result["index"] for result in results],
         }
 
     def _explain_answer(self, requirement: Requirement, answer: Answer) -> str | None:
         def describe_point(value: float) -> str:
-            rate, reason = self.rows[value].points.get("round_rate"), self.points[value]["reason"]
+            rate, reason = self.measurements[value].rate, self.points[value]["reason"]
             text = f"{requirement.key} = {format_parameter(requirement.key, value)}"
             if rate is None:
                 return f"{text} has no rate ({reason or 'every shot is discarded'})"
             bound = "est. " * rate.is_estimated if rate.value else "less than "
+            bound = "more than " if rate.is_lower_bound else bound
             suffix = f" ({reason})" if reason else ""
             return f"{text} gives {bound}{format_rate(rate.plotted_value)} per round{suffix}"
 
         def get_rate(value: float) -> float:
-            rate = self.rows[value].points.get("round_rate")
-            return rate.plotted_value if rate else 1
+            rate = self.measurements[value].rate
+            return rate.plotted_value + rate.is_lower_bound if rate else math.inf
 
-        best = min(self.rows, key=get_rate)
-        missed = [value for value, m in self.measurements.items() if requirement.is_missed(m)]
-        if answer.value is None:
-            if answer.sufficient is not None:
-                sufficient = describe_point(answer.sufficient)
-                for end in (requirement.low, requirement.high):
-                    if not requirement.is_met(self.measurements[end]):
-                        return f"{sufficient}, which meets the target; {describe_point(end)}"
-                return f"both ends of the range meet the target: {sufficient}"
-            if len(missed) == len(self.measurements):
-                return f"the range cannot reach the target: at best, {describe_point(best)}"
-            return f"the rate is unknown near the target: {describe_point(best)}"
-        if answer.sufficient is None:
-            return f"no value is shown to meet the target: at best, {describe_point(best)}"
+        measurements, sufficient = self.measurements, answer.sufficient
+        missed = [value for value, m in measurements.items() if requirement.is_missed(m)]
+        if sufficient is None:
+            best = describe_point(min(self.rows, key=get_rate))
+            if len(missed) == len(measurements):
+                return f"the range cannot reach the target: at best, {best}"
+            return f"no value is shown to meet the target: at best, {best}"
+        ends, reasons = (requirement.low, requirement.high), []
         if answer.insufficient is None:
-            return "an end of the range is too near the target to tell, so the value may lie beyond"
-        if self.points[answer.insufficient]["reason"]:
-            return describe_point(answer.insufficient)
-        far_end = requirement.high if answer.sufficient > answer.insufficient else requirement.low
-        low, high = sorted((answer.sufficient, far_end))
-        if beyond := [value for value in missed if low <= value <= high]:
-            value = min(beyond, key=lambda value: abs(value - far_end))
-            return f"only a part of the range suffices: {describe_point(value)}"
-        return None
+            unmet = [end for end in ends if not requirement.is_met(measurements[end])]
+            reasons.append(
+                f"{describe_point(sufficient)}, which meets the target; {describe_point(unmet[0])}"
+                if unmet
+                else f"both ends of the range meet the target: {describe_point(sufficient)}"
+            )
+            beyond = [value for value in missed if value not in unmet[:1]]
+        else:
+            if self.points[answer.insufficient]["reason"]:
+                reasons.append(describe_point(answer.insufficient))
+            is_higher = sufficient > answer.insufficient
+            beyond = [value for value in missed if (value > sufficient) == is_higher]
+        if beyond:
+            value = max(beyond, key=lambda value: abs(value - sufficient))
+            reasons.append(f"only a part of the range suffices: {describe_point(value)}")
+        return "; ".join(reasons) or None
+
+    def _list_sufficient_ranges(self, requirement: Requirement) -> list[list[float]]:
+        """Join neighbouring values that meet the target, unless the rate can jump between them."""
+
+        def is_met(value: float) -> bool:
+            return requirement.is_met(self.measurements[value])
+
+        def are_joined(low: float, high: float) -> bool:
+            if requirement.is_integer:
+                return not requirement.has_integer_between(low, high)
+            return self.rows[low].routing == self.rows[high].routing
+
+        ranges: list[list[float]] = []
+        for previous, value in itertools.pairwise([math.nan, *sorted(self.rows)]):
+            if (
+                is_met(value)
+                and ranges
+                and ranges[-1][1] == previous
+                and are_joined(previous, value)
+            ):
+                ranges[-1][1] = value
+            elif is_met(value):
+                ranges.append([value, value])
+        return ranges
 
     def _build_parameters(self, key: str, value: float | None) -> Document:
         """Keys that follow `key`, as rounds follow the distance, are given at `value`."""
@@ -179,13 +234,22 @@ class _Problem:
                 reason = f"of the measured values, {reason}; {note}" if reason else note
         low, high = answer.interval or (1, 0)
         rows = (row for value, row in self.rows.items() if low <= value <= high)
+        side = None
+        if answer.sufficient is not None and answer.insufficient is not None:
+            side = "higher" if answer.sufficient > answer.insufficient else "lower"
+        decoder = " and ".join(sorted(set[str]().union(*self._list_used_decoders()))) or None
+        decoder_note = f"every value uses the decoder {decoder}" if self.decoders else None
+        ranges = self._list_sufficient_ranges(self._restrict_integers(requirement))
         return {
             "indices": self.indices,
             "parameters": self._build_parameters(requirement.key, answer.sufficient),
             "value": answer.value,
             "confidence_interval": answer.interval and list(answer.interval),
             "sufficient_value": answer.sufficient,
-            "reason": "; ".join(filter(None, [self.basis_note, reason])) or None,
+            "sufficient_side": side,
+            "sufficient_ranges": [] if self.failure else ranges,
+            "decoder": decoder,
+            "reason": "; ".join(filter(None, [self.basis_note, reason, decoder_note])) or None,
             "plan_changes": [*map(str, list_plan_changes(rows, requirement.key))],
             "points": [self.points[value] for value in sorted(self.points)],
         }
@@ -214,6 +278,7 @@ class Solver:
             raise InvalidInputError(
                 f"{key} = {ends[0]}:{ends[1]}: expected two different, finite numbers"
             )
+        _check_key_has_effect(key, *(variant.configurations for variant in variants))
         self._sweep = sweep
         self._requirement = Requirement(key, numbers[0], numbers[1], target, precision)
         self._problems = _list_problems(variants[0].configurations)
@@ -227,7 +292,7 @@ class Solver:
                 probes += [
                     _Probe(problem, end, precision) for end in (requirement.low, requirement.high)
                 ]
-            elif not problem.failure:
+            elif not problem.failure and problem.step_count < _MAX_STEP_COUNT:
                 search = problem.build_search(requirement)
                 probes += [
                     _Probe(problem, value, search.precision) for value in search.list_probes()
@@ -238,7 +303,15 @@ class Solver:
         """Sample only as many shots as can tell a rate from the target."""
         variants = [(index, value) for problem, value, _ in probes for index in problem.indices]
         sweep = self._sweep.vary_key(self._requirement.key, variants)
-        configurations = (_limit_shots(c, self._requirement.target) for c in sweep.configurations)
+        decoders = (
+            probe.problem.decoders.get(i) for probe in probes for i in probe.problem.indices
+        )
+        configurations = (
+            _limit_shots(c, self._requirement.target).model_copy(
+                update={"decoder": name or c.decoder}
+            )
+            for c, name in zip(sweep.configurations, decoders, strict=True)
+        )
         sweep.submission = sweep.submission.model_copy(
             update={"configurations": (*configurations,)}
         )
@@ -275,12 +348,14 @@ class Solver:
 
     def solve(self, client: SweepRunner, *, show_progress: bool) -> Solutions:
         """Run the search on the cluster of `client`."""
-        for probes in itertools.islice(iter(self._list_probes, []), _MAX_STEP_COUNT):
+        while probes := self._list_probes():
             self._measure_probes(client, probes, show_progress)
+            for problem in self._problems:
+                problem.end_step()
         requirement = self._requirement
         return Solutions(
             {
-                "version": 1,
+                "version": 2,
                 "name": self._sweep.name,
                 "key": requirement.key,
                 "range": [requirement.low, requirement.high],
@@ -288,6 +363,26 @@ class Solver:
                 "swept_keys": list_varying_keys([problem.row for problem in self._problems]),
                 "solutions": [problem.build_solution(requirement) for problem in self._problems],
             }
+        )
+
+
+def _check_key_has_effect(
+    key: str, first: Sequence[Configuration], last: Sequence[Configuration]
+) -> None:
+    """Refuse a `key` that cannot change the experiment. Its ends give `first` and `last`."""
+    is_file = [isinstance(c.circuit, StoredCircuit) for c in first]
+    if key in _SAMPLING_KEYS:
+        raise InvalidInputError(
+            f"{key} only changes how a rate is measured, so it cannot be varied"
+        )
+    if key == "rounds" or (key in _FILE_LABEL_KEYS and any(is_file)):
+        raise InvalidInputError(
+            f"{key} is only a label of a circuit file, so vary a circuit.generator instead"
+        )
+    is_link_key = key.startswith(("link.", "network.switch.", "network.comm_qubits"))
+    if is_link_key and all(c.network.qpu_count == 1 for c in (*first, *last)):
+        raise InvalidInputError(
+            f"{key} has no effect with network.qpu_count = 1, so it cannot be varied"
         )
 
 

@@ -57,26 +57,28 @@ function buildIntervalTrace(name, index, points, mode) {
   return { name, x, y, hovertext, hoverinfo: "text", legendgroup: name, mode, line: { color }, marker: { color, symbol, size: 8 }, error_y: { array, arrayminus } };
 }
 
-/** Returns the consecutive measurements around `sufficient_value` that meet the target. */
-function listSufficientPoints({ sufficient_value: sufficient, points }) {
-  if (sufficient === null) return [];
-  const isUnmet = (point) => !(point.confidence_interval_per_round?.[1] < study.target);
-  const start = points.findLastIndex((point) => point.value < sufficient && isUnmet(point)) + 1;
-  const stop = points.findIndex((point) => point.value > sufficient && isUnmet(point));
-  return points.slice(start, stop < 0 ? points.length : stop);
-}
-
-function buildBandTrace(members, getX, color) {
-  const bands = members.map((solution) => [getX(solution), listSufficientPoints(solution)]).filter(([, points]) => points.length);
-  const [lows, highs] = [0, -1].map((end) => bands.map(([, points]) => keyScale.getPosition(points.at(end).value)));
-  const shape = bands.map(([, points]) => (points.some((point) => point.is_estimated) ? "/" : ""));
-  return {
+/** Returns the bands of `sufficient_ranges`, and a mark for each value that is measured to suffice. */
+function buildBandTraces(members, getX, color) {
+  const bands = members.flatMap((solution) => solution.sufficient_ranges.map(([low, high]) => ({
+    x: getX(solution),
+    points: solution.points.filter(({ value }) => low <= value && value <= high),
+  })));
+  const [lows, highs] = [0, -1].map((end) => bands.map(({ points }) => keyScale.getPosition(points.at(end).value)));
+  const shape = bands.map(({ points }) => (points.some((point) => point.is_estimated) ? "/" : ""));
+  const band = {
     type: "bar",
-    x: bands.map(([x]) => x),
+    x: bands.map(({ x }) => x),
     base: lows,
     y: highs.map((high, index) => high - lows[index]),
     marker: { color: `${color}44`, line: { color: `${color}88`, width: 1 }, pattern: { shape, fgcolor: `${color}44`, solidity: 0.5 } },
   };
+  const marks = {
+    x: bands.flatMap(({ x, points }) => points.map(() => x)),
+    y: bands.flatMap(({ points }) => points.map(({ value }) => keyScale.getPosition(value))),
+    mode: "markers",
+    marker: { symbol: "line-ew", size: 14, line: { color, width: 2 } },
+  };
+  return [band, marks];
 }
 
 /** Nothing is measured between two configurations, so the axis has categories, in which each series has its own column. */
@@ -104,18 +106,18 @@ function buildBoundaryFigure(xKey) {
       marker: { ...line.marker, symbol: missed.flatMap(({ isEstimated }) => Array(2).fill(isEstimated ? "x-open" : "x")) },
     };
     const shared = { legendgroup: name, showlegend: false, hoverinfo: "skip" };
-    const band = buildBandTrace(members, getX, line.line.color);
-    return [{ ...band, ...shared }, line, { ...crosses, ...shared }].map((trace) => ({ ...trace, offsetgroup: String(index) }));
+    const [band, marks] = buildBandTraces(members, getX, line.line.color);
+    return [{ ...band, ...shared }, line, { ...crosses, ...shared }, { ...marks, ...shared }].map((trace) => ({ ...trace, offsetgroup: String(index) }));
   });
   const categories = listDistinct(sorted.map(getX));
   const xaxis = buildAxis(describeKey(xKey), { type: "category", categoryarray: categories, range: [-0.5, categories.length - 0.5] });
   const notes = [
-    "Shaded hardware suffices at every measured value. Bars are 95% intervals. Crosses: no value in the range is shown to suffice.",
+    "Dashes are measured to suffice, and shading joins those with one plan. Bars are 95% intervals. Crosses: no value in the range is shown to suffice.",
     solutions.some(({ points }) => points.some((point) => point.is_estimated)) && "Open markers and hatching rest on estimated rates.",
     isOrdered && "The horizontal axis is not to scale.",
   ];
   const layout = { xaxis, yaxis: keyScale.axis, barmode: "group", scattermode: "group", bargap: 0.3, scattergap: 0.3 };
-  return { title: study.title, fixed: "", note: notes.filter(Boolean).join(" "), traces, layout };
+  return { title: study.title, fixed: study.fixed_label, note: notes.filter(Boolean).join(" "), traces, layout };
 }
 
 function buildMeasurementFigure() {
@@ -139,7 +141,7 @@ function buildMeasurementFigure() {
   const target = { x: study.range.map(keyScale.getPosition), y: [study.target, study.target], hoverinfo: "skip" };
   traces.push({ name: "target", ...target, mode: "lines", line: { color: "#444", dash: "dash" } });
   const note = "Filled markers are sampled, open ones estimated, and triangles upper bounds. Bars are 95% intervals.";
-  return { title: "The measurements of the search", fixed: "", note, traces, layout: { xaxis: keyScale.axis, yaxis: rateScale.axis } };
+  return { title: "The measurements of the search", fixed: study.fixed_label, note, traces, layout: { xaxis: keyScale.axis, yaxis: rateScale.axis } };
 }
 
 function createPage() {
@@ -149,7 +151,7 @@ function createPage() {
   const legend = solutions.some(({ isEstimated }) => isEstimated) && createBlock("muted", "est.: rests on an estimated rate.");
   return [
     createElement("h2", {}, study.name),
-    createCard("solutions", study.title, createTable(columns, study.rows), legend),
+    createCard("solutions", study.title, createBlock("muted", study.fixed_label), createTable(columns, study.rows), legend),
     xKey && createChart("boundary", "Hardware that suffices", buildBoundaryFigure(xKey), { controls }),
     createChart("measurements", "Measurements", buildMeasurementFigure()),
   ];
