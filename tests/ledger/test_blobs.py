@@ -1,5 +1,7 @@
 import asyncio
 import hashlib
+import subprocess
+import sys
 from types import SimpleNamespace
 
 import numpy as np
@@ -68,7 +70,7 @@ def test_digest_cannot_name_another_path(tmp_path):
 
 
 @run_async
-async def test_a_corrupt_file_is_deleted_instead_of_being_sent_to_an_executor(tmp_path):
+async def test_a_corrupt_file_is_not_sent_to_an_executor(tmp_path):
     blobs = BlobStore(tmp_path)
     path = blobs.get_path(digest := await blobs.put(b"circuit" * 1000))
     assert await blobs.get_compressed(digest) == path.read_bytes()
@@ -139,3 +141,63 @@ async def test_pause_between_two_collections_is_no_retention_time(tmp_path, monk
         assert digest in blobs, now
         blobs.collect_garbage(set(), retention_s=31)
     assert digest not in blobs
+
+
+@run_async
+async def test_file_that_fails_verification_is_kept_until_nothing_references_it(tmp_path):
+    blobs = BlobStore(tmp_path)
+    path = blobs.get_path(digest := await blobs.put(b"circuit"))
+    compressed = path.read_bytes()
+    path.write_bytes(b"a transient misread")
+    assert await blobs.get(digest) is None
+    blobs.collect_garbage({digest}, retention_s=0)
+    assert path.exists()
+    assert not blobs.retain(digest)
+    path.write_bytes(compressed)
+    assert await blobs.get(digest) == b"circuit"
+    assert digest in blobs
+    path.write_bytes(b"lasting damage")
+    assert await blobs.get(digest) is None
+    blobs.collect_garbage(set(), retention_s=0)
+    assert not path.exists()
+
+
+def test_one_collection_deletes_a_bounded_number_of_files(tmp_path):
+    for index in range(1000):
+        (tmp_path / f"{index:064x}.zst").touch()
+    blobs = BlobStore(tmp_path)
+    assert not blobs.collect_garbage(set(), retention_s=0)
+    assert 500 < len(list(tmp_path.iterdir())) < 1000
+    while not blobs.collect_garbage(set(), retention_s=0):
+        pass
+    assert not list(tmp_path.iterdir())
+
+
+READ_WITHOUT_MEMORY = """
+import asyncio, pathlib, resource, sys
+import psutil, pytest, zstandard
+from qpunet.control.ledger.blobs import BlobStore
+from qpunet.support.errors import UnavailableError
+from qpunet.support.network.compression import compute_digest
+
+async def read_blob():
+    parameters = zstandard.ZstdCompressionParameters(window_log=27, write_content_size=False)
+    stream = zstandard.ZstdCompressor(compression_params=parameters).compressobj()
+    compressed, digest = stream.compress(b"circuit") + stream.flush(), compute_digest(b"circuit")
+    blobs = BlobStore(pathlib.Path(sys.argv[1]))
+    assert await blobs.put_compressed(digest, compressed)
+    limits = resource.getrlimit(resource.RLIMIT_AS)
+    size = psutil.Process().memory_info().vms + (32 << 20)  # The window takes 128 MiB.
+    resource.setrlimit(resource.RLIMIT_AS, (size, limits[1]))
+    with pytest.raises(UnavailableError, match="not enough memory"):
+        await blobs.get(digest)
+    resource.setrlimit(resource.RLIMIT_AS, limits)
+    assert digest in blobs
+    assert await blobs.get(digest) == b"circuit"
+
+asyncio.run(read_blob())
+"""
+
+
+def test_failed_allocation_is_not_corruption(tmp_path):
+    subprocess.run([sys.executable, "-c", READ_WITHOUT_MEMORY, tmp_path], check=True)

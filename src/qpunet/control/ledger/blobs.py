@@ -21,6 +21,7 @@ from qpunet.support.network.compression import compress_blob, compute_digest, de
 BLOB_DIRECTORY_NAME = "blobs"
 _CHECKSUM_CACHE_SIZE = 1024
 _MAX_CLOCK_STEP_S = 2.0
+_MAX_DELETION_COUNT = 256
 _SCRUB_INTERVAL_S = 3600.0
 _MAX_SCRUB_PAUSE_S = 10.0
 """After one blob. A failing sector may take a minute to read."""
@@ -46,14 +47,15 @@ class BlobStore:
         """Of recently verified files."""
         self._sizes: dict[str, int] = {}
         self._pin_counts: Counter[str] = Counter()
-        self._unreadable_digests: set[str] = set()
-        """Absent blobs whose files stay: the error may pass, and there may be no other copy."""
+        self._damaged_digests: set[str] = set()
+        """Absent blobs whose files stay: the fault may pass, and there may be no other copy."""
         create_private_directory(directory)
         for path in directory.glob("*.partial"):
             path.unlink()
         sync_path(directory)  # A killed process may have renamed a blob without syncing that.
         self._clock_s, self._collection_time = 0.0, time.monotonic()
-        self._use_times = {path.stem: 0.0 for path in directory.glob("*.zst")}
+        self._use_times = {path.stem: 0.0 for path in directory.iterdir() if path.suffix == ".zst"}
+        """Of all files, including the damaged ones."""
 
     def _read_clock(self) -> float:
         """Return the seconds that count as retention time.
@@ -64,7 +66,7 @@ class BlobStore:
         return self._clock_s + min(time.monotonic() - self._collection_time, _MAX_CLOCK_STEP_S)
 
     def __contains__(self, digest: str) -> bool:
-        return digest in self._use_times
+        return digest in self._use_times and digest not in self._damaged_digests
 
     def get_path(self, digest: str) -> Path:
         """Return the file of the blob `digest`."""
@@ -81,11 +83,11 @@ class BlobStore:
 
     def retain(self, digest: str) -> bool:
         """Restart a blob's retention time, and return whether the blob is present."""
-        if digest in self and self.get_path(digest).exists():
+        if digest in self._use_times and self.get_path(digest).exists():
             self._use_times[digest] = self._read_clock()
-            return True
-        self._use_times.pop(digest, None)
-        return False
+        else:
+            self._use_times.pop(digest, None)
+        return digest in self
 
     def retain_all(self) -> None:
         """Restart the retention time of every blob."""
@@ -132,7 +134,7 @@ class BlobStore:
         with self._track_write():
             await asyncio.to_thread(write_durably, self.get_path(digest), compressed)
         self._use_times[digest] = self._read_clock()
-        self._unreadable_digests.discard(digest)
+        self._damaged_digests.discard(digest)
         self._checksums[digest] = xxhash.xxh3_64_intdigest(compressed)
 
     async def compute_checksum(self, digest: str) -> int | None:
@@ -154,29 +156,28 @@ class BlobStore:
         return content
 
     async def get(self, digest: str) -> bytes | None:
-        """Return a blob, or None if it is absent. A corrupt or unreadable one becomes absent."""
+        """Return a blob, or None if it is absent. A damaged one is absent, but keeps its file."""
         return await self._read_file(digest, lambda content: decompress_blob(digest, content))
 
     async def _read_file(
         self, digest: str, decode_file: Callable[[bytes], bytes | None]
     ) -> bytes | None:
-        if digest not in self and digest not in self._unreadable_digests:
+        if digest not in self._use_times:
             return None
-        path = self.get_path(digest)
+        path, data, fault = self.get_path(digest), None, "corrupt or missing"
         try:
-            data = await asyncio.to_thread(lambda: decode_file(path.read_bytes()))
-        except FileNotFoundError:
-            data = None
-        except OSError as error:
-            if error.errno in _RESOURCE_ERRORS:
-                raise UnavailableError(f"cannot read blob {digest}: {error}") from error
-            if self._use_times.pop(digest, None) is not None:
-                _logger.error("blob %s is unreadable: %s", digest, error)
-                self._unreadable_digests.add(digest)
-            return None
-        if data is None and digest in self:
-            _logger.error("blob %s is corrupt or missing", digest)
-            self._delete_blob(digest)
+            with suppress(FileNotFoundError):
+                data = await asyncio.to_thread(lambda: decode_file(path.read_bytes()))
+        except (OSError, MemoryError) as error:
+            if not isinstance(error, OSError) or error.errno in _RESOURCE_ERRORS:
+                raise UnavailableError(f"cannot read blob {digest}: {error!r}") from error
+            fault = f"unreadable: {error}"
+        if data is not None:
+            self._damaged_digests.discard(digest)
+        elif digest in self:
+            _logger.error("blob %s is %s", digest, fault)
+            self._damaged_digests.add(digest)
+            self._checksums.pop(digest, None)
         return data
 
     def forget_deleted_files(self) -> None:
@@ -194,18 +195,26 @@ class BlobStore:
                 await asyncio.sleep(min(100 * (time.monotonic() - start_time), _MAX_SCRUB_PAUSE_S))
             await asyncio.sleep(_SCRUB_INTERVAL_S)
 
-    def collect_garbage(self, referenced_digests: Set[str], retention_s: float) -> None:
-        """Delete the blobs that nothing has referenced, pinned or retained for `retention_s`."""
+    def collect_garbage(self, referenced_digests: Set[str], retention_s: float) -> bool:
+        """Delete the blobs that nothing has referenced, pinned or retained for `retention_s`.
+
+        Returns False if some remain, because deleting more would hold up the event loop.
+        """
         now = self._clock_s = self._read_clock()
         self._collection_time = time.monotonic()
-        for digest, use_time in list(self._use_times.items()):
+        expired_digests = []
+        for digest, use_time in self._use_times.items():
             if digest in referenced_digests or digest in self._pin_counts:
                 self._use_times[digest] = now
             elif now - use_time > retention_s:
-                self._delete_blob(digest)
+                expired_digests.append(digest)
+        for digest in expired_digests[:_MAX_DELETION_COUNT]:
+            self._delete_blob(digest)
+        return len(expired_digests) <= _MAX_DELETION_COUNT
 
     def _delete_blob(self, digest: str) -> None:
         del self._use_times[digest]
         self._sizes.pop(digest, None)
+        self._damaged_digests.discard(digest)
         with suppress(OSError):  # A repair replaces the file, and the next start finds any other.
             self.get_path(digest).unlink()

@@ -134,12 +134,20 @@ def _get_inodes(path: Path) -> list[int | None]:
     return [file.stat().st_ino if file.exists() else None for file in list_database_files(path)]
 
 
+def _is_resource_error(error: Exception) -> bool:
+    """Return whether `error` comes from a lack of space, descriptors, locks or permissions."""
+    code = getattr(error, "sqlite_errorcode", 0)
+    return code & 0xFF in _UNWRITABLE_CODES and code not in _READ_ERROR_CODES
+
+
 def _has_intact_schema(path: Path) -> bool:
     """A damaged name in the schema gives the same error code as an unsupported statement."""
-    with suppress(sqlite3.Error, UnicodeDecodeError), closing(connect_database(path)) as connection:
-        connection.execute(_SELECT_COLUMNS)
-        return True
-    return False
+    try:
+        with closing(connect_database(path)) as connection:
+            connection.execute(_SELECT_COLUMNS)
+    except (sqlite3.Error, UnicodeDecodeError) as error:
+        return _is_resource_error(error)
+    return True
 
 
 def _verify_row(table_name: str, key: str, checksum: int, value: Any) -> bytes:
@@ -262,8 +270,7 @@ class Database:
             has_bad_header = code == sqlite3.SQLITE_READONLY and all(
                 os.access(path, os.W_OK) for path in list_database_files(self.path) if path.exists()
             )
-            is_unreadable = has_bad_header or code in _READ_ERROR_CODES
-            if code & 0xFF in _UNWRITABLE_CODES and not is_unreadable:
+            if _is_resource_error(error) and not has_bad_header:
                 raise StorageFullError(f"cannot write {self.path}: {error}") from error
             if code == sqlite3.SQLITE_ERROR and _has_intact_schema(self.path):
                 raise UnavailableError(f"a statement on {self.path} failed: {error}") from error
@@ -556,4 +563,6 @@ def read_unapplied_records(path: Path) -> list[Record]:
             first_index = _read_metadata(connection).position.index + 1
             return [_decode_record(*x) for x in connection.execute(_SELECT_RECORDS, (first_index,))]
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+        if _is_resource_error(error):
+            raise StorageFullError(f"cannot open {path}: {error}") from error
         raise CorruptReplicaError(f"{path} is corrupt: {error}") from error

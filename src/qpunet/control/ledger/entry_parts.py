@@ -13,6 +13,7 @@ import zstandard
 from qpunet.control.ledger.entries import Entry, EntryPart, SetMembers, SubmitSweep
 from qpunet.control.ledger.errors import RejectionError
 from qpunet.control.ledger.state import LedgerState
+from qpunet.support.zstd_errors import translate_allocation_errors
 
 MAX_WHOLE_BYTES = 256 << 10
 """An entry with more JSON is compressed and split."""
@@ -30,6 +31,7 @@ _RETENTION_RECORD_COUNT = 100_000
 _ENTRY_DECODER = msgspec.json.Decoder[Any](Entry)
 
 
+@translate_allocation_errors()
 def split_entry(entry: Any, entry_json: bytes) -> list[EntryPart]:
     """Return the parts of `entry`, to be appended in order. This blocks."""
     data = zstandard.compress(entry_json)
@@ -66,9 +68,9 @@ def add_part(state: LedgerState, part: EntryPart) -> Entry | None:
     earlier_parts = [state.entry_parts[f"{part.digest}/{i}"] for i in range(part.part_index)]
     _delete_parts(state, part.digest)
     try:
-        entry: Entry = _ENTRY_DECODER.decode(
-            zstandard.decompress(b"".join([*earlier_parts, part.data]))
-        )
+        with translate_allocation_errors():  # A rejection must not depend on the host.
+            entry_json = zstandard.decompress(b"".join([*earlier_parts, part.data]))
+        entry: Entry = _ENTRY_DECODER.decode(entry_json)
     except (zstandard.ZstdError, msgspec.DecodeError) as error:
         raise RejectionError("invalid entry: its parts do not decode") from error
     if isinstance(entry, SetMembers):

@@ -13,6 +13,7 @@ from qpunet.control.ledger.errors import CorruptReplicaError
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.released.entries import ReleasedEntry
 from qpunet.control.ledger.tables import encode_value
+from qpunet.support.zstd_errors import translate_allocation_errors
 
 FORMAT_VERSION = 10
 """Of the records and the rows. An earlier release would misread a later format."""
@@ -104,6 +105,7 @@ class Record(msgspec.Struct, frozen=True, array_like=True, dict=True):
         return RecordId(self.position, self.digest)
 
     @cached_property
+    @translate_allocation_errors()
     def _decoded_payload(self) -> _Payload | list[ReleasedEntry]:
         payload: _Payload | list[ReleasedEntry]
         payload = _PAYLOAD_DECODER.decode(zstandard.decompress(self.payload))

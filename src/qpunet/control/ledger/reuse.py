@@ -104,7 +104,8 @@ def delete_shared_batches(state: LedgerState, row_keys: Iterable[str]) -> None:
         if found_keys := remaining_keys.intersection(page := pages[page_key]):
             counts["bytes"] -= sum(page[row_key] for row_key in found_keys)
             pages[page_key] = {x: size for x, size in page.items() if x not in found_keys} or None
-            if not (remaining_keys := remaining_keys - found_keys):
+            remaining_keys -= found_keys
+            if not remaining_keys:
                 return
 
 

@@ -9,6 +9,7 @@ import msgspec
 import zstandard
 
 from qpunet.control.ledger.caches import BoundedCache
+from qpunet.support.zstd_errors import translate_allocation_errors
 
 Value = TypeVar("Value")
 
@@ -32,6 +33,7 @@ class _Contexts(threading.local):
 _CONTEXTS = _Contexts()
 
 
+@translate_allocation_errors()
 def encode_value(value: object) -> bytes:
     """Return `value` as compressed JSON, which, unlike MessagePack, holds integers of any size."""
     return _CONTEXTS.compressor.compress(msgspec.json.encode(value))
@@ -105,7 +107,8 @@ class Table(Generic[Value]):
             self._cache.clear()
 
     def _decode(self, data: bytes) -> tuple[Value, int]:
-        text = _CONTEXTS.decompressor.decompress(data)
+        with translate_allocation_errors():
+            text = _CONTEXTS.decompressor.decompress(data)
         return self._decoder.decode(text), len(text) * self._expansion
 
     def get(self, key: str) -> Value | None:

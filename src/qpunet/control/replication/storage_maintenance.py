@@ -20,6 +20,7 @@ _MAX_BUFFERED_ROW_COUNT = 500
 
 _ROWS_PER_CONFIGURATION = 3
 _MAX_CHECKPOINT_INTERVAL_S = 15.0
+_STEP_INTERVAL_S = 0.01
 _PURGE_INTERVAL_S = 0.05
 _FULL_DISK_PURGE_INTERVAL_S = 1.5 * _INTERVAL_S
 """Each host then stores one step at a time, which its `DiskReserve` has space for."""
@@ -50,6 +51,16 @@ class StorageMaintenance:
             or age_s >= _MAX_CHECKPOINT_INTERVAL_S
         )
 
+    async def _collect_blobs(self) -> None:
+        """Keep the blobs that the stored checkpoint names too, since a restart needs them."""
+        replica, blobs = self._driver.replica, self._driver.blobs
+        # Without an intact replica, the blobs may be all that remains of a corrupt ledger.
+        while replica.is_intact and not replica.is_damaged:
+            digests = replica.referenced_blobs.union(replica.state.blob_references.changes)
+            if blobs.collect_garbage(digests, self._settings.blob_retention_s):
+                return
+            await asyncio.sleep(_STEP_INTERVAL_S)
+
     async def _maintain_files(self) -> None:
         driver, replica, host = self._driver, self._driver.replica, self._driver.machine.host
         if await replica.needs_reopening():
@@ -59,11 +70,10 @@ class StorageMaintenance:
         driver.send_event(events.BlobsScanned())
         driver.transfer.delete_abandoned_snapshots()
         await driver.etcd.stop(below_epoch=host.term.epoch)
+        await self._collect_blobs()  # First, since the checkpoint may need their space.
         if self._is_checkpoint_due():
             await replica.write_checkpoint(driver.transfer.limit_trim_index(host.trim_index))
             self._checkpoint_time = time.monotonic()
-        if replica.is_intact:  # Otherwise the blobs may be all that remains of a corrupt ledger.
-            driver.blobs.collect_garbage(replica.referenced_blobs, self._settings.blob_retention_s)
 
     async def purge_deleted_sweeps(self, append: Callable[[Entry], Awaitable[object]]) -> None:
         """While this host leads, have all hosts remove the rows of deleted sweeps."""

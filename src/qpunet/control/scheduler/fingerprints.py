@@ -12,6 +12,7 @@ from qpunet.spec.batches import BatchResult
 from qpunet.spec.decoder_options import DECODER_NAMES
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.plans import Plan
+from qpunet.support.zstd_errors import translate_allocation_errors
 
 REFUSAL = Fingerprint("refused")
 """That of an audit which finds no plan."""
@@ -89,7 +90,8 @@ def compute_plan_fingerprint(plan: Plan) -> Fingerprint:
     predictions = msgspec.json.encode([summary.pop(key, None) for key in _PREDICTION_KEYS])
     rounded = msgspec.json.Decoder(float_hook=lambda text: f"{float(text):.6g}").decode(predictions)
     try:
-        content = zstandard.decompress(plan.serialized_plan[1:])
+        with translate_allocation_errors():
+            content = zstandard.decompress(plan.serialized_plan[1:])
     except zstandard.ZstdError as error:
         raise RejectionError(f"serialized_plan is invalid: {error}") from error
     exact_digest = _hash_values(

@@ -11,6 +11,7 @@ from qpunet.simulation.compiler.schedule import ScheduleOptions
 from qpunet.spec.plan_summary import AppliedObjective
 from qpunet.support.arrays import pack_arrays, unpack_arrays
 from qpunet.support.errors import QpunetError
+from qpunet.support.zstd_errors import translate_allocation_errors
 
 SERIALIZED_PLAN_VERSION = 3
 
@@ -18,6 +19,7 @@ _DELTA_FIELDS = ("position",)
 """Stored as differences, which repeat from round to round and therefore compress."""
 
 
+@translate_allocation_errors()
 def serialize_plan(
     routing: Routing, options: ScheduleOptions, objective: AppliedObjective | None = None
 ) -> bytes:
@@ -30,6 +32,7 @@ def serialize_plan(
     return bytes([SERIALIZED_PLAN_VERSION]) + zstandard.compress(pack_arrays(arrays), 12)
 
 
+@translate_allocation_errors()
 def deserialize_plan(
     serialized_plan: bytes,
 ) -> tuple[Routing, ScheduleOptions, AppliedObjective | None]:

@@ -15,6 +15,7 @@ from qpunet.simulation.planner.refinement.costs import Timing
 from qpunet.simulation.planner.refinement.levels import Solution
 from qpunet.spec.aliases import Document
 from qpunet.support.arrays import Array, pack_arrays, unpack_arrays
+from qpunet.support.zstd_errors import translate_allocation_errors
 
 Ranking = tuple[list[Candidate], list[Document]]
 """Candidates from the best, and rows of `SelectedPlan.alternatives`. The last rows are refusals."""
@@ -64,6 +65,7 @@ class SearchResults:
     the search's inputs. An entry of `serialized` for anything else is therefore never read.
     """
 
+    @translate_allocation_errors()
     def __init__(self, serialized: bytes | None) -> None:
         self._received = (
             unpack_arrays(bytearray(zstandard.decompress(serialized))) if serialized else {}
@@ -84,4 +86,5 @@ class SearchResults:
 
     def serialize(self) -> bytes:
         """Return the entries that `get_ranking` has returned, compressed."""
-        return zstandard.compress(pack_arrays(self._used), 9)
+        with translate_allocation_errors():
+            return zstandard.compress(pack_arrays(self._used), 9)

@@ -6,6 +6,9 @@ import itertools
 import numpy as np
 import zstandard
 
+from qpunet.support.errors import UnavailableError
+from qpunet.support.zstd_errors import translate_allocation_errors
+
 MAX_BLOB_BYTES = 1 << 30
 """Decompression stops here. A decoder model of the reference circuit has 3 MB."""
 
@@ -32,6 +35,7 @@ def _transpose_bytes(data: bytes, shape: tuple[int, int]) -> bytes:
     return transposed.tobytes() + data[size:]
 
 
+@translate_allocation_errors()
 def compress_blob(data: bytes) -> bytes:
     """Group the words' bytes by significance if a sample gains: a decoder model shrinks 5 times."""
     sample = data[:_SAMPLE_BYTES]
@@ -42,16 +46,22 @@ def compress_blob(data: bytes) -> bytes:
     return _SHUFFLE_MARKER + zstandard.compress(shuffled, _COMPRESSION_LEVEL)
 
 
+@translate_allocation_errors()
+def _decode_file(compressed: bytes) -> bytes:
+    # The streaming call does not allocate the size that a corrupt header claims.
+    reader = zstandard.ZstdDecompressor().stream_reader(compressed.removeprefix(_SHUFFLE_MARKER))
+    chunks = iter(lambda: reader.read(_CHUNK_BYTES), b"")
+    data = b"".join(itertools.islice(chunks, MAX_BLOB_BYTES // _CHUNK_BYTES))
+    is_shuffled = compressed.startswith(_SHUFFLE_MARKER)
+    return _transpose_bytes(data, (_WORD_BYTES, -1)) if is_shuffled else data
+
+
 def decompress_blob(digest: str, compressed: bytes) -> bytes | None:
-    """Return the blob, or None unless it has `digest`."""
-    frame = compressed.removeprefix(_SHUFFLE_MARKER)
+    """Return the blob, or None unless it has `digest`. Without memory, raise `UnavailableError`."""
     try:
-        # The streaming call does not allocate the size that a corrupt header claims.
-        reader = zstandard.ZstdDecompressor().stream_reader(frame)
-        chunks = iter(lambda: reader.read(_CHUNK_BYTES), b"")
-        data = b"".join(itertools.islice(chunks, MAX_BLOB_BYTES // _CHUNK_BYTES))
+        data = _decode_file(compressed)
     except zstandard.ZstdError:
         return None
-    if compressed.startswith(_SHUFFLE_MARKER):
-        data = _transpose_bytes(data, (_WORD_BYTES, -1))
+    except MemoryError as error:
+        raise UnavailableError(f"not enough memory to decompress blob {digest:.64}") from error
     return data if compute_digest(data) == digest else None
