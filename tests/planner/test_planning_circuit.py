@@ -1,10 +1,13 @@
 """The planning circuit has every logical class, and does not depend on the logical basis."""
 
 import functools
+import itertools
 
 import numpy as np
 import pytest
+import stim
 
+from benchmarks.planning.planner_circuits import generate_lattice_surgery
 from qpunet.simulation.circuit import codes, css_codes
 from qpunet.simulation.circuit.generators import generate_circuit_text
 from qpunet.simulation.circuit.parser import parse_circuit
@@ -43,6 +46,54 @@ def test_each_logical_qubit_has_two_classes(generate, code, logical_qubit_count)
     x, z = (build_planning(generate(basis=basis)) for basis in "XZ")
     assert x.compute_digest() == z.compute_digest()
     assert len(x.circuit.observables) == 2 * logical_qubit_count
+
+
+def remove_detectors(text, is_removed):
+    """Return `text` without the detectors for whose index `is_removed` is true."""
+    circuit, indices = stim.Circuit(text).flattened(), itertools.count()
+    return "\n".join(
+        str(item) for item in circuit if item.name != "DETECTOR" or not is_removed(next(indices))
+    )
+
+
+@pytest.mark.parametrize("rounds", [2, 5, 20])
+@pytest.mark.parametrize("basis", "XZ")
+def test_detectors_of_one_basis_give_the_circuit_with_all_detectors(basis, rounds):
+    text = generate_memory("rotated", rounds, basis)
+    coordinates = stim.Circuit(text).get_detector_coordinates()
+    own_checks = {(x, y) for x, y, time in coordinates.values() if time == 0}
+    reduced = remove_detectors(text, lambda index: tuple(coordinates[index][:2]) not in own_checks)
+    assert stim.Circuit(reduced).num_detectors < 0.8 * len(coordinates)
+    assert build_planning(reduced).compute_digest() == build_planning(text).compute_digest()
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        generate_circuit_text("toric_code:memory_x", 4, 4, 0.001),
+        generate_circuit_text("honeycomb_code:memory_x", 5, 5, 0.001),
+        generate_circuit_text("surface_code:lattice_surgery_z", 3, 3, 0.001),
+        generate_lattice_surgery(3, 3, "X", 0.001),
+    ],
+    ids=["toric", "honeycomb", "surgery", "MPP surgery"],
+)
+def test_undeclared_checks_protect_every_class_at_full_distance(text):
+    complete = build_planning(text).circuit
+    reduced = build_planning(remove_detectors(text, lambda index: index % 3 == 0)).circuit
+    assert len(reduced.observables) == len(complete.observables) == 4
+    assert len(reduced.detectors) == len(complete.detectors)
+    assert measure_distances(reduced) == measure_distances(complete)
+
+
+def test_every_class_of_129_logical_qubits_counts():
+    def generate_patches(basis):
+        layers = [[(index, index + 1) for index in range(0, 128, 2)] + [(128, 0)]]
+        code = css_codes.build_surface_code(3)
+        return codes.generate_transversal_circuit(code, layers, 1, 0.001, basis=basis)
+
+    x, z = (build_planning(generate_patches(basis)) for basis in "XZ")
+    assert x.compute_digest() == z.compute_digest()
+    assert len(x.circuit.observables) == 2 * 129
 
 
 def test_class_that_no_detector_protects_does_not_count():

@@ -16,10 +16,14 @@ The search has four steps:
    fidelity or `budget.min_pair_fidelity` makes it use the real value. Without a race, the first
    finalist stays selected unless another's objective is 5% lower, so that a sweep of fidelities
    rarely changes its plan.
-4. If no finalist meets `[budget]`, the search repeats for `ebits` and for `duration`. A refusal
-   gives the best value found.
+4. Steps 1 to 3 ignore `max_ebits` and `max_duration`. If their plan exceeds one, searches with a
+   `BudgetPenalty`, and for gate teleportation alone, add their finalists. If none meets the budget,
+   the search repeats for `ebits` and for `duration`. A refusal gives the best value found.
 
-Three further cases add candidates. If `max_imbalance = inf` gives no plan and some QPUs have no
+Refinement charges for a mean load above `max_imbalance`, and routing cancels the visits that still
+exceed it.
+
+Three further cases add candidates. If the search gives no plan and some QPUs have no
 route between them, the planner tries again on two or more QPUs that all have one. Where moves or
 shared copies need free slots, `graph` and `hypergraph` also try their cut with even loads. With
 `state`, a cut that fills a QPU is also made anew for `max_imbalance = 0`. The order of a layer's
@@ -34,8 +38,9 @@ The objective `accuracy` depends on the error model:
 - Hyperedges in a small code: The same sum over logical errors from information-set decoding
 - Anything else: The expected number of faults. One that has the effect of several counts 4 times.
 
-A logical class whose checks have no detectors does not count. A pair's load counts at the repeaters
-of one shortest route, and at no more than eight. Refinement keeps free slots on every QPU and
+Checks without detectors count as if they had them. A logical class that no check protects, as in a
+repetition code, does not count. A pair's load counts at the repeaters of one shortest route, and at
+no more than eight. Refinement keeps free slots on every QPU and
 charges a stall for each move to a nearly full one, but only pilot runs show the chains of waits.
 The objective counts hardware effects as follows:
 

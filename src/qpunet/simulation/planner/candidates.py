@@ -20,6 +20,7 @@ from qpunet.simulation.compiler.pilot import Pilot
 from qpunet.simulation.compiler.routing_actions import Routing
 from qpunet.simulation.compiler.schedule import ScheduleOptions
 from qpunet.simulation.estimation.prediction import NOISY_WALKS
+from qpunet.simulation.planner.budget_penalty import BudgetPenalty
 from qpunet.simulation.planner.erasures import remove_heralds
 from qpunet.simulation.planner.failures import estimate_failure_risks
 from qpunet.simulation.planner.generators import (
@@ -50,11 +51,15 @@ from qpunet.simulation.planner.refinement.nets import SHARED, NetUsage
 from qpunet.simulation.planner.refinement.problem import Problem
 from qpunet.simulation.planner.refinement.refiner import anneal_level, exchange_qpus
 from qpunet.simulation.planner.routing.assignment import Assignment
-from qpunet.simulation.planner.routing.router import RoutingPolicy, route_assignment
+from qpunet.simulation.planner.routing.balance import route_within_limits
+from qpunet.simulation.planner.routing.router import RoutingPolicy
 from qpunet.spec.configuration import Configuration
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
 from qpunet.support.threads import ThreadPool
+
+_BUDGET_TOLERANCE = 0.03
+"""The error of a pilot that is scaled to a longer circuit. The whole circuit is checked later."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -163,12 +168,22 @@ def _transfer_solution(
 class CandidateBuilder:
     """Every step that the search applies to a candidate. Each is deterministic.
 
+    Args:
+        penalty: a factor on the objective of every estimate and trial.
+
     Raises:
         RefusalError: the circuit does not fit the network.
     """
 
-    def __init__(self, problem: Problem, configuration: Configuration, cache: StageCache) -> None:
+    def __init__(
+        self,
+        problem: Problem,
+        configuration: Configuration,
+        cache: StageCache,
+        penalty: BudgetPenalty | None = None,
+    ) -> None:
         self.problem, self.configuration, self.cache = problem, configuration, cache
+        self.penalty = penalty
         self._options = configuration.plan
         self.hardware = Hardware.from_configuration(configuration)
         self.has_failures = self._options.objective in ("accuracy", "measured") and bool(
@@ -177,6 +192,14 @@ class CandidateBuilder:
         self._links: dict[bytes, _Links] = {}
         network = self._get_links(np.zeros((0, 3), np.int32)).network
         self.placer = Placer(problem, configuration, network, cache)
+
+    def create_variant(
+        self, configuration: Configuration, penalty: BudgetPenalty | None
+    ) -> "CandidateBuilder":
+        """Return the builder of another search on the same problem."""
+        if (configuration, penalty) == (self.configuration, self.penalty):
+            return self
+        return CandidateBuilder(self.problem, configuration, self.cache, penalty)
 
     def prepare_generators(self, generators: list[Generator], pool: ThreadPool) -> None:
         """Build the fault model and the placements of `generators` concurrently."""
@@ -320,7 +343,9 @@ class CandidateBuilder:
         options, network = self._options, self._get_links(candidate.purification).network
         sharing = SAME_GROUP if options.packing == "none" else SAME_SEGMENT
         policy = RoutingPolicy(candidate.may_copy, sharing, options.objective == "ebits")
-        routing = route_assignment(interactions, assignment, network, policy)
+        routing = route_within_limits(
+            interactions, assignment, network, policy, options.max_imbalance
+        )
         return dataclasses.replace(routing, purification=candidate.purification)
 
     def evaluate_candidate(
@@ -371,32 +396,39 @@ class CandidateBuilder:
         self, candidate: Candidate, options: ScheduleOptions, evaluation: Evaluation
     ) -> Trial:
         problem, pilot = self.problem.sort_products(candidate.solution.placement), evaluation.pilot
-        factor = 1 + problem.planning.skipped_gate_count / len(problem.interactions.positions)
+        factor = problem.length_factor
         ebits, duration_s = pilot.ebits_per_shot * factor, pilot.mean_duration_s * factor
         costs, usage = self.charge_candidate(candidate)
         failure_errors = costs.failure_errors_per_s * pilot.mean_duration_s
+        objective = compute_objective(self._options.objective, evaluation, problem.faults)
+        objective += failure_errors
+        if self.penalty:
+            objective *= self.penalty.compute_factor(pilot.ebits_per_shot, pilot.mean_duration_s)[0]
+        share, budget = 1 - _BUDGET_TOLERANCE * (factor > 1), self.configuration.budget
         return Trial(
             candidate,
             dataclasses.replace(options, variant=evaluation.policy.variant),
-            compute_objective(self._options.objective, evaluation, problem.faults) + failure_errors,
+            objective,
             round(len(evaluation.request_pairs) * factor),
             ebits,
             duration_s,
             sum(evaluation.expected_faults.values()) * factor,
             evaluation.routes.links,
-            check_budget(ebits, duration_s, self.configuration.budget),
-            self._measure_timing(costs.compute_load(usage.resources), evaluation.pilot),
+            check_budget(share * ebits, share * duration_s, budget)
+            and check_budget(ebits, duration_s, budget),
+            self._measure_timing(costs, usage, pilot),
             failure_errors,
             remove_heralds(evaluation) if self.problem.can_sample else None,
         )
 
-    def _measure_timing(self, load: float, pilot: Pilot) -> Timing:
+    def _measure_timing(self, costs: CostModel, usage: NetUsage, pilot: Pilot) -> Timing:
+        load, route_cost = costs.compute_load(usage.resources), usage.resources["amount"][-1]
         local_s = min(float(pilot.busy_times.max()) * pilot.tick_s, pilot.mean_duration_s)
         factor = (pilot.mean_duration_s - local_s) / load if load else 1.0
         attempt_count = 2 * sum(pilot.statistics.link_attempt_count) / pilot.shot_count
-        return Timing(
-            pilot.mean_duration_s, local_s, factor, attempt_count / self.hardware.qpu_count
-        )
+        attempt_count /= self.hardware.qpu_count
+        ebit_factor = pilot.ebits_per_shot / route_cost if route_cost else 1.0
+        return Timing(pilot.mean_duration_s, local_s, factor, attempt_count, ebit_factor)
 
     def _get_links(self, purification: Array) -> _Links:
         if (key := purification.tobytes()) not in self._links:
@@ -414,7 +446,14 @@ class CandidateBuilder:
         is_ignored = faults.has_graph or candidate.generator.mode == SHARED
         weight = 0 if is_ignored else COMPOUND_FAULT_WEIGHT
         return CostModel(
-            faults, hardware, routes, self._options.objective, timing, placement, weight
+            faults,
+            hardware,
+            routes,
+            self._options.objective,
+            timing,
+            placement,
+            weight,
+            self.penalty,
         )
 
     def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, NetUsage]:

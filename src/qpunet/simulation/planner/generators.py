@@ -57,6 +57,8 @@ _MIN_QUICK_QUBIT_COUNT = 1_000
 """From here, Mt-KaHyPar's preset takes too long for a cut that is only a start of `auto`."""
 _GUEST_SLOT_COUNT = 6
 """With more free data slots than this, a QPU's guests hardly wait for one."""
+_MEAN_GUEST_COUNT = 0.5
+"""Routing allows a mean below 1 above a load limit, and deviates from refinement's assignment."""
 _WINDOW_COUNTS = (4, 16, 64)
 _CUT_OVERHEAD = 2_000
 _PHASE_WORK = 150_000
@@ -235,7 +237,10 @@ class Placer:
         initial_maximum = np.maximum(load_limits, loads)
         minimum = np.minimum(loads, (load_limits + 1) // 2) * is_spread
         maximum = np.minimum(data_slots - needs_free_slots, initial_maximum + guest_count)
-        return QubitLimits(minimum, initial_maximum, np.maximum(initial_maximum, maximum))
+        mean_maximum = np.maximum(self._load_limits, loads) + _MEAN_GUEST_COUNT
+        mean_maximum[mean_maximum > data_slots] = qubit_count  # The router keeps to the slots.
+        maximum = np.maximum(initial_maximum, maximum)
+        return QubitLimits(minimum, initial_maximum, maximum, mean_maximum)
 
     def _cut_between_lines(self, partition: str, slot_qpus: Array) -> Array:
         """Return straight seams. Only the data slots limit them, so that no size gets a step."""

@@ -9,6 +9,7 @@ import dataclasses
 import functools
 import operator
 from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 import numpy as np
 
@@ -90,7 +91,7 @@ def propagate_to_inputs(circuit: Circuit) -> tuple[SetTable, Array, Array]:
     return sensitivities.sets, input_sets[:, :2].ravel(), operation_sets
 
 
-def _reduce_vectors(
+def reduce_vectors(
     vectors: Iterable[int], pivots: dict[int, int], kept_bit_count: int = 0
 ) -> Iterator[int]:
     """Yield the nonzero remainders of Gaussian elimination on all but the low bits.
@@ -107,13 +108,20 @@ def _reduce_vectors(
             yield remainder
 
 
-def _encode_records(circuit: Circuit) -> tuple[Array, list[int]]:
-    """Return the records that no detector ends with, and a vector for every record.
+class RecordVectors(NamedTuple):
+    """The records that no detector ends with, and a vector for every record.
 
     A vector's low bits are the first kind of records that sum to this one, up to detectors. Next
     comes the sum's Pauli on the inputs. The high bits are the resets and measurements that the sum
     anticommutes with, so a flow has none.
     """
+
+    free_records: Array
+    vectors: list[int]
+
+
+def encode_records(circuit: Circuit) -> RecordVectors:
+    """Return the vectors of a circuit that probes X and Z on each output qubit."""
     operations, detectors = circuit.operations, circuit.detectors
     rows = [sorted(row.tolist()) for row in np.split(detectors.records, detectors.offsets[1:-1])]
     earlier_records = {row[-1]: row[:-1] for row in rows if row}
@@ -121,7 +129,7 @@ def _encode_records(circuit: Circuit) -> tuple[Array, list[int]]:
     free_records = written[~np.isin(written, list(earlier_records))]
     singletons = Parities(np.arange(len(free_records) + 1), free_records)
     sets, input_sets, operation_sets = propagate_to_inputs(
-        dataclasses.replace(circuit, detectors=singletons)
+        dataclasses.replace(circuit, detectors=singletons, observables=create_parities([]))
     )
 
     is_collapse = np.isin(operations["kind"], (MEASURE, RESET))
@@ -139,10 +147,11 @@ def _encode_records(circuit: Circuit) -> tuple[Array, list[int]]:
         vectors[record] = column
     for record, others in sorted(earlier_records.items()):
         vectors[record] = functools.reduce(operator.xor, [vectors[i] for i in others] or [0])
-    return free_records, vectors
+    return RecordVectors(free_records, vectors)
 
 
-def _select_records(records: Array, bits: int) -> Array:
+def select_records(records: Array, bits: int) -> Array:
+    """Return the elements of `records` at the set bits of `bits`."""
     octets = np.frombuffer(bits.to_bytes(bits.bit_length() // 8 + 1, "little"), np.uint8)
     return records[
         np.flatnonzero(np.unpackbits(octets, count=len(records), bitorder="little").view(bool))
@@ -150,10 +159,10 @@ def _select_records(records: Array, bits: int) -> Array:
 
 
 class FlowFinder:
-    """The flows of a circuit that has no observable, and probes X and Z on each output qubit."""
+    """The flows of a circuit, from its `encode_records`."""
 
-    def __init__(self, circuit: Circuit, window: Window) -> None:
-        self._free_records, self._vectors = _encode_records(circuit)
+    def __init__(self, circuit: Circuit, encoded: RecordVectors, window: Window) -> None:
+        self._free_records, self._vectors = encoded
         probe_count = int(np.count_nonzero(circuit.operations["kind"] == PROBE))
         self._flow_bit_count = len(self._free_records) + probe_count
         records = np.flatnonzero([vector != 0 for vector in self._vectors])
@@ -163,7 +172,7 @@ class FlowFinder:
             (records[records > window[1]][::-1], len(self._free_records)),
         )
         self._stabilizers = [
-            (vector, _select_records(side[0], bits))
+            (vector, select_records(side[0], bits))
             for side in sides
             for vector, bits in self._list_flows(*side)
         ]
@@ -172,7 +181,7 @@ class FlowFinder:
         """Yield the vector and the record mask of each sum of `records` with only the low bits."""
         count = len(records)
         tagged = (self._vectors[record] << count | 1 << i for i, record in enumerate(records))
-        for item in _reduce_vectors(tagged, {}, count + bit_count):
+        for item in reduce_vectors(tagged, {}, count + bit_count):
             if 0 < item.bit_length() - count <= bit_count:
                 yield item >> count, item & (1 << count) - 1
 
@@ -183,7 +192,7 @@ class FlowFinder:
     def list_logical_flows(self) -> Iterator[Array]:
         """Yield the records of independent flows through the window."""
         pivots: dict[int, int] = {}
-        list(_reduce_vectors((vector for vector, _ in self._stabilizers), pivots))
+        list(reduce_vectors((vector for vector, _ in self._stabilizers), pivots))
         for vector, bits in self._list_flows(self._free_records, self._flow_bit_count):
-            if list(_reduce_vectors([vector], pivots)):
-                yield _select_records(self._free_records, bits)
+            if list(reduce_vectors([vector], pivots)):
+                yield select_records(self._free_records, bits)

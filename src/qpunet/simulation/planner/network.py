@@ -44,11 +44,12 @@ class PlanningNetwork(NamedTuple):
 
 
 class QubitLimits(NamedTuple):
-    """Per QPU: the fewest qubits, the most at the start, and the most at any later time."""
+    """Per QPU: the fewest qubits, and the most at the start, at any later time and on average."""
 
     minimum: Array
     initial_maximum: Array
     maximum: Array
+    mean_maximum: Array
 
 
 def estimate_attempts(hardware: Hardware) -> Array:

@@ -34,10 +34,13 @@ def compute_objective(objective: str, evaluation: Evaluation, faults: PairFaultM
     try:
         model = build_prediction_model(circuit, propagate_sensitivities(circuit))
         if faults.edges and faults.has_graph:
-            distances, walks = (
-                faults.edges.predictor.distances,
-                faults.select_walks(evaluation.hardware),
-            )
+            # The predictor's observables beyond 64 share the classes of the first.
+            distances = {
+                index: distance
+                for first, distance in faults.edges.predictor.distances.items()
+                for index in range(first, model.observable_count, 64)
+            }
+            walks = faults.select_walks(evaluation.hardware)
             return count_logical_errors(model, distances, _MAX_SOURCE_WORK, walks)
     except RefusalError:
         return math.inf  # The plan alone makes the error model too large, or no graph.

@@ -4,7 +4,7 @@ The X and the Z memory of one code give the same planning circuit, and therefore
 """
 
 import dataclasses
-import itertools
+import functools
 
 import numpy as np
 import xxhash
@@ -28,22 +28,25 @@ from qpunet.simulation.planner.layers import (
 )
 from qpunet.simulation.planner.logical_classes import (
     FlowFinder,
+    RecordVectors,
     Window,
     create_parities,
+    encode_records,
     find_window,
     mark_window,
     propagate_to_inputs,
+    reduce_vectors,
+    select_records,
 )
-from qpunet.simulation.planner.qubit_order import sort_operations
+from qpunet.simulation.planner.qubit_order import sort_detectors, sort_operations
 from qpunet.simulation.planner.routing.assignment import Assignment
+from qpunet.simulation.planner.undeclared_checks import list_undeclared_checks
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
 
 _ROUND_COUNT, _MIN_PERIOD_COUNT = 8, 4
 """A circuit that repeats more often is planned on its last repetitions. A period in which each
 gate occurs twice, as with alternating rounds, counts as two rounds."""
-_MAX_CLASS_COUNT = 256
-"""More flows than this are checks without detectors, not logical qubits."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -55,7 +58,7 @@ class PlanningCircuit:
         skipped_gate_count: how many gates of the input it lacks; a multiple of `period`.
         operation_indices: the index of each operation, in the input's order.
         window: the rounds that refinement takes as typical; None for all.
-        has_all_classes: whether its observables are all protected classes, not the input's own.
+        has_all_classes: whether its observables include classes that the input does not measure.
         coordinates: shape (qubit_count, 2): the input's `QUBIT_COORDS`, if every qubit has them.
     """
 
@@ -144,7 +147,7 @@ def _create_probes(qubits: Array, first_record: int) -> Array:
 def _open_data_qubits(circuit: Circuit, interactions: Interactions) -> Circuit:
     """Remove the preparation and readout of the qubits that live throughout, and probe them.
 
-    The detectors that depend on either go too, and so do the observables.
+    The detectors that depend on either go too.
     """
     operations, positions = circuit.operations, np.repeat(interactions.positions, 2)
     kinds, qubits, indices = operations["kind"], operations["a"], np.arange(len(operations))
@@ -168,9 +171,10 @@ def _open_data_qubits(circuit: Circuit, interactions: Interactions) -> Circuit:
         operations=np.concatenate([circuit.operations, probes]),
         record_count=record_count,
         output_record_count=record_count,
-        observables=create_parities([]),
     )
-    sets, input_sets, _ = propagate_to_inputs(circuit)
+    sets, input_sets, _ = propagate_to_inputs(
+        dataclasses.replace(circuit, observables=create_parities([]))
+    )
     detectors = SetTable(circuit.detectors.offsets.astype(np.int32), circuit.detectors.records)
     operations = circuit.operations[np.argmax(circuit.operations["kind"] == model.GATE2) :]
     written = operations["argument"][operations["kind"] == model.MEASURE]
@@ -180,24 +184,47 @@ def _open_data_qubits(circuit: Circuit, interactions: Interactions) -> Circuit:
     return dataclasses.replace(circuit, detectors=Parities(offsets.astype(np.int64), records))
 
 
-def _find_targets(circuit: Circuit, window: Window) -> dict[str, Array]:
-    """Return the detectors of an opened circuit, and the logical flows that they protect."""
-    finder, detectors = FlowFinder(circuit, window), circuit.detectors
-    flows = list(itertools.islice(finder.list_logical_flows(), _MAX_CLASS_COUNT + 1))
-    flows *= len(flows) <= _MAX_CLASS_COUNT
-    own = np.split(detectors.records, detectors.offsets[1:])[:-1]
-    detectors = create_parities(own + finder.list_stabilizers())
-    circuit = dataclasses.replace(circuit, detectors=detectors, observables=create_parities(flows))
-    sensitivities = propagate_sensitivities(circuit)
+def _declare_checks(circuit: Circuit) -> tuple[Circuit, RecordVectors]:
+    """Return an opened circuit with a detector for every check, and its `encode_records`."""
+    encoded = encode_records(circuit)
+    if not (checks := list_undeclared_checks(circuit, encoded)):
+        return circuit, encoded
+    own = np.split(circuit.detectors.records, circuit.detectors.offsets[1:])[:-1]
+    circuit = dataclasses.replace(circuit, detectors=sort_detectors(create_parities(own + checks)))
+    return circuit, encode_records(circuit)
+
+
+def _list_protected_flows(circuit: Circuit, flows: list[Array]) -> list[Array]:
+    """Return independent sums of `flows` that no undetected fault at a two-qubit gate flips."""
+    circuit = dataclasses.replace(circuit, observables=create_parities(flows))
+    sensitivities, detector_count = propagate_sensitivities(circuit), len(circuit.detectors)
     pin_sets = sensitivities.operation_sets[circuit.operations["kind"] == model.GATE2]
     faults = sensitivities.sets.select(np.flatnonzero(np.bincount(pin_sets.ravel())))
-    is_undetected = faults.count_marked(faults.elements < len(detectors)) == 0
-    exposed = faults.select(np.flatnonzero(is_undetected)).elements - len(detectors)
-    observables = create_parities(
-        [flow for index, flow in enumerate(flows) if index not in exposed]
-    )
+    is_undetected = faults.count_marked(faults.elements < detector_count) == 0
+    faults = faults.select(np.flatnonzero(is_undetected))
+    is_exposed = faults.to_matrix(detector_count + len(flows)).tocsc()[:, detector_count:]
+    vectors = []
+    for index, rows in enumerate(np.split(is_exposed.indices, is_exposed.indptr[1:])[:-1]):
+        octets = np.packbits(np.bincount(rows) > 0, bitorder="little")
+        vectors.append(int.from_bytes(octets.tobytes(), "little") << len(flows) | 1 << index)
+    return [
+        functools.reduce(np.setxor1d, [flows[i] for i in select_records(np.arange(len(flows)), x)])
+        for x in reduce_vectors(vectors, {}, len(flows))
+        if x.bit_length() <= len(flows)
+    ]
+
+
+def _find_targets(circuit: Circuit) -> dict[str, Array]:
+    """Return an opened circuit's detectors, the logical flows that they protect, and its window."""
+    circuit, encoded = _declare_checks(circuit)
+    window = find_window(circuit)
+    finder = FlowFinder(circuit, encoded, window)
+    own = np.split(circuit.detectors.records, circuit.detectors.offsets[1:])[:-1]
+    detectors = create_parities(own + finder.list_stabilizers())
+    circuit = dataclasses.replace(circuit, detectors=detectors)
+    observables = create_parities(_list_protected_flows(circuit, list(finder.list_logical_flows())))
     arrays = (detectors.offsets, detectors.records, observables.offsets, observables.records)
-    return {str(index): array for index, array in enumerate(arrays)}
+    return {str(index): array for index, array in enumerate(arrays)} | {"window": np.array(window)}
 
 
 def _is_typical(circuit: Circuit, window: Window) -> bool:
@@ -218,13 +245,16 @@ def _remove_basis(
     Without any logical class that the detectors protect, it keeps its own observables.
     """
     opened, indices = sort_operations(_open_data_qubits(circuit, extract_interactions(circuit)))
-    window = find_window(opened)
-    arrays = cache.get_arrays(("targets",), lambda: _find_targets(opened, window))
+    arrays = cache.get_arrays(("targets",), lambda: _find_targets(opened))
+    window = int(arrays["window"][0]), int(arrays["window"][1])
     detectors, observables = Parities(arrays["0"], arrays["1"]), Parities(arrays["2"], arrays["3"])
     if not len(observables):
         return *sort_operations(circuit), None, False
     opened = dataclasses.replace(opened, detectors=detectors, observables=observables)
-    return opened, indices, window if _is_typical(opened, window) else None, True
+    probes = opened.operations["argument"][opened.operations["kind"] == model.PROBE]
+    # If no class reaches the probes, the circuit itself measures them, which destroys the others.
+    has_all_classes = bool(np.isin(observables.records, probes).any())
+    return opened, indices, window if _is_typical(opened, window) else None, has_all_classes
 
 
 def build_planning_circuit(circuit: Circuit, objective: str, cache: StageCache) -> PlanningCircuit:

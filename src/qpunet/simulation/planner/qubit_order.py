@@ -89,6 +89,14 @@ def _renumber_records(parities: Parities, records: Array) -> Parities:
     )
 
 
+def sort_detectors(detectors: Parities) -> Parities:
+    """Return `detectors`, each with ascending records, by their last and then first record."""
+    table = SetTable(detectors.offsets, detectors.records)
+    bounds = np.append(table.elements, 0)[[table.offsets[:-1], table.offsets[1:] - 1]]
+    offsets, elements = table.select(np.lexsort(bounds))
+    return Parities(offsets.astype(np.int64), elements)
+
+
 def sort_operations(circuit: Circuit) -> tuple[Circuit, Array]:
     """Return an equivalent circuit whose targets, records and detectors follow its qubits' order.
 
@@ -103,13 +111,10 @@ def sort_operations(circuit: Circuit) -> tuple[Circuit, Array]:
     records[old_records], kinds = new_records, operations["kind"]
     has_record = model.WRITES_MEASUREMENT[kinds] | np.isin(kinds, (model.PROBE, model.FEEDBACK))
     operations["argument"][has_record] = records[operations["argument"][has_record]]
-    detectors = SetTable(*dataclasses.astuple(_renumber_records(circuit.detectors, records)))
-    bounds = np.append(detectors.elements, 0)[[detectors.offsets[:-1], detectors.offsets[1:] - 1]]
-    offsets, elements = detectors.select(np.lexsort(bounds))
     return dataclasses.replace(
         circuit,
         operations=operations,
-        detectors=Parities(offsets.astype(np.int64), elements),
+        detectors=sort_detectors(_renumber_records(circuit.detectors, records)),
         observables=_renumber_records(circuit.observables, records),
     ), np.argsort(order)
 

@@ -63,6 +63,7 @@ _RUNG_OPERATION_COUNT = 200_000
 _MIN_STATE_TRIAL_COUNT = 3
 """The further starts that are piloted if state teleportation is the only protocol."""
 _RESERVE_COUNT = 6
+_BUDGET_FINALIST_COUNT = 3
 _LINK_GROUP_COUNT = 32
 
 
@@ -289,6 +290,9 @@ class Search:
         if (trials := self.list_trials())[0].candidate.generator.mode == TELEPORTED:
             # The input's order of gates changes how long moves wait, and can reverse these two.
             finalists += [trial.candidate for trial in trials[:2]]
+        if self.builder.penalty:
+            # The best trial may be just above a limit.
+            finalists += [trial.candidate for trial in trials[:_BUDGET_FINALIST_COUNT]]
         if self._saves_trials:
             finalists = [
                 dataclasses.replace(item, options=self._inherit_options(item, trials[0]))

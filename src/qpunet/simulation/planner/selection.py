@@ -1,5 +1,6 @@
 """Chooses a configuration's plan: the best of the search's finalists on its real links."""
 
+import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
@@ -14,6 +15,7 @@ from qpunet.simulation.compiler.evaluation import Evaluation, evaluate_routing
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.routing_actions import ACTION, Routing
 from qpunet.simulation.compiler.schedule import ScheduleOptions, list_prefetch_options
+from qpunet.simulation.planner.budget_penalty import BudgetPenalty
 from qpunet.simulation.planner.candidates import CandidateBuilder, Trial
 from qpunet.simulation.planner.faults import has_noisy_links
 from qpunet.simulation.planner.generators import MODES, Generator
@@ -45,6 +47,8 @@ from qpunet.support.threads import ThreadPool
 
 _MIN_THREADED_OPERATION_COUNT = 20_000
 """In a smaller planning circuit, kernel calls are so short that threads mostly wait for the GIL."""
+_SQUARING_COUNTS = (5, 7)
+"""Of each search for a budget. A steeper penalty comes nearer to the limit, and anneals worse."""
 
 
 @dataclass(frozen=True)
@@ -85,6 +89,19 @@ def update_section(configuration: Configuration, name: str, **values: object) ->
     return configuration.model_copy(update={name: section})
 
 
+def _remove_limits(configuration: Configuration) -> Configuration:
+    return update_section(configuration, "budget", max_ebits=None, max_duration=None)
+
+
+def _list_limited_resources(configuration: Configuration) -> list[str]:
+    """Return the objectives that minimise what the budget limits."""
+    limits = {
+        "ebits": configuration.budget.max_ebits,
+        "duration": configuration.budget.max_duration,
+    }
+    return [name for name, limit in limits.items() if limit is not None]
+
+
 def _list_rival_configurations(builder: CandidateBuilder) -> list[Configuration]:
     """Return those whose searches often win a race, because the objective is unreliable.
 
@@ -99,11 +116,13 @@ def _list_rival_configurations(builder: CandidateBuilder) -> list[Configuration]
     return []
 
 
-def _get_applied_objective(builder: CandidateBuilder) -> AppliedObjective:
+def _get_applied_objective(builder: CandidateBuilder, rows: list[Document]) -> AppliedObjective:
     """Return what the search minimises, which is `plan.objective` wherever the circuit allows."""
     objective, problem = builder.configuration.plan.objective, builder.problem
     if objective in ("ebits", "duration"):
         return objective
+    if all(row["objective"] is None for row in rows):
+        return "ebits"  # It breaks ties, and no finalist has an error model.
     if problem.faults.edges is None and not problem.can_sample:
         return "faults"
     return "accuracy" if problem.planning.has_all_classes else "measured"
@@ -135,13 +154,14 @@ class Planner:
     def run_search(self, configuration: Configuration) -> None:
         """Add the search of `configuration` to `search_results`. Raises as `choose_plan` does."""
         if self._has_gates:
-            self._find_finalists(self._create_builder(configuration))
+            self._find_finalists(self._create_builder(_remove_limits(configuration)))
 
     def choose_plan(self, configuration: Configuration) -> SelectedPlan:
         """Return the best plan found for `plan.objective` within the budget.
 
-        If that search finds none, the planner searches for the fewest ebits and the shortest shot.
-        If some QPUs have no route between them, it then tries without those.
+        If the best plan exceeds the budget, further searches put a price on what it limits. If they
+        find none, the planner searches for the fewest ebits and the shortest shot. If some QPUs
+        have no route between them, it then tries without those.
 
         Raises:
             InvalidInputError: an explicit partition does not match the circuit.
@@ -166,18 +186,22 @@ class Planner:
 
     def _choose_within_budget(self, configuration: Configuration) -> SelectedPlan:
         budget, violations = configuration.budget, []
-        limits = {"ebits": budget.max_ebits, "duration": budget.max_duration}
-        fallbacks = [name for name, limit in limits.items() if limit is not None]
-        fallbacks += limits if fallbacks else []
-        for objective in dict.fromkeys([configuration.plan.objective, *fallbacks]):
-            variant = update_section(configuration, "plan", objective=objective)
-            for plan in self._list_plans(variant):
-                ebits, duration_s = bound_means(plan.evaluation.pilot, budget)
-                if (violation := check_budget(ebits, duration_s, budget)) is None:
-                    return plan
-                excess = 0 if budget.max_ebits is None else max(ebits - budget.max_ebits, 0)
-                violations.append((excess, duration_s, violation))
+        for plan in self._list_budget_plans(configuration):
+            ebits, duration_s = bound_means(plan.evaluation.pilot, budget)
+            if (violation := check_budget(ebits, duration_s, budget)) is None:
+                return plan
+            for row in plan.alternatives:
+                row["outcome"] = violation if row["outcome"] == "selected" else row["outcome"]
+            excess = 0 if budget.max_ebits is None else max(ebits - budget.max_ebits, 0)
+            violations.append((excess, duration_s, violation))
         raise RefusalError(min(violations)[-1])
+
+    def _list_budget_plans(self, configuration: Configuration) -> Iterator[SelectedPlan]:
+        """Yield the plan without a budget, and then those of each objective under the budget."""
+        yield next(self._list_plans(_remove_limits(configuration)))
+        names = [*_list_limited_resources(configuration), "ebits", "duration"]
+        for objective in dict.fromkeys([configuration.plan.objective, *names]):
+            yield from self._list_plans(update_section(configuration, "plan", objective=objective))
 
     def _select_pool(self, builder: CandidateBuilder) -> ThreadPool:
         operation_count = len(builder.problem.planning.circuit.operations)
@@ -196,12 +220,36 @@ class Planner:
         problem, cache = self._problems[objective]
         return CandidateBuilder(problem, configuration, cache)
 
+    def _find_budget_finalists(self, builder: CandidateBuilder) -> Ranking:
+        """Return the finalists without a budget, and those of searches that price its limits.
+
+        Gate teleportation alone is among them, because it never waits for a data slot.
+        """
+        problem, budget = builder.problem, builder.configuration.budget
+        unlimited = _remove_limits(builder.configuration)
+        options = unlimited.plan
+        tasks: list[tuple[Configuration, BudgetPenalty | None]] = [(unlimited, None)]
+        if set(_list_limited_resources(builder.configuration)) - {options.objective}:
+            limits = [
+                x and x / problem.length_factor for x in (budget.max_ebits, budget.max_duration)
+            ]
+            variants = [unlimited]
+            if options.remote_gate == "auto":
+                variants.append(update_section(unlimited, "plan", remote_gate="gate"))
+            penalties = [None, *(BudgetPenalty(limits[0], limits[1], x) for x in _SQUARING_COUNTS)]
+            tasks = list(itertools.product(variants, penalties))
+        (finalists, rows), *others = self._select_pool(builder).map_items(
+            lambda task: self._find_finalists(builder.create_variant(*task)), tasks
+        )
+        finalists += [item for ranking in others for item in ranking[0] if not item.is_reserve]
+        return remove_duplicates(finalists) if others else finalists, rows
+
     def _find_finalists(self, builder: CandidateBuilder) -> Ranking:
         """Automatic purification includes the finalists of 0 rounds, so it cannot lose to them."""
         if builder.configuration.link.purification_rounds != "auto":
             return self._search_with_rivals(builder)
         unpurified = update_section(builder.configuration, "link", purification_rounds=0)
-        builders = [CandidateBuilder(builder.problem, unpurified, builder.cache), builder]
+        builders = [builder.create_variant(unpurified, builder.penalty), builder]
         (finalists, rows), purified = self._select_pool(builder).map_items(
             self._search_with_rivals, builders
         )
@@ -215,7 +263,7 @@ class Planner:
         """A circuit that can be raced also gets the finalists of `_list_rival_configurations`."""
         builders, problem = [builder], builder.problem
         if (rivals := _list_rival_configurations(builder)) and problem.can_sample:
-            builders += [CandidateBuilder(problem, item, builder.cache) for item in rivals]
+            builders += [builder.create_variant(item, builder.penalty) for item in rivals]
         (finalists, rows), *others = self._select_pool(builder).map_items(
             self._search_finalists, builders
         )
@@ -224,12 +272,12 @@ class Planner:
 
     def _search_finalists(self, builder: CandidateBuilder) -> Ranking:
         configuration = builder.configuration
-        inputs = describe_search_inputs(configuration.model_dump())
+        inputs = describe_search_inputs(configuration.model_dump()) | {"penalty": builder.penalty}
         fidelities = list_search_fidelities(configuration)
         variants = [update_section(configuration, "link", fidelity=x) for x in fidelities]
 
         def search_finalists() -> Ranking:
-            builders = [CandidateBuilder(builder.problem, x, builder.cache) for x in variants]
+            builders = [builder.create_variant(x, builder.penalty) for x in variants]
             candidates, refusals = search_candidates(builders, self._select_pool(builder))
             return candidates, [_describe_outcome(*item) for item in refusals.items()]
 
@@ -237,7 +285,7 @@ class Planner:
 
     def _rank_finalists(self, builder: CandidateBuilder) -> Ranking:
         """Pilot the finalists on the real links."""
-        finalists, refusal_rows = self._find_finalists(builder)
+        finalists, refusal_rows = self._find_budget_finalists(builder)
 
         def build_arrays() -> dict[str, Array]:
             search = Search(builder, self._select_pool(builder), builder.configuration.plan.effort)
@@ -281,8 +329,8 @@ class Planner:
                 candidate, extract_interactions(sorted_circuit), assignment
             )
             options = choices[-1 if row["prefetch"] else 0]
-            selected = [item | {"outcome": "selected"} if item is row else item for item in rows]
-            yield self._create_plan(routing, builder, options, selected)
+            row["outcome"] = "selected"
+            yield self._create_plan(routing, builder, options, rows)
 
     def _create_plan(
         self,
@@ -297,5 +345,5 @@ class Planner:
         evaluation = evaluate_routing(
             circuit, routing, builder.hardware, options, directory, self._pool
         )
-        objective = _get_applied_objective(builder) if self._has_gates else None
+        objective = _get_applied_objective(builder, rows) if self._has_gates else None
         return SelectedPlan(routing, options, evaluation, rows, objective)

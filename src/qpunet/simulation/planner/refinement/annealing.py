@@ -14,13 +14,13 @@ from qpunet.simulation.engine.streams import draw_bits
 from qpunet.simulation.estimation.prediction_walks import compute_linear_weight, compute_weight
 from qpunet.simulation.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.simulation.kernels.set_table import SetTable
-from qpunet.simulation.planner.refinement.nets import NetUsage, charge_net
+from qpunet.simulation.planner.refinement.nets import NetUsage, charge_net, charge_stay
 from qpunet.support.arrays import Array, Row
 
 THRESHOLD_COUNT = 256
 
 # Values of `RESOURCE.curve`: the function of `offset + scale * amount` that `price` multiplies.
-LINEAR, EDGE_WEIGHT, LINEAR_EDGE_WEIGHT, EIGHTH_POWER = range(4)
+LINEAR, EDGE_WEIGHT, LINEAR_EDGE_WEIGHT, EIGHTH_POWER, POSITIVE_PART = range(5)
 
 PROPOSAL = np.dtype(
     [(name, "i4") for name in ("qubit", "size", "entry", "net", "bin", "first_bin", "last_bin")]
@@ -42,6 +42,7 @@ class Annealer(NamedTuple):
         bin_variables: int32, shape (bin_count, qubit_count): the variable of each qubit's QPU.
         variable_bins: the bin of each qubit that each variable locates.
         variable_nets: the nets that depend on each variable.
+        variable_stays: per variable: the mean number of qubits that it locates.
         occupancies: `OCCUPANCY`, shape (bin_count, qpu_count).
         changes: int32 rows of (variable, its other value), for the current proposal.
         changed_nets: int32 rows of (net, its new `is_charged`), for the current proposal.
@@ -56,6 +57,7 @@ class Annealer(NamedTuple):
     bin_variables: Array
     variable_bins: SetTable
     variable_nets: SetTable
+    variable_stays: Array
     occupancies: Array
     changes: Array
     changed_nets: Array
@@ -187,6 +189,8 @@ def _compute_cost(row: Row) -> float:
     elif row.curve == EIGHTH_POWER:
         for _ in range(3):
             value *= value
+    elif row.curve == POSITIVE_PART:
+        value = max(value, 0.0)
     return float(row.price * value)
 
 
@@ -197,6 +201,9 @@ def _evaluate_change(annealer: Annealer, usage: NetUsage) -> float:
     offsets, net_indices = annealer.variable_nets
     for index in range(search.change_count):
         variable = annealer.changes[index, 0]
+        stay = annealer.variable_stays[variable]
+        if stay != 0:
+            charge_stay(usage, annealer.changes[index, 1], usage.values[variable], stay)
         for position in range(offsets[variable], offsets[variable + 1]):
             net = annealer.nets[net_indices[position]]
             if net.mark != search.draw_count:

@@ -11,6 +11,7 @@ import numpy as np
 
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.estimation.prediction import NOISY_WALKS
+from qpunet.simulation.planner.budget_penalty import BudgetPenalty
 from qpunet.simulation.planner.erasures import convert_erasures, estimate_erasures
 from qpunet.simulation.planner.faults import COMPOUND_FAULT, FIRST_EDGE, OTHER_FAULT, PairFaultModel
 from qpunet.simulation.planner.network import (
@@ -25,6 +26,7 @@ from qpunet.simulation.planner.refinement.annealing import (
     EIGHTH_POWER,
     LINEAR,
     LINEAR_EDGE_WEIGHT,
+    POSITIVE_PART,
 )
 from qpunet.simulation.planner.refinement.nets import QPU, RESOURCE, ROUTE, NetUsage, charge_nets
 from qpunet.support.arrays import Array
@@ -42,12 +44,14 @@ class Timing(NamedTuple):
         local_s: the part of it that is not spent waiting for pairs.
         load_factor: the remaining part, divided by that solution's `CostModel.compute_load`.
         attempt_count: the attempts of the mean QPU.
+        ebit_factor: that run's ebits, divided by that solution's route costs.
     """
 
     duration_s: float = 0.0
     local_s: float = 0.0
     load_factor: float = 1.0
     attempt_count: float = 0.0
+    ebit_factor: float = 1.0
 
 
 def tabulate_routes(hardware: Hardware, network: PlanningNetwork) -> Array:
@@ -80,9 +84,12 @@ class CostModel:
     Args:
         placement: the initial one, which decides how many free slots each QPU has.
         compound_weight: how many mean faults a compound one costs, besides its parts.
+        penalty: a factor on the objective, if the search is for a budget.
 
     Attributes:
         walk_work: the entries that annealing evaluates in the time of one `linearize`.
+        stays: the resources of the QPUs' mean qubit counts, which only annealing prices.
+        pair_value: the part of the objective that a price of 1 stood for at the last `linearize`.
         edge_weights: those of the predictor's edges at the last `linearize`, without their scales.
         failure_errors_per_s: the logical errors that QPU failures add. The caller sets it.
     """
@@ -96,9 +103,10 @@ class CostModel:
         timing: Timing,
         placement: Array,
         compound_weight: float,
+        penalty: BudgetPenalty | None = None,
     ) -> None:
         self._faults, self._objective, self._timing, self.routes = faults, objective, timing, routes
-        self._compound_weight = compound_weight
+        self._compound_weight, self._penalty = compound_weight, penalty
         rates = 0.5 / np.stack([hardware.qpu_table["t1"], hardware.qpu_table["t2"]])
         self._waiting_rates = rates.min(axis=1)
         self._slots = slots = hardware.data_qubits.astype(np.int64)
@@ -116,13 +124,14 @@ class CostModel:
         edges, self._walks = faults.edges, faults.select_walks(hardware)
         self.walk_work = edges.predictor.work if edges else 0
         self._edges = slice(FIRST_EDGE, FIRST_EDGE + (len(edges.shares) if edges else 0))
-        self._attempts = slice(self._edges.stop, self._edges.stop + len(slots) * dephasing.any())
+        self.stays = slice(self._edges.stop, self._edges.stop + len(slots))
+        self._attempts = slice(self.stays.stop, self.stays.stop + len(slots) * dephasing.any())
         self._loads, self._switch_count = slice(self._attempts.stop, -1), len(hardware.switch_table)
         capacities = np.append(hardware.switch_table["analyzer_count"], qpus["stall_count"])
         self._resources = np.zeros(self._attempts.stop + len(capacities) + 1, RESOURCE)
-        self.edge_weights, self.failure_errors_per_s = np.zeros(0), 0.0
+        self.edge_weights, self.failure_errors_per_s, self.pair_value = np.zeros(0), 0.0, 0.0
         scales, curves = self._resources["scale"], self._resources["curve"]
-        scales[:], curves[self._loads] = 1, EIGHTH_POWER
+        scales[:], curves[self._loads], curves[self.stays] = 1, EIGHTH_POWER, POSITIVE_PART
         curves[self._edges] = LINEAR_EDGE_WEIGHT if self._walks is NOISY_WALKS else EDGE_WEIGHT
         scales[self._edges] = edges.shares if edges else 0
         scales[self._loads] = 1 / capacities
@@ -140,7 +149,7 @@ class CostModel:
             waits = np.repeat(nets["weight"], nets["stop"] - nets["start"]) * entries["wait"]
             waits[nets["stop"] - 1] = 0
         tables = (table, self.routes, qpus, resources, changed, waits)
-        usage = NetUsage(entries, values, *tables, self._switch_count, has_excess)
+        usage = NetUsage(entries, values, *tables, self._switch_count, has_excess, self.stays.start)
         charge_nets(usage, nets)
         return usage
 
@@ -176,14 +185,22 @@ class CostModel:
             value, time_price, pair_total = self._price_faults(usage, duration_s)
             value += self.failure_errors_per_s * duration_s
             time_price += self.failure_errors_per_s
+        prices[-1] = _TIE_BREAK_SHARE * value or 1.0
+        value += float(prices[-1] * amounts[-1])
+        factor = 1.0
+        if self._penalty:
+            ebits = self._timing.ebit_factor * amounts[-1]
+            factor, ebit_exponent, time_exponent = self._penalty.compute_factor(ebits, duration_s)
+            prices[-1] += ebit_exponent * value / (amounts[-1] or 1)
+            time_price += time_exponent * value / (duration_s or 1)
         if load:
             eighth_power = np.square(np.square(np.square(load)))
             prices[self._loads] = time_price * waiting_s / (8 * eighth_power)
-        prices[-1] = _TIE_BREAK_SHARE * value or 1.0
-        tie_break = float(prices[-1] * amounts[-1])
         if amounts[-1]:
-            prices *= amounts[-1] / (pair_total + time_price * waiting_s + tie_break)
-        return value + tie_break
+            total = pair_total + time_price * waiting_s + float(prices[-1] * amounts[-1])
+            prices *= amounts[-1] / total
+            self.pair_value = factor * total / amounts[-1]
+        return factor * value
 
     def _sum_dephasing(self, usage: NetUsage) -> Array:
         """Return by fault class the Z errors that attempts cause on waiting qubits."""

@@ -94,6 +94,21 @@ def _write_entries(
         following.own = NO_VARIABLE if is_last else variables.qpus[interactions.next_pins[pin]]
 
 
+def compute_stays(interactions: Interactions) -> tuple[Array, Array]:
+    """Return the share of the gates for which the router keeps a qubit on one QPU.
+
+    The first array is by qubit, for its initial QPU, and the second by pin. A stay begins at the
+    pin's gate, or at the reset before it.
+    """
+    next_pins, gate_count = interactions.next_pins, len(interactions.positions)
+    starts = np.append(np.arange(2 * gate_count) >> 1, gate_count)
+    pins = np.flatnonzero((interactions.relations == UNRELATED) & (next_pins != NO_PIN))
+    resets = interactions.reset_positions[pins]
+    starts[next_pins[pins]] = np.searchsorted(interactions.positions, resets)
+    shares = starts / gate_count
+    return shares[interactions.first_pins], shares[next_pins] - shares[:-1]
+
+
 def list_nets(
     interactions: Interactions, faults: PairFaultModel, variables: Solution, max_length: int
 ) -> Nets:
@@ -115,6 +130,7 @@ def list_nets(
     )
     pin_faults = (faults.signatures, faults.classes, faults.waits)
     _write_entries(interactions, pin_faults, variables, is_end, starts.copy(), listed)
+    entries["stay"] = compute_stays(interactions)[1][pins]
     entries[count:] = entries[np.repeat(starts[is_separate], 2)]
     entries["own"][count::2] = entries["partner"][count::2] = variables.placement[is_separate]
 
@@ -203,6 +219,11 @@ class Level:
         variables[1:, self.nets.pins == NO_PIN] = NO_VARIABLE
         keys = (variables.astype(np.int64) << 32 | self._entry_nets)[variables != NO_VARIABLE]
         return _group_by_variable(sort_distinct(keys), self.variable_count)
+
+    @cached_property
+    def variable_stays(self) -> Array:
+        variables, stays = np.concatenate(self.variables[:2]), compute_stays(self._interactions)
+        return np.bincount(variables, np.concatenate(stays), self.variable_count)
 
     @cached_property
     def bin_variables(self) -> Array:

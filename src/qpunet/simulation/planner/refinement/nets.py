@@ -25,16 +25,17 @@ _MAX_COMPOUND_LENGTH = 16
 """After this many gates without a native flip, a copy is not extended further."""
 
 ENTRY = np.dtype(
-    [("flip_signature", "i8"), ("wait", "f4")]
+    [("flip_signature", "i8"), ("stay", "f8"), ("wait", "f4")]
     + [(name, "i4") for name in ("flip_class", "phase_class", "x_class", "z_class")]
     + [(name, "i4") for name in ("own", "partner", "choice", "state_qpu", "gate_qpu")]
     + [(name, "i1") for name in ("side", "is_grouped", "keeps", "is_served")]
     + [("is_raw_pair", "i4")]
 )
 """A pin. `own`, `partner` and `choice` are variables, and a net's last entry has `NO_VARIABLE` if
-the lifetime ends. The faults and `wait` are from `FaultModel`. `is_grouped` says that the previous
-pin is in the same native gate. `charge_net` sets the QPUs of the qubit's state and of the gate,
-whether the copy stays open after the gate, and whether an earlier copy serves the gate or move."""
+the lifetime ends. The faults and `wait` are from `FaultModel`, and `stay` from `compute_stays`.
+`is_grouped` says that the previous pin is in the same native gate. `charge_net` sets the QPUs of
+the qubit's state and of the gate, whether the copy stays open after the gate, and whether an
+earlier copy serves the gate or move."""
 
 NET = np.dtype(
     [(name, "i4") for name in ("start", "stop", "weight", "is_charged")] + [("mark", "i8")]
@@ -45,9 +46,10 @@ RESOURCE = np.dtype(
     [(name, "f8") for name in ("amount", "change", "offset", "scale", "price", "cost", "new_cost")]
     + [("curve", "i4"), ("is_changed", "i4")]
 )
-"""A sum over nets. In order: the probability of each fault class, each QPU's attempts if they
-dephase, each switch's load in seconds of analyzers, each QPU's in seconds of communication qubits,
-and the route costs. `change` accumulates until the caller resets it."""
+"""A sum over nets. In order: the probability of each fault class, the change of each QPU's mean
+qubit count, each QPU's attempts if they dephase, each switch's load in seconds of analyzers, each
+QPU's in seconds of communication qubits, and the route costs. `change` accumulates until the caller
+resets it."""
 
 ROUTE = np.dtype(
     [(name, "f4") for name in ("cost", "load", "flip", "phase", "attempts", "switch_load")]
@@ -73,6 +75,7 @@ class NetUsage(NamedTuple):
         routes: `ROUTE`, shape (qpu_count, qpu_count).
         changed: int32: a count, and then the resources whose `is_changed` is set.
         waits: by entry, its wait times its net's weight. Empty unless attempts dephase.
+        first_stay: the resource of the first QPU's mean qubit count.
     """
 
     entries: Array
@@ -85,6 +88,7 @@ class NetUsage(NamedTuple):
     waits: Array
     switch_count: int
     has_excess: bool
+    first_stay: int
 
 
 @inline_int64_kernel
@@ -94,6 +98,13 @@ def _charge_resource(usage: NetUsage, resource: int, amount: float) -> None:
     usage.changed[np.uint32(usage.changed[0] + 1)] = resource
     usage.changed[0] += 1 - row.is_changed
     row.is_changed = 1
+
+
+@inline_int64_kernel
+def charge_stay(usage: NetUsage, source: int, target: int, stay: float) -> None:
+    """Count `stay` of a qubit on QPU `target` instead of on `source`."""
+    _charge_resource(usage, usage.first_stay + source, -stay)
+    _charge_resource(usage, usage.first_stay + target, stay)
 
 
 @inline_int64_kernel
@@ -243,6 +254,8 @@ def charge_net(usage: NetUsage, start: int, stop: int, weight: float) -> bool:
             )
         if index + 1 == stop:
             break
+        if target != usage.values[entry.own]:
+            charge_stay(usage, usage.values[entry.own], target, entry.stay * weight)
         if usage.has_excess:
             _charge_resource(usage, entry.x_class, qpu.x_excess * entry.wait * weight)
             _charge_resource(usage, entry.z_class, qpu.z_excess * entry.wait * weight)

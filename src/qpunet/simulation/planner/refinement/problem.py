@@ -57,6 +57,11 @@ class Problem:
         return build_fault_model(self.planning, self.interactions, self.layers)
 
     @property
+    def length_factor(self) -> float:
+        """The gates of the input, divided by those of the planning circuit."""
+        return 1 + self.planning.skipped_gate_count / len(self.interactions.positions)
+
+    @property
     def can_sample(self) -> bool:
         """Whether the circuit has logical errors, and is small enough to sample finalists."""
         circuit = self.planning.circuit

@@ -1,5 +1,7 @@
 """Improves a solution by annealing at one level, with prices that follow it."""
 
+import math
+
 import numpy as np
 
 from qpunet.simulation.planner.network import QubitLimits
@@ -12,7 +14,7 @@ from qpunet.simulation.planner.refinement.annealing import (
 )
 from qpunet.simulation.planner.refinement.costs import CostModel
 from qpunet.simulation.planner.refinement.levels import Level, Solution
-from qpunet.simulation.planner.refinement.nets import charge_nets
+from qpunet.simulation.planner.refinement.nets import TELEPORTED, charge_nets
 from qpunet.support.arrays import Array
 
 _CALL_WORK = 5_000
@@ -24,6 +26,8 @@ _LAST_TEMPERATURE = 1 / 32
 """As a share of the first."""
 _VIOLATION_SHARE = 1 / 3
 """The qubits that may be beyond their limits at the first stage, per QPU and bin."""
+_STAY_COST_FACTOR = 4
+"""The last stage's cost of one qubit above a QPU's mean maximum, in `Level.cost_scale`."""
 
 
 def _count_qubits(level: Level, values: Array, limits: QubitLimits) -> Array:
@@ -103,12 +107,22 @@ def anneal_level(
         bin_variables=level.bin_variables,
         variable_bins=level.variable_bins,
         variable_nets=level.variable_nets,
+        variable_stays=level.variable_stays,
         occupancies=occupancies,
         changes=np.zeros((len(values), 2), np.int32),
         changed_nets=np.zeros((len(nets), 2), np.int32),
         search=np.array([(seed << 30, 0, 0, 0)], SEARCH),
     )
-    best_rank = _count_violations(occupancies), costs.linearize(usage)
+    stays, qpu_count = usage.resources[costs.stays], len(limits.maximum)
+    stays["offset"] = np.bincount(values, level.variable_stays, qpu_count)[:qpu_count]
+    stays["offset"] -= limits.mean_maximum
+    stay_cost = _STAY_COST_FACTOR * level.cost_scale * (TELEPORTED in modes or len(occupancies) > 1)
+
+    def compute_objective() -> float:
+        value, excesses = costs.linearize(usage), (stays["offset"] + stays["amount"]).clip(0)
+        return value + costs.pair_value * stay_cost * math.fsum(excesses)
+
+    best_rank = _count_violations(occupancies), compute_objective()
     best_values, prices = None, usage.resources["price"]
     stage_count = work // (_MIN_STAGE_WORK + 2 * costs.walk_work)
     stage_count = min(max(stage_count, _MIN_STAGE_COUNT), _MAX_STAGE_COUNT)
@@ -117,6 +131,7 @@ def anneal_level(
     for stage in range(stage_count + _MIN_STAGE_COUNT):
         remaining = max(1 - (stage + 1) / stage_count, 0)
         scale = level.cost_scale * temperature * (remaining + _LAST_TEMPERATURE)
+        stays["price"] = stay_cost * (1 - remaining)
         anneal_stage(
             annealer,
             usage,
@@ -131,7 +146,7 @@ def anneal_level(
             violation_cost *= 2
             continue
         previous_prices = prices.copy()
-        if (rank := (violation_count, costs.linearize(usage))) < best_rank:
+        if (rank := (violation_count, compute_objective())) < best_rank:
             best_rank, best_values = rank, values.copy()
         if not remaining:
             break

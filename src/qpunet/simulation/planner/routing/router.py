@@ -51,11 +51,14 @@ class RoutingPolicy(NamedTuple):
         sharing: the least `Interactions.relations` value across which a copy may stay open.
         prefers_comm_slots: whether a copy that stays open takes a communication slot before a data
             slot. That leaves data slots for primary qubits, but slows pair generation.
+        returns_guests: whether a qubit that the assignment does not move, but a gate does, returns
+            directly after that gate even from a data slot.
     """
 
     may_copy: bool
     sharing: int
     prefers_comm_slots: bool = False
+    returns_guests: bool = False
 
 
 class _Inputs(NamedTuple):
@@ -168,13 +171,18 @@ def _open_copy(
 
 @int64_kernel
 def _gather_primary_qubits(
-    slots: SlotState, lookahead: Lookahead, network: PlanningNetwork, a: int, b: int
+    inputs: _Inputs, slots: SlotState, lookahead: Lookahead, a: int, b: int
 ) -> bool:
     """Move either qubit to the other's QPU, evicting any primary qubit. Return whether that was
     possible."""
     for qubit, partner in ((a, b), (b, a)):
+        source = slots.locations[qubit]
         lookahead.next_qpus[qubit] = lookahead.next_qpus[partner] = slots.locations[partner]
-        if move_primary_qubit(slots, lookahead, network, qubit, True):
+        if move_primary_qubit(slots, lookahead, inputs.network, qubit, True):
+            if inputs.policy.returns_guests:
+                slots.counters[POSITION] += 1
+                lookahead.next_qpus[qubit] = source
+                move_primary_qubit(slots, lookahead, inputs.network, qubit, False)
             return True
     return False
 
@@ -230,7 +238,7 @@ def _make_local(inputs: _Inputs, slots: SlotState, lookahead: Lookahead, gate: i
         if not policy.may_copy:
             return _move_temporarily_for_gate(
                 slots, network, qubit, partner
-            ) or _gather_primary_qubits(slots, lookahead, network, qubit, partner)
+            ) or _gather_primary_qubits(inputs, slots, lookahead, qubit, partner)
         if network.spare_slots[slots.locations[qubit], qpu] < 0:
             return False
         keep = _open_copy(slots, network, policy, qubit, qpu, interactions.bases[pin], keep)
