@@ -7,6 +7,7 @@ import pytest
 import stim
 
 from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.decoding import parity_checks
 from qpunet.simulation.decoding.packed_rows import (
     convert_to_blocks,
     convert_to_bytes,
@@ -128,6 +129,22 @@ def test_parity_checks_span_the_constant_parities(seed):
     checks = find_parity_checks(parse_circuit(text)).to_matrix(expected.shape[1]).toarray()
     assert len(checks) == len(expected)
     np.testing.assert_array_equal(reduce_rows(checks)[0], reduce_rows(expected)[0])
+
+
+def test_parity_checks_drop_dead_columns_but_keep_those_of_later_feedback(monkeypatch):
+    widths, grow_gauges = [], parity_checks._grow_gauges
+
+    def record_width(gauges, position):
+        widths.append(gauges.frames.shape[1])
+        return grow_gauges(gauges, position)
+
+    monkeypatch.setattr(parity_checks, "_grow_gauges", record_width)
+    repeat = "REPEAT 3000 {\nH 0\nMR 0\n}\n"
+    text = f"{repeat}H 1\nM 1\nMR 1\n{repeat}CX rec[-3001] 2\nM 2"
+    checks = find_parity_checks(parse_circuit(text))
+    rows = [checks.get_set(index) for index in range(checks.set_count)]
+    assert rows == [[3000, 3001], [3000, 6002]]
+    assert max(widths) <= 5
 
 
 def test_impossible_shots_of_a_surface_code():

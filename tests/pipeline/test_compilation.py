@@ -82,6 +82,10 @@ def test_summary_predicts_what_a_batch_measures():
         ({"budget": {"min_pair_fidelity": 0.98}}, r"min_pair_fidelity = 0.98, but .* 0.97"),
         ({"link": {"success_probability": 1e-9}}, r"success_probability = 1e-09"),
         ({"link": {"purification_rounds": 2, "cutoff": "1 us"}}, "practically never"),
+        (
+            {"link": {"purification_rounds": 9}, "network": {"comm_qubits": 20}},
+            r"cutoff = 0.1 s: one waits at least 0.128 s",
+        ),
         ({"qpu": {"measurement_time": 1e6}}, "qpu.measurement_time"),
     ],
 )

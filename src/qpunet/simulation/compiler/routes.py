@@ -186,8 +186,17 @@ def check_links(routes: Routes, hardware: Hardware) -> None:
                 f"link.{name} = {link[name]:g} on link {qpus}, because an erased or late pair is "
                 "consumed at fidelity 0.25; remove one of the two keys"
             )
-        is_purified = hardware.purification_rounds[qpus[0], qpus[1]] > 0
-        if not is_purified and link["fidelity"] < hardware.min_pair_fidelity:
+        rounds = int(hardware.purification_rounds[qpus[0], qpus[1]])
+        # The last round's first pair waits for the second, even if two attempts run at once.
+        wait_s = (1 << rounds) // 4 * link["attempt_time"]
+        if wait_s > hardware.link.cutoff and link["deadline"] == np.inf:
+            raise RefusalError(
+                f"pairs over the link {qpus} with link.purification_rounds = {rounds} are "
+                f"practically never delivered within link.cutoff = {hardware.link.cutoff:g} s: one "
+                f"waits at least {wait_s:.3g} s for the last round; raise the cutoff or lower the "
+                "rounds"
+            )
+        if not rounds and link["fidelity"] < hardware.min_pair_fidelity:
             raise RefusalError(
                 f"budget.min_pair_fidelity = {hardware.min_pair_fidelity:g}, but a fresh pair on "
                 f"link {qpus} has fidelity {link['fidelity']:g}; lower the budget to that "

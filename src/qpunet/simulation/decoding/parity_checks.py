@@ -7,6 +7,7 @@ state where they enter. The walk keeps each gauge as one bit column of `frames`,
 A measurement that a free column flips is random. That column becomes tied to the record, and is
 added to the other columns that flip it, so each tied column flips exactly one random record. Any
 other result equals the parity of the records of the tied columns that flip it, which is a check.
+Columns that have become the identity are dropped, unless later feedback adds to them.
 """
 
 from typing import NamedTuple
@@ -31,13 +32,18 @@ _COLUMN_COUNT, _ENTRY_COUNT = range(2)
 
 
 class _Gauges(NamedTuple):
-    """Record r is flipped by the tied columns `entries[spans[r, 0]:spans[r, 1]]`."""
+    """Record r is the parity of the random records `entries[spans[r, 0]:spans[r, 1]]`.
+
+    `last_uses` has by record the last position of feedback that depends on it, or -1.
+    """
 
     frames: Array
     spans: Array
     entries: Array
     is_random: Array
     column_records: Array
+    record_columns: Array
+    last_uses: Array
     counts: Array
 
 
@@ -53,26 +59,43 @@ def find_parity_checks(circuit: Circuit) -> SetTable:
         np.zeros((circuit.record_count, 2), np.int32),
         np.zeros(1, np.int32),
         np.zeros(circuit.record_count, np.bool_),
-        np.zeros(qubit_count + len(operations), np.int32),
+        np.full(64 * (qubit_count // 64 + 1), -1, np.int32),
+        np.zeros(circuit.record_count, np.int32),
+        np.full(circuit.record_count + 1, -1, np.int32),
         np.zeros(2, np.int64),
     )
+    positions = np.flatnonzero(operations["kind"] == model.FEEDBACK)
+    np.maximum.at(gauges.last_uses, operations["argument"][positions], positions)
     _start_gauges(gauges, qubit_count)
     position = 0
     while (position := _apply_operations(gauges, operations, position)) < len(operations):
-        gauges = _grow_gauges(gauges)
+        gauges = _grow_gauges(gauges, position)
     records = np.flatnonzero(~gauges.is_random)
     starts, ends = gauges.spans[records].T
     spans = SetTable(np.column_stack((starts, ends)).ravel(), gauges.entries)
     tied = spans.select(2 * np.arange(len(records)))
-    members = np.insert(gauges.column_records[tied.elements], tied.offsets[1:], records)
+    members = np.insert(tied.elements, tied.offsets[1:], records)
     return SetTable.from_sizes(tied.sizes + 1, members)
 
 
-def _grow_gauges(gauges: _Gauges) -> _Gauges:
+def _add_columns(gauges: _Gauges, position: int) -> _Gauges:
+    """Drop the words of `frames` that no operation from `position` needs, and add free ones."""
+    words = gauges.column_records.reshape(-1, 64)
+    is_kept = gauges.frames[:_SCRATCH_A].any(axis=0)
+    is_kept |= (gauges.last_uses[words] >= position).any(axis=1)
+    records, padding = words[is_kept].ravel(), int(is_kept.sum()) // 2 + 1
+    gauges.record_columns[records[records >= 0]] = np.flatnonzero(records >= 0)
+    gauges.counts[_COLUMN_COUNT] = len(records)
+    return gauges._replace(
+        frames=np.pad(gauges.frames.compress(is_kept, axis=1), ((0, 0), (0, padding))),
+        column_records=np.pad(records, (0, 64 * padding), constant_values=-1),
+    )
+
+
+def _grow_gauges(gauges: _Gauges, position: int) -> _Gauges:
     column_count, entry_count = gauges.counts
     if column_count == 64 * gauges.frames.shape[1]:
-        padding = ((0, 0), (0, gauges.frames.shape[1] // 2 + 1))
-        return gauges._replace(frames=np.pad(gauges.frames, padding))
+        return _add_columns(gauges, position)
     if entry_count > MAX_ELEMENT_COUNT:
         raise RefusalError(
             f"the circuit has no observable, and the parity checks of its results have more than "
@@ -146,7 +169,7 @@ def _tie_column(gauges: _Gauges, column: int, record: int, scratch: int) -> None
     _add_row(frames, scratch, scratch)
     frames[scratch, word] = bit
     frames[_FREE, word] ^= bit
-    gauges.column_records[column] = record
+    gauges.column_records[column], gauges.record_columns[record] = record, column
     gauges.is_random[record] = True
 
 
@@ -156,7 +179,9 @@ def _store_record(gauges: _Gauges, record: int, scratch: int) -> None:
     for word in range(gauges.frames.shape[1]):
         bits = gauges.frames[scratch, word]
         while bits:
-            gauges.entries[end] = 64 * word + count_trailing_zeros(bits)
+            source = gauges.column_records[64 * word + count_trailing_zeros(bits)]
+            gauges.entries[end] = source
+            gauges.last_uses[source] = max(gauges.last_uses[source], gauges.last_uses[record])
             bits &= bits - _ONE
             end += 1
     gauges.spans[record, 1] = gauges.counts[_ENTRY_COUNT] = end
@@ -187,7 +212,7 @@ def _apply_operations(gauges: _Gauges, operations: Array, position: int) -> int:
             _apply_pauli(frames, a, code & 3, second)
         elif kind == model.FEEDBACK:
             for entry in range(gauges.spans[record, 0], gauges.spans[record, 1]):
-                _toggle_pauli(frames, a, code, gauges.entries[entry])
+                _toggle_pauli(frames, a, code, gauges.record_columns[gauges.entries[entry]])
         elif kind == model.MEASURE or kind == model.RESET:
             _find_anticommuting(frames, a, code, first)
             column = _find_free_column(frames, first)

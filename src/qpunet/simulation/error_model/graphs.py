@@ -93,11 +93,28 @@ def find_logical_graph(ends: Array, is_odd: Array) -> LogicalGraph | None:
     return LogicalGraph(edges, states, node_count, cut_nodes)
 
 
+def _find_graphs_by_word(ends: Array, observables: Array) -> dict[int, LogicalGraph]:
+    """Search only the components that a word's observables touch, so that many take linear time."""
+    inner_ends = ends.compress((ends != BOUNDARY).all(axis=0), axis=1)
+    inner_nodes, graphs = ends.max(axis=0), {}
+    components = label_nodes(inner_ends, int(ends.max(initial=0)) + 1)[inner_nodes]
+    for word, masks in enumerate(observables.T):
+        is_odd = (masks > 0) & (inner_nodes != BOUNDARY)
+        edges = np.flatnonzero(np.isin(components, components[is_odd]))
+        nodes = np.searchsorted(np.union1d(ends[:, edges], BOUNDARY), ends[:, edges])
+        part = np.ascontiguousarray(nodes, ends.dtype)
+        for index, graph in find_logical_graphs(part, masks[edges, None]).items():
+            graphs[64 * word + index] = graph._replace(edges=edges[graph.edges])
+    return graphs
+
+
 def find_logical_graphs(ends: Array, observables: Array) -> dict[int, LogicalGraph]:
     """Return each observable's graph, for the edges' uint64 masks of shape (edge_count, words)."""
+    if observables.shape[1] > 1:
+        return _find_graphs_by_word(ends, observables)
     words, graphs = np.bitwise_or.reduce(observables, axis=0), {}
     for index in np.flatnonzero(np.unpackbits(words.view(np.uint8), bitorder="little")).tolist():
-        if graph := find_logical_graph(ends, observables[:, index // 64] >> index % 64 & 1 == 1):
+        if graph := find_logical_graph(ends, observables[:, 0] >> index & 1 == 1):
             graphs[index] = graph
     return graphs
 

@@ -32,6 +32,7 @@ from qpunet.simulation.planner.search_results import (
     decode_ranking,
     encode_ranking,
 )
+from qpunet.simulation.planner.subnetwork import Subnetwork, select_subnetwork
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plan_summary import AppliedObjective
@@ -154,7 +155,9 @@ class Planner:
     def run_search(self, configuration: Configuration) -> None:
         """Add the search of `configuration` to `search_results`. Raises as `choose_plan` does."""
         if self._has_gates:
-            self._find_finalists(self._create_builder(_remove_limits(configuration)))
+            subnetwork = select_subnetwork(configuration, self._circuit.qubit_count)
+            searched = subnetwork.configuration if subnetwork else configuration
+            self._find_finalists(self._create_builder(_remove_limits(searched)))
 
     def choose_plan(self, configuration: Configuration) -> SelectedPlan:
         """Return the best plan found for `plan.objective` within the budget.
@@ -192,8 +195,10 @@ class Planner:
                 return plan
             for row in plan.alternatives:
                 row["outcome"] = violation if row["outcome"] == "selected" else row["outcome"]
-            excess = 0 if budget.max_ebits is None else max(ebits - budget.max_ebits, 0)
-            violations.append((excess, duration_s, violation))
+            # A refusal quotes a plan that the search finds again under a higher limit.
+            if plan.objective in (None, *_list_limited_resources(configuration)):
+                excess = 0 if budget.max_ebits is None else max(ebits - budget.max_ebits, 0)
+                violations.append((excess, duration_s, violation))
         raise RefusalError(min(violations)[-1])
 
     def _list_budget_plans(self, configuration: Configuration) -> Iterator[SelectedPlan]:
@@ -308,19 +313,24 @@ class Planner:
         Raises:
             RefusalError: no candidate can run.
         """
-        circuit, builder = self._circuit, self._create_builder(configuration)
+        subnetwork = select_subnetwork(configuration, self._circuit.qubit_count)
+        circuit = self._circuit
+        builder = self._create_builder(subnetwork.configuration if subnetwork else configuration)
+        hardware = Hardware.from_configuration(configuration) if subnetwork else builder.hardware
         choices = list_prefetch_options(configuration.plan.prefetch_depth)
         if not self._has_gates:
             placement = builder.placer.get_placement(builder.placer.first_partition)
-            yield self._create_plan(
-                Routing(placement, np.zeros(0, ACTION)), builder, choices[-1], []
-            )
+            routing = Routing(placement, np.zeros(0, ACTION))
+            yield self._create_plan(routing, subnetwork, hardware, choices[-1])
             return
         candidates, rows = self._rank_finalists(builder)
         if not candidates:
             reasons = {row["purification_rounds"]: row["outcome"] for row in reversed(rows)}
             raise RefusalError(". ".join(dict.fromkeys(map(reasons.__getitem__, sorted(reasons)))))
+        is_quoted = configuration.plan.objective in _list_limited_resources(configuration)
         for candidate, row in zip(candidates, rows, strict=False):
+            if row["outcome"] != "piloted" and not is_quoted:
+                return  # The remaining finalists exceed the budget, and no refusal needs them.
             assignment = builder.problem.planning.extend_assignment(
                 builder.build_assignment(candidate)
             )
@@ -330,20 +340,19 @@ class Planner:
             )
             options = choices[-1 if row["prefetch"] else 0]
             row["outcome"] = "selected"
-            yield self._create_plan(routing, builder, options, rows)
+            plan = self._create_plan(routing, subnetwork, hardware, options)
+            yield replace(plan, alternatives=rows, objective=_get_applied_objective(builder, rows))
 
     def _create_plan(
         self,
         routing: Routing,
-        builder: CandidateBuilder,
+        subnetwork: Subnetwork | None,
+        hardware: Hardware,
         options: ScheduleOptions,
-        rows: list[Document],
     ) -> SelectedPlan:
+        routing = subnetwork.restore_routing(routing) if subnetwork else routing
         routing = restore_routing(routing, self._circuit)
         circuit = sort_products(self._input_circuit, routing.placement)
         directory = self._cache.call_directory
-        evaluation = evaluate_routing(
-            circuit, routing, builder.hardware, options, directory, self._pool
-        )
-        objective = _get_applied_objective(builder, rows) if self._has_gates else None
-        return SelectedPlan(routing, options, evaluation, rows, objective)
+        evaluation = evaluate_routing(circuit, routing, hardware, options, directory, self._pool)
+        return SelectedPlan(routing, options, evaluation, [])

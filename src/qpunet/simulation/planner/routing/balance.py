@@ -4,6 +4,8 @@ An assignment gives a qubit's QPU only at its gates. A qubit whose gates all run
 would therefore stay there, and a whole circuit could move onto one QPU.
 """
 
+import math
+
 import numpy as np
 
 from qpunet.simulation.compiler.loads import compute_mean_loads, list_stays
@@ -15,7 +17,7 @@ from qpunet.simulation.planner.routing.router import RoutingPolicy, route_assign
 from qpunet.support.arrays import Array
 
 _MAX_REPAIR_COUNT = 6
-"""After this many partial repairs, every visit is cancelled."""
+"""The last repair cancels every visit."""
 
 
 def _compute_mean_limits(placement: Array, data_slots: Array, max_imbalance: float) -> Array:
@@ -77,7 +79,8 @@ def route_within_limits(
     """Return `route_assignment` without the visits that put a QPU's mean load beyond its limits.
 
     The gates of a cancelled visit use a copy, or else a move that returns after the gate. Once all
-    are cancelled, at most the operand of the current gate is away from its first QPU.
+    are cancelled, at most the operand of the current gate is away from its first QPU. If that
+    one qubit is still too much, as with one qubit on each of two QPUs, the nearest routing is kept.
 
     Raises:
         RefusalError: as `route_assignment`.
@@ -85,14 +88,15 @@ def route_within_limits(
     qpu_count, positions = len(network.data_slots), interactions.positions
     limits = _compute_mean_limits(assignment.placement, network.data_slots, max_imbalance)
     pin_keys = interactions.qubits.astype(np.int64) * qpu_count + assignment.primary_qubits
-    is_cancelled, repaired = np.zeros(len(pin_keys), bool), assignment
-    for _ in range(_MAX_REPAIR_COUNT):
+    is_cancelled, repaired, results = np.zeros(len(pin_keys), bool), assignment, []
+    for count in range(_MAX_REPAIR_COUNT + 1):
         routing = route_assignment(interactions, repaired, network, policy)
         loads = compute_mean_loads(routing, positions, qpu_count)
         if not (excesses := loads - loads.clip(*limits)).any():
             return routing
+        results.append((math.fsum(np.abs(excesses)), routing))
         is_cancelled |= np.isin(pin_keys, _select_visits(routing, positions, excesses))
+        is_cancelled |= count + 1 == _MAX_REPAIR_COUNT
         repaired = _cancel_moves(interactions, assignment, is_cancelled)
         policy = policy._replace(returns_guests=True)
-    static = assignment._replace(primary_qubits=assignment.placement[interactions.qubits])
-    return route_assignment(interactions, static, network, policy)
+    return min(results, key=lambda result: result[0])[1]
