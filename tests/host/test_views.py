@@ -9,8 +9,9 @@ import pytest
 
 from qpunet.control.forecasts.forecaster import GET_FORECASTS
 from qpunet.control.ledger.entries import DiscardPlan, DisputeBatch, SupersedePlan
+from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.scheduler.status import SchedulerStatus
-from qpunet.host.server import encoded_results, models, sweep_routes, views
+from qpunet.host.server import encoded_results, models, snapshots, sweep_routes, views
 from qpunet.spec.states import SupersessionCause
 from tests.support.ledger_entries import create_batch, create_plan
 from tests.support.ledger_state import ledger  # noqa: F401
@@ -129,3 +130,35 @@ def test_a_repeated_read_of_a_running_sweep_loads_no_totals(ledger, monkeypatch)
         error_count = 7 * (index + 1)
         assert msgspec.json.decode(results["configurations"][0])["values"][2] == error_count
         assert progress["configurations"][0]["errors"] == error_count
+
+
+def apply_during_read(monkeypatch, module, ledger, *entries):
+    """Apply `entries` after the first item of the first iteration in `module`."""
+    remaining_entries = list(entries)
+
+    async def iterate_with_change(items):
+        for item in items:
+            yield item
+            while remaining_entries:
+                ledger.apply(remaining_entries.pop(0))
+                for call in ledger.subscribe.call_args_list:
+                    call.args[0](ledger.state.changed_keys)
+
+    monkeypatch.setattr(module, "iterate_cooperatively", iterate_with_change)
+
+
+def test_a_list_shows_one_ledger_position(ledger, monkeypatch):
+    keys = [ledger.start_configuration(name, shots=300) for name in "ab"]
+    apply_during_read(monkeypatch, views, ledger, *(create_batch(key, 0) for key in keys))
+    rows = asyncio.run(views.SweepViews(ledger).list_summaries(SweepFilter(), 0, 10))
+    assert [row["committed_shots"] for row in rows] == [0, 0]
+    assert all(ledger.state.sweeps[key.sweep_id].committed_shots for key in keys)
+
+
+@pytest.mark.parametrize(("module", "error_count"), [(snapshots, 7), (views, 0)])
+def test_results_of_several_sweeps_show_one_position(ledger, monkeypatch, module, error_count):
+    keys = [ledger.start_configuration(name, shots=300) for name in "ab"]
+    apply_during_read(monkeypatch, module, ledger, *(create_batch(k, 0, errors=7) for k in keys))
+    read = views.SweepViews(ledger).list_results([key.sweep_id for key in keys], False)
+    documents = msgspec.json.decode(msgspec.json.encode(asyncio.run(read)))
+    assert [x["configurations"][0]["values"][2] for x in documents] == [error_count] * 2

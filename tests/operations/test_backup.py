@@ -8,11 +8,11 @@ import pytest
 from qpunet.control.ledger.entries import EndConfiguration
 from qpunet.operations import backup as backup_module
 from qpunet.operations.backup import back_up_cluster, restore_backup
-from qpunet.support.errors import InvalidInputError, UnavailableError
+from qpunet.support.errors import InvalidInputError, QpunetError, UnavailableError
 from qpunet.support.network.compression import compute_digest
 from qpunet.support.network.rpc import RpcEndpoint
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
-from tests.support.ledger_entries import create_batch
+from tests.support.ledger_entries import create_batch, create_sweep, get_key
 
 
 @run_async
@@ -108,3 +108,25 @@ async def test_backup_waits_for_a_host_that_runs_but_misses_a_poll(tmp_path):
         await asyncio.wait([backup], timeout=5)
         cluster.processes[0].send_signal(signal.SIGCONT)
         assert (await backup).index > 0
+
+
+@run_async
+async def test_lost_circuit_blocks_no_backup_or_restore_of_the_other_sweeps(tmp_path):
+    backup, sweep = tmp_path / "backup", create_sweep("damaged", circuit=b"X 0")
+    async with LedgerCluster(tmp_path / "old", 1) as cluster:
+        await cluster.append(0, create_batch(key := await cluster.start_configuration(), 0))
+        await cluster.append(0, sweep, [b"X 0"])
+        ledger_directory = cluster.identities[0].ledger_directory
+        (ledger_directory / "blobs" / f"{compute_digest(b'X 0')}.zst").write_bytes(b"damaged")
+        with pytest.raises(QpunetError, match=f"wrote .* without .* of sweep {sweep.sweep_id},"):
+            await back_up_cluster(cluster.directory, backup)
+    with pytest.raises(InvalidInputError, match=rf"sweep {sweep.sweep_id} .*lost-blobs\.txt"):
+        await restore_backup(ledger_directory, tmp_path / "new")
+    await restore_backup(backup, tmp_path / "new")
+    restored = LedgerCluster(tmp_path / "new", 3)
+    restored.wipe(1, 2)  # As on other machines, they copy the initial ledger.
+    async with restored:
+        await restored.append(1, create_batch(key, 1))
+        assert await restored.count_batches(2) == 2
+        ending = EndConfiguration(get_key(sweep), "failed", "it has already failed")
+        assert (await restored.append(0, ending)).status == "duplicate"

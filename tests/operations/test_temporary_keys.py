@@ -107,3 +107,13 @@ def test_missing_secrets_do_not_make_a_cluster_temporary(tmp_path):
     with pytest.raises(QpunetError), RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=1)):
         pass
     assert not (tmp_path / "temporary-keys").exists()
+
+
+def test_cluster_with_temporary_keys_survives_the_loss_of_a_host_directory(tmp_path):
+    enable_temporary_keys(tmp_path)
+    with RunningCluster(tmp_path, replace(IDLE_SIZE, hosts=3)) as cluster:
+        name, _ = cluster.add_user()
+    assert "is running; start it" in run_cluster_command("recover", tmp_path, expected_code=1)
+    shutil.rmtree(tmp_path / "host-0")
+    with RunningCluster(tmp_path, IDLE_SIZE) as cluster:
+        assert name in cluster.client.request("GET", "/v1/users").text

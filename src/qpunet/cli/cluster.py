@@ -81,7 +81,7 @@ def _start_new_member(
 
 
 def _print_settings(data_directory: Path, settings: ClientSettings, output_format: Format) -> None:
-    client_file = str(data_directory.absolute() / CLIENT_FILE_NAME) if settings.token else None
+    client_file = str(data_directory.resolve() / CLIENT_FILE_NAME) if settings.token else None
     if output_format == Format.JSON:
         print_json({"endpoints": settings.endpoints, "client_file": client_file})
     elif client_file:

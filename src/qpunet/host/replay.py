@@ -11,11 +11,15 @@ from qpunet.control.ledger.entries import DisputeBatch
 from qpunet.control.ledger.upgrades import describe_other_engine
 from qpunet.control.scheduler.lease_builder import build_programs
 from qpunet.host.agent import Agent
+from qpunet.simulation.circuit.waits import remove_bell_pair_tags
 from qpunet.spec.aliases import SampleKind
 from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 from qpunet.support.errors import QpunetError, UnavailableError
 from qpunet.support.network.compression import compress_blob
+
+_FIRST_RAW_PAIR_ENGINE = 8
+"""Earlier engines ignored the tag `bell_pair`."""
 
 
 @contextlib.contextmanager
@@ -88,6 +92,8 @@ async def export_plan(
     """Return the plan file of a committed plan. Only its own engine can resolve its policy."""
     spec = agent.host.state.get_spec(key)
     circuit = await agent.host.get_blob(spec.circuit_digest) if spec.circuit_digest else None
+    if circuit and plan.engine_version < _FIRST_RAW_PAIR_ENGINE:
+        circuit = (await asyncio.to_thread(remove_bell_pair_tags, circuit.decode())).encode()
     task = PlanExportTask(spec.configuration_json, circuit, plan.serialized_plan, resolve_policy)
     with _convert_host_errors(agent):
         return await agent.subprocesses.run(task, PlanExport, CpuAccount(is_urgent=False))

@@ -29,6 +29,10 @@ _CHANGE_ATTEMPT_COUNT = 4
 """The leader also rejects a change if a running host misses a single round of heartbeats."""
 
 
+def _create_stopped_error(data_directory: Path) -> QpunetError:
+    return QpunetError(f"no host of {data_directory} is running; start it with `qpunet cluster up`")
+
+
 async def _poll_hosts(
     identities: list[HostIdentity], endpoints: dict[str, RpcEndpoint]
 ) -> list[ReplicaReport]:
@@ -47,9 +51,7 @@ async def _poll_hosts(
         if reports := [report for poll in own_polls for report in poll.values()]:
             return reports
         if not own_polls:
-            raise QpunetError(
-                f"no host of {data_directory} is running; start it with `qpunet cluster up`"
-            )
+            raise _create_stopped_error(data_directory)
         await asyncio.sleep(_POLL_INTERVAL_S)
     raise UnavailableError(
         f"the hosts of {data_directory} run, but none answered within {REQUEST_TIMEOUT_S:g} s"
@@ -62,6 +64,8 @@ async def connect_endpoint(data_directory: Path) -> AsyncIterator[tuple[RpcEndpo
     identities = list_identities(data_directory)
     if not identities:
         raise InvalidInputError(f"{data_directory} holds no host")
+    if not any(map(is_host_running, identities)):  # Its keys may exist only while it runs.
+        raise _create_stopped_error(data_directory)
     endpoints = {identity.name: RpcEndpoint(identity) for identity in identities}
     async with AsyncExitStack() as stack:
         for rpc in endpoints.values():

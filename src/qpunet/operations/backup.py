@@ -4,6 +4,7 @@ A backup has the layout of a host's ledger directory: `replica.sqlite` and `blob
 """
 
 import asyncio
+import logging
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import NoReturn
@@ -26,6 +27,12 @@ from qpunet.operations.bootstrap import (
     require_no_ledger,
 )
 from qpunet.operations.hosts import has_cluster_files, is_host_running
+from qpunet.operations.lost_blobs import (
+    LOST_BLOBS_FILE_NAME,
+    describe_affected_sweeps,
+    read_lost_digests,
+    write_lost_digests,
+)
 from qpunet.operations.machine import DataDirectory, lock_directory
 from qpunet.operations.removal import finish_removals
 from qpunet.support.durable_files import (
@@ -52,6 +59,8 @@ _CONCURRENT_DOWNLOAD_COUNT = 8
 _RETENTION_INTERVAL_S = 0.5
 _RETENTION_TIMEOUT_S = 5.0
 
+_logger = logging.getLogger(__name__)
+
 
 def _find_host(ledger_directory: Path) -> HostIdentity | None:
     """Return the host whose ledger `ledger_directory` is, if it lies in a data directory."""
@@ -62,19 +71,29 @@ def _find_host(ledger_directory: Path) -> HostIdentity | None:
 
 async def _download_blobs(
     rpc: RpcEndpoint, source: Member, state: LedgerState, blobs: BlobStore
-) -> None:
-    """Copy each blob of `state` from `source`, or else from any member that has a correct copy."""
+) -> list[str]:
+    """Copy each blob of `state` from `source`, or else from any member that has a correct copy.
+
+    Returns the digests of those that every member says it lacks.
+    """
     sources = [source, *(member for member in state.members.values() if member.name != source.name)]
-    digests = list(state.blob_references.rows)
+    digests, lost_digests = list(state.blob_references.rows), []
 
     async def download_from_any_host(digest: str) -> None:
+        silent_names = []
         for member in list(sources):
             try:
                 if await download_blob(rpc, member, digest, blobs):
                     return
             except UnavailableError:
                 sources.sort(key=member.__eq__)  # It becomes the last choice.
-        raise UnavailableError(f"no reachable host has a correct copy of blob {digest}")
+                silent_names.append(member.name)
+        if silent_names:
+            raise UnavailableError(
+                f"no reachable host has a correct copy of blob {digest}; start "
+                f"{', '.join(silent_names)}, or remove it with `qpunet cluster leave --host`"
+            )
+        lost_digests.append(digest)
 
     async def download_remaining() -> None:
         try:
@@ -87,6 +106,7 @@ async def _download_blobs(
     downloads = (download_remaining() for _ in range(_CONCURRENT_DOWNLOAD_COUNT))
     for error in filter(None, await asyncio.gather(*downloads, return_exceptions=True)):
         raise error
+    return lost_digests
 
 
 async def _retain_blobs(rpc: RpcEndpoint, host: Member) -> NoReturn:
@@ -111,16 +131,30 @@ async def back_up_cluster(data_directory: Path, target: Path) -> Position:
 
 
 async def write_backup(rpc: RpcEndpoint, source: Member, target: Path) -> Position:
-    """Copy the ledger of the running host `source` to the new directory `target`."""
+    """Copy the ledger of the running host `source` to the new directory `target`.
 
-    async def copy_ledger(directory: Path) -> Position:
-        await download_snapshot(rpc, source, directory / DATABASE_NAME)
-        state = await asyncio.to_thread(_read_snapshot, directory / DATABASE_NAME)
-        await _download_blobs(rpc, source, state, BlobStore(directory / BLOB_DIRECTORY_NAME))
-        return state.position
+    If the cluster has lost a blob, this writes everything else and then raises.
+    """
+
+    async def copy_ledger(directory: Path) -> tuple[Position, str | None]:
+        await download_snapshot(rpc, source, path := directory / DATABASE_NAME)
+        state = await asyncio.to_thread(_read_snapshot, path)
+        blobs = BlobStore(directory / BLOB_DIRECTORY_NAME)
+        if not (lost_digests := await _download_blobs(rpc, source, state, blobs)):
+            return state.position, None
+        write_lost_digests(directory, lost_digests)
+        with closing(Database(path)) as database:
+            description = describe_affected_sweeps(read_final_state(database), lost_digests)
+        return state.position, description
 
     with create_directory_atomically(target) as directory:
-        return await run_first(copy_ledger(directory), _retain_blobs(rpc, source))
+        position, loss = await run_first(copy_ledger(directory), _retain_blobs(rpc, source))
+    if loss:
+        raise QpunetError(
+            f"wrote {target} without {loss}, since no host has a correct copy; it has everything "
+            "else, and can be restored; submit that file again, or delete the sweep"
+        )
+    return position
 
 
 def _read_snapshot(path: Path) -> LedgerState:
@@ -165,6 +199,28 @@ def _copy_database(source_directory: Path, target_directory: Path) -> Path:
     return target_directory / DATABASE_NAME
 
 
+async def _copy_blobs(backup: Path, directory: Path, state: LedgerState) -> None:
+    """Copy and verify the blobs of `state`. Raise if one is lost, unless `backup` declares that."""
+    blobs, lost_digests = BlobStore(directory / BLOB_DIRECTORY_NAME), set()
+    for digest in state.blob_references.rows:
+        path = backup / BLOB_DIRECTORY_NAME / blobs.get_path(digest).name
+        if not (path.exists() and await blobs.put_compressed(digest, path.read_bytes())):
+            lost_digests.add(digest)
+    if undeclared := lost_digests - read_lost_digests(backup):
+        raise InvalidInputError(
+            f"{describe_affected_sweeps(state, undeclared)} is missing or corrupt in {backup}; "
+            f"to restore everything else, add its digest to {backup / LOST_BLOBS_FILE_NAME}"
+        )
+    if lost_digests:
+        write_lost_digests(directory, lost_digests)
+        _logger.warning(
+            "%s lacks %s: its results stay, and its unfinished work fails. Submit that file again "
+            "or delete the sweep, since until then a host can start only while all others run",
+            backup,
+            describe_affected_sweeps(state, lost_digests),
+        )
+
+
 async def _copy_backup(backup: Path, directory: Path) -> LedgerState:
     """Copy the replica and its blobs, verify the copies, and return the state."""
     try:
@@ -172,15 +228,11 @@ async def _copy_backup(backup: Path, directory: Path) -> LedgerState:
             state = read_final_state(database)
             epoch = max(state.position.epoch, database.metadata.promised_epoch)
             database.update_metadata(promised_epoch=epoch + _RESTORED_EPOCH_GAP)
+            await _copy_blobs(backup, directory, state)
     except CorruptReplicaError as error:
         raise InvalidInputError(f"backup {backup} is corrupt: {error.__cause__}") from error
     if state.position.index == 0:
         raise InvalidInputError(f"backup {backup} is empty")
-    blobs = BlobStore(directory / BLOB_DIRECTORY_NAME)
-    for digest in state.blob_references.rows:
-        path = backup / BLOB_DIRECTORY_NAME / blobs.get_path(digest).name
-        if not (path.exists() and await blobs.put_compressed(digest, path.read_bytes())):
-            raise InvalidInputError(f"blob {digest} of backup {backup} is missing or corrupt")
     return state
 
 

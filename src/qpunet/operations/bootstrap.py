@@ -11,6 +11,11 @@ from qpunet.control.ledger.replica import DATABASE_NAME
 from qpunet.control.ledger.state import LedgerState
 from qpunet.control.ledger.tables import Checkpoint
 from qpunet.control.ledger.transitions import apply_record
+from qpunet.operations.lost_blobs import (
+    LOST_BLOBS_FILE_NAME,
+    list_ending_entries,
+    read_lost_digests,
+)
 from qpunet.support.durable_files import (
     copy_directory_durably,
     create_private_directory,
@@ -76,7 +81,8 @@ def _append_bootstrap_record(path: Path, entries: Sequence[Entry]) -> None:
         state = LedgerState(database, position)
         for record in records[1:]:
             apply_record(state, record)
-        entries = [*_list_invalidations(state, entries), *entries]
+        endings = list_ending_entries(state, read_lost_digests(path.parent))
+        entries = [*_list_invalidations(state, entries), *endings, *entries]
         first = Record.create_first_of_term(previous, database.metadata.promised_epoch, "", entries)
         database.write_records(first.position.index, [first])
         apply_record(state, first)
@@ -98,6 +104,7 @@ def prepare_ledger(
     require_no_partial_restore(data_directory)
     create_private_directory(source)
     _append_bootstrap_record(source / DATABASE_NAME, [SetMembers(members), *initial_entries])
+    delete_durably(source / LOST_BLOBS_FILE_NAME)
 
 
 def distribute_ledger(data_directory: Path, ledger_directories: Iterable[Path]) -> None:

@@ -156,7 +156,7 @@ def start_local_cluster(
 
 def release_local_cluster(data_directory: Path) -> None:
     """Undo one `start_local_cluster`. If that was the last user, return once the cluster ends."""
-    _usages[data_directory.absolute()].pop().close()
+    _usages[data_directory.resolve()].pop().close()
 
 
 def run_in_foreground(
@@ -172,7 +172,8 @@ def run_in_foreground(
         _require_startable(directory)
         directory.users_file.unlink(missing_ok=True)
         _prepare_directory(directory, size, port, etcd_path, reservations, is_running=False)
-        os.set_inheritable(directory.lock_descriptor, True)
+        for descriptor in directory.lock_descriptors:
+            os.set_inheritable(descriptor, True)
         os.execv(sys.executable, _get_watchdog_command(directory, reservations))
 
 
@@ -333,7 +334,7 @@ def _spawn_watchdog(directory: DataDirectory, reservations: PortReservations) ->
             stdout=log,
             stderr=log,
             start_new_session=True,
-            pass_fds=[directory.lock_descriptor, *reservations.list_descriptors()],
+            pass_fds=[*directory.lock_descriptors, *reservations.list_descriptors()],
         )
     while directory.get_watchdog_pid() is None:
         if watchdog.poll() is not None:

@@ -1,6 +1,7 @@
 """A machine's data directory: its layout, and the settings of the hosts that run from it."""
 
 import contextlib
+import errno
 import logging
 import os
 import secrets
@@ -21,6 +22,7 @@ from qpunet.support.errors import QpunetError
 from qpunet.support.file_locks import FileLock
 
 LOOPBACK_ADDRESS = "127.0.0.1"
+_LOCK_FILE_NAME = "command.lock"
 RESERVED_NAMES = ("identity", "cache", "logs", "sockets", "founding-ledger")
 """The entries of a data directory that have the form of a host's name."""
 
@@ -78,11 +80,11 @@ class DataDirectory:
     """The paths of a data directory, apart from the hosts' identities and state.
 
     Attributes:
-        lock_descriptor: holds the lock inside `lock_directory`. A new watchdog inherits it.
+        lock_descriptors: hold the locks inside `lock_directory`. A new watchdog inherits them.
     """
 
     path: Path
-    lock_descriptor: int = field(default=-1, compare=False)
+    lock_descriptors: tuple[int, ...] = field(default=(), compare=False)
 
     @property
     def client_file(self) -> Path:
@@ -132,7 +134,7 @@ class DataDirectory:
 
     @property
     def boot_file(self) -> Path:
-        """The boot ID and the host name of the machine on which `pid_file` is valid."""
+        """The boot ID, the PID namespace and the host name for which `pid_file` is valid."""
         return self.path / "watchdog.boot"
 
     @property
@@ -192,7 +194,7 @@ class DataDirectory:
 
     def lock_pid_file(self) -> FileLock:
         """Make this process the directory's watchdog, until the returned lock is closed."""
-        write_durably(self.boot_file, f"{_read_boot_id()} {socket.gethostname()}\n".encode())
+        write_durably(self.boot_file, f"{_read_pid_scope()} {socket.gethostname()}\n".encode())
         write_durably(self.pid_file, b"%d\n" % os.getpid())
         return FileLock(self.pid_file)
 
@@ -212,11 +214,12 @@ class DataDirectory:
 
     def _require_local_watchdog(self) -> None:
         with contextlib.suppress(FileNotFoundError):  # Version 0.4 writes no `boot_file`.
-            boot_id, _, machine_name = self.boot_file.read_text().strip().partition(" ")
-            if boot_id != _read_boot_id():
+            scope, _, machine_name = self.boot_file.read_text().strip().partition(" ")
+            own_scope = _read_pid_scope()
+            if scope not in (own_scope, own_scope.partition("/")[0]):  # 0.5 wrote no namespace.
                 raise QpunetError(
                     f"the cluster in {self.path} runs on the machine {machine_name}; "
-                    "run this command there, or use another directory"
+                    "run this command there and in its container, or use another directory"
                 )
 
     def stop_watchdog(self) -> None:
@@ -258,18 +261,40 @@ class DataDirectory:
             _logger.warning("Moved %s to %s; delete it if you do not need it", path, target.name)
 
 
-def _read_boot_id() -> str:
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+def _read_pid_scope() -> str:
+    """Return the boot ID and the namespace within which this process's IDs are valid."""
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return f"{boot_id}/{Path('/proc/self/ns/pid').stat().st_ino}"
+
+
+def _lock_across_machines(path: Path) -> FileLock | None:
+    """Lock the file `path`, which its holder deletes. On NFS, a directory's lock is local.
+
+    Returns None if no file can be created there. Then no host can start, but one must still stop.
+    """
+    while True:
+        try:
+            lock = FileLock(path, create_mode=0o600)
+        except OSError as error:
+            if error.errno in (errno.ENOSPC, errno.EDQUOT, errno.EROFS, errno.EACCES):
+                return None
+            raise
+        if lock.has_current_file():
+            return lock
+        lock.close()
 
 
 @contextlib.contextmanager
 def lock_directory(path: Path) -> Iterator[DataDirectory]:
     """Create the data directory, and exclude the other commands that change it."""
-    directory = DataDirectory(Path(path).absolute())
+    directory = DataDirectory(Path(path).resolve())  # It outlives a renamed working directory.
     with contextlib.ExitStack() as cleanup:
         try:
             directory.path.mkdir(0o700, parents=True, exist_ok=True)
-            lock = cleanup.enter_context(FileLock(directory.path))
+            locks = [cleanup.enter_context(FileLock(directory.path))]
+            if lock := _lock_across_machines(directory.path / _LOCK_FILE_NAME):
+                locks.append(cleanup.enter_context(lock))
+                cleanup.callback(lock.path.unlink, missing_ok=True)
         except OSError as error:
             raise QpunetError(f"cannot use the data directory {path}: {error}") from error
-        yield DataDirectory(directory.path, lock.descriptor)
+        yield DataDirectory(directory.path, tuple(lock.descriptor for lock in locks))

@@ -4,6 +4,7 @@ import contextlib
 import secrets
 from collections.abc import Sequence
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from qpunet.operations.bootstrap import (
     require_no_ledger,
     require_no_partial_restore,
 )
+from qpunet.operations.client_file import read_client_file
 from qpunet.operations.hosts import (
     count_local_hosts,
     create_local_hosts,
@@ -43,7 +45,7 @@ from qpunet.operations.member_hosts import (
 from qpunet.operations.ports import PORT_COUNT, PortReservations
 from qpunet.operations.temporary_keys import has_temporary_keys
 from qpunet.support.durable_files import replace_durably
-from qpunet.support.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError, QpunetError
 from qpunet.support.network import identity
 from qpunet.support.network.members import Member
 
@@ -129,6 +131,13 @@ def count_hosts(directory: DataDirectory, requested_count: int | None) -> int:
     return max(requested_count or 0, existing_count or 0) or _DEFAULT_HOST_COUNT
 
 
+def _read_client_ports(directory: DataDirectory) -> list[int | None]:
+    """Return the ports of the administrator's client file, which outlast lost settings."""
+    with contextlib.suppress(QpunetError):
+        return [urlsplit(url).port for url in read_client_file(directory.client_file).endpoints]
+    return []
+
+
 def provision_standalone(
     directory: DataDirectory,
     host_count: int | None,
@@ -150,7 +159,7 @@ def provision_standalone(
         if not (directory.path / "identity" / f"host-{index}").exists():
             require_unused_directory(directory.path / f"host-{index}")
     ports = list(settings.ports.values()) if is_running else []
-    previous_ports = dict(enumerate(settings.ports.values()))
+    previous_ports = dict(enumerate(settings.ports.values() or _read_client_ports(directory)))
     for index in range(len(ports), host_count):
         preferred = (first_port + index) % PORT_COUNT if first_port else previous_ports.get(index)
         if first_port is not None and index == 0:

@@ -2,10 +2,12 @@
 
 Once the cluster has confirmed the removal, `identity/NAME.leaving` records that. Only that file
 permits a deletion, and any later command that finds it completes the deletion. Before that,
-`identity/NAME/removal-requested` records that the cluster may have removed the host.
+`identity/NAME/removal-requested` records that the cluster may have removed the host. After a
+removal without a name, `identity/last.left` tells its repetition from a request for the next host.
 """
 
 import contextlib
+import logging
 import os
 import signal
 from collections.abc import Iterator
@@ -26,6 +28,9 @@ from qpunet.support.network.identity import (
 
 _MARKER_SUFFIX = ".leaving"
 _REQUEST_FILE_NAME = "removal-requested"
+_LAST_REMOVAL_PATH = Path("identity", "last.left")
+
+_logger = logging.getLogger(__name__)
 
 
 def list_leaving_names(directory: DataDirectory) -> list[str]:
@@ -90,6 +95,12 @@ def _cancel_join(directory: DataDirectory, name: str) -> bool:
     return asyncio.run(has_never_joined(identity))  # It may have joined before it stopped.
 
 
+def _read_last_removal(path: Path, host_names: list[str]) -> str | None:
+    """Return the host that a command without a name has removed, unless it has joined again."""
+    name = path.read_text() if path.exists() else None
+    return None if name in host_names else name
+
+
 def remove_host(data_directory: Path, host_name: str | None) -> str:
     """Remove the host `host_name`, by default the directory's last one, and return its name."""
     import asyncio
@@ -105,12 +116,20 @@ def remove_host(data_directory: Path, host_name: str | None) -> str:
         names = list(settings.ports if settings else ())
         if name in initial_names and name not in names:
             return name
+        last_removal_path = directory.path / _LAST_REMOVAL_PATH
+        if not host_name and (removed_name := _read_last_removal(last_removal_path, names)):
+            _logger.warning("To remove %s too, repeat the command with --host %s", name, name)
+            return removed_name
         if name in names[:-1]:
             raise InvalidInputError(f"--host is {name}, but {names[-1]} must leave first")
         if not (names == [name] and _cancel_join(directory, name)):
             with _record_request(directory, name):
                 asyncio.run(change_member(directory.path, "remove", name))
         if name in names:
+            if host_name or names == [name]:
+                delete_durably(last_removal_path)
+            else:
+                write_durably(last_removal_path, name.encode())
             write_durably(_get_marker(directory, name), b"")
             finish_removals(directory)
     return name

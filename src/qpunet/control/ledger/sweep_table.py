@@ -1,7 +1,8 @@
 """The table of sweeps. An ended sweep keeps only its row of the catalog in memory."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from sortedcontainers import SortedList
 
@@ -29,6 +30,8 @@ class SweepTable(Table[StoredSweep]):
         self.queued_counts: Counter[str] = Counter()
         self._active_keys: dict[str | None, SortedList[tuple[int, str]]] = defaultdict(SortedList)
         """By owner, `_get_order_key` of the active sweeps. None has those of all owners."""
+        self._snapshots: dict[object, dict[str, StoredSweep | None]] = {}
+        """For each `open_snapshot`, the earlier rows of the sweeps that have changed since."""
         rows = []
         for _, data in source.read_rows(self.name):
             sweep = self._decode(data)[0]
@@ -55,11 +58,22 @@ class SweepTable(Table[StoredSweep]):
             raise SweepDeletedError(f"sweep {sweep_id} has been deleted")
 
     def __setitem__(self, key: str, value: StoredSweep | None) -> None:
+        for previous_rows in self._snapshots.values():
+            previous_rows.setdefault(key, self.get(key))
         if value is None:
             self._remove_ended_sweep(self[key])
         else:
             self._update_indices(value, self.get(key))
         super().__setitem__(key, value)
+
+    @contextmanager
+    def open_snapshot(self) -> Iterator[Callable[[str], StoredSweep | None]]:
+        """Yield a `get` that returns the present rows, even after they have changed."""
+        previous_rows = self._snapshots[token := object()] = {}
+        try:
+            yield lambda key: previous_rows[key] if key in previous_rows else self.get(key)
+        finally:
+            del self._snapshots[token]
 
     def iterate_newest(self, owner: str | None = None, offset: int = 0) -> Iterator[StoredSweep]:
         """Yield the sweeps of `owner`, or of everyone, newest first, after the first `offset`."""

@@ -10,6 +10,7 @@ from fastapi import APIRouter, Depends, Query, Response
 
 from qpunet.control.ledger.model import StoredSweep
 from qpunet.host.server.context import AgentDependency, ViewsDependency, require_user
+from qpunet.host.server.cooperation import iterate_cooperatively
 from qpunet.host.server.sweep_routes import SweepDependency, get_sweep
 from qpunet.host.subprocess_tasks import Analysis, AnalysisTask
 from qpunet.spec.aliases import Document
@@ -57,10 +58,8 @@ class _Analyzer:
     ) -> Response:
         is_detailed = output in ("json", "html")
         async with _subprocess_slots:
-            documents = [
-                msgspec.json.encode(await self.views.build_results(sweep.sweep_id, is_detailed))
-                for sweep in sweeps
-            ]
+            results = await self.views.list_results([x.sweep_id for x in sweeps], is_detailed)
+            documents = [msgspec.json.encode(x) async for x in iterate_cooperatively(results)]
             task = AnalysisTask(documents, output, is_merged, fit_options)
             try:
                 analysis = await self.agent.subprocesses.run(task, Analysis)

@@ -1,5 +1,7 @@
-"""Reads all of a sweep's configurations at one ledger position, without stalling the agent."""
+"""Reads all configurations of some sweeps at one ledger position, without stalling the agent."""
 
+import itertools
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -60,18 +62,21 @@ class SnapshotReader:
         """The rows that each running `read_rows` has collected, by the dictionary's `id`."""
         host.subscribe(self._update_rows)
 
-    async def read_rows(self, sweep_id: str) -> list[ConfigurationRow]:
-        """Return the rows in index order. They are current until the caller's next `await`."""
-        count = self._host.state.sweeps[sweep_id].configuration_count
-        keys = [ConfigurationKey(sweep_id, index) for index in range(count)]
+    async def read_rows(self, sweep_ids: Sequence[str]) -> list[list[ConfigurationRow]]:
+        """Return each sweep's rows in index order. They are current until the next `await`."""
+        counts = [self._host.state.sweeps[sweep_id].configuration_count for sweep_id in sweep_ids]
+        key_lists = [
+            [ConfigurationKey(sweep_id, index) for index in range(count)]
+            for sweep_id, count in zip(sweep_ids, counts, strict=True)
+        ]
         rows: dict[ConfigurationKey, ConfigurationRow] = {}
         self._open_reads[id(rows)] = rows
         try:
-            async for key in iterate_cooperatively(keys):
+            async for key in iterate_cooperatively(itertools.chain(*key_lists)):
                 rows[key] = self._read_row(key)
         finally:
             del self._open_reads[id(rows)]
-        return [rows.get(key) or self._read_row(key) for key in keys]
+        return [[rows.get(key) or self._read_row(key) for key in keys] for keys in key_lists]
 
     def _read_row(self, key: ConfigurationKey) -> ConfigurationRow:
         if (row := self._rows.get(key)) is None:

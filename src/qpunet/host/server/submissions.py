@@ -1,6 +1,7 @@
 """Turns the body of a submission, or a stored sweep, into a ledger entry."""
 
 import functools
+import re
 import time
 
 import msgspec
@@ -25,6 +26,9 @@ _PATTERN_LIMITS = (
     (b"{", 2_000_000, "objects"),
     (b",", 20_000_000, "values"),
 )
+
+_SERIES = re.compile(r'(?<=[{,])"series":(null|\[[^]]*\])')
+"""That key of a configuration, in compact JSON."""
 
 _MAX_CONFIGURATION_BYTES = 4 << 20
 _MAX_STORED_BYTES = 32 << 20
@@ -157,6 +161,14 @@ async def rebuild_submission(
     return replace(entry, tags=sweep.tags)
 
 
+def _clear_series(entry: SubmitSweep) -> SubmitSweep:
+    specs = [
+        replace(spec, configuration_json=_SERIES.sub('"series":null', spec.configuration_json))
+        for spec in entry.configurations
+    ]
+    return replace(entry, configurations=specs)
+
+
 async def is_stored(state: LedgerState, entry: SubmitSweep) -> bool:
     """Return whether `entry` repeats a submission, even one that an earlier release stored."""
     if (sweep := state.get_sweep(entry.sweep_id)) is None:
@@ -164,4 +176,7 @@ async def is_stored(state: LedgerState, entry: SubmitSweep) -> bool:
     if sweep.fingerprint == entry.fingerprint:
         return True
     stored = await rebuild_submission(state, sweep, entry.owner, entry.idempotency_key)
+    first_spec = state.get_spec(ConfigurationKey(sweep.sweep_id, 0))
+    if not _SERIES.search(first_spec.configuration_json):
+        entry = _clear_series(entry)  # Since version 0.5, clients derive it from the same axes.
     return stored.fingerprint == entry.fingerprint

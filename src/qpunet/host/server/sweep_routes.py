@@ -270,12 +270,7 @@ async def list_sweeps(
         search=search,
         since=parse_past_time("since", since, UTC) if since else -math.inf,
     )
-    summaries, sweep_ids = [], sweeps.catalog.find_ids(query, offset, limit)
-    await views.refresh_forecasts(sweep_ids)
-    async for sweep_id in iterate_cooperatively(sweep_ids):
-        if (sweep := sweeps.get(sweep_id)) and sweep.state in query.states:
-            summaries.append(views.summarize_sweep(sweep))
-    return JsonResponse({"sweeps": summaries})
+    return JsonResponse({"sweeps": await views.list_summaries(query, offset, limit)})
 
 
 @router.get("/{sweep_id}", response_model=models.SweepResults)

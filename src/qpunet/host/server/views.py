@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import time
 import weakref
@@ -15,6 +16,7 @@ from qpunet.control.ledger.model import (
     EstimateStatus,
     StoredSweep,
 )
+from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.protocol import Empty
 from qpunet.control.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
@@ -37,6 +39,9 @@ _SCHEDULER_STATUS_AGE_S_PER_KEY = 1e-4
 """A status costs the leader and this host about 1 us for each configuration that it lists."""
 
 _SCHEDULER_STATUS_WAIT_S = 0.025
+_ExplainedSweep = tuple[StoredSweep, list[ConfigurationRow], list[Document]]
+"""A sweep, its rows, and the `reason` and `queue_position` of each."""
+
 _UNCOMMITTED_SHOTS_AGE_S = 2.0
 _MIN_POLL_S = 0.05
 """A long poll on a running sweep lasts at least this long, however often batches commit."""
@@ -99,6 +104,21 @@ class SweepViews:
             **_describe_succession(sweep),
         }
 
+    async def list_summaries(self, query: SweepFilter, offset: int, limit: int) -> list[Document]:
+        """Return `summarize_sweep` of the sweeps that match `query`, at one ledger position."""
+        while True:
+            sweeps, summaries = self._host.state.sweeps, []
+            sweep_ids = sweeps.catalog.find_ids(query, offset, limit)
+            with sweeps.open_snapshot() as get_sweep:
+                await self.refresh_forecasts(sweep_ids)
+                async for sweep_id in iterate_cooperatively(sweep_ids):
+                    if sweeps is not self._host.state.sweeps:
+                        break  # The replica was reloaded.
+                    if sweep := get_sweep(sweep_id):
+                        summaries.append(self.summarize_sweep(sweep))
+                else:
+                    return summaries
+
     def _has_recent_status(self, max_age_s: float) -> bool:
         """A large status costs the leader more, so it is kept for longer."""
         status = self._scheduler_status
@@ -147,17 +167,18 @@ class SweepViews:
             if event := self._changes.pop(sweep_id, None):
                 event.set()
 
-    async def _read_sweep(
-        self, sweep_id: str
-    ) -> tuple[StoredSweep, list[ConfigurationRow], list[Document]]:
-        """Return a sweep, its rows, and the `reason` and `queue_position` of each."""
-        if "queued" in self._host.state.sweeps[sweep_id].state_counts:
+    async def _read_sweeps(self, sweep_ids: Sequence[str]) -> list[_ExplainedSweep]:
+        """Return the sweeps at one ledger position, which is current until the next `await`."""
+        sweeps = [self._host.state.sweeps[sweep_id] for sweep_id in sweep_ids]
+        if any("queued" in sweep.state_counts for sweep in sweeps):
             await asyncio.gather(
-                self._refresh_scheduler_status(), self.refresh_forecasts([sweep_id])
+                self._refresh_scheduler_status(), self.refresh_forecasts(sweep_ids)
             )
-        elif self._host.state.sweeps[sweep_id].is_active:
+        elif any(sweep.is_active for sweep in sweeps):
             await self._refresh_scheduler_status(_UNCOMMITTED_SHOTS_AGE_S)
-        rows = await self._snapshots.read_rows(sweep_id)
+        return list(map(self._explain_rows, sweep_ids, await self._snapshots.read_rows(sweep_ids)))
+
+    def _explain_rows(self, sweep_id: str, rows: list[ConfigurationRow]) -> _ExplainedSweep:
         sweeps, statuses = self._host.state.sweeps, [row.status for row in rows]
         sweep, queue = sweeps[sweep_id], dict[int, tuple[int | None, str]]()
         if "queued" in sweep.state_counts:
@@ -182,7 +203,7 @@ class SweepViews:
         """Return the fields of a `SweepProgress`."""
         if "queued" not in self._host.state.sweeps[sweep_id].state_counts:
             await self.refresh_forecasts([sweep_id])
-        sweep, rows, explanations = await self._read_sweep(sweep_id)
+        [(sweep, rows, explanations)] = await self._read_sweeps([sweep_id])
         pending = self._scheduler_status
         configurations: list[Document] = [
             {
@@ -210,25 +231,38 @@ class SweepViews:
 
     async def build_results(self, sweep_id: str, is_detailed: bool) -> Document:
         """Return the results document."""
-        sweep, results = await self._read_results(sweep_id, slice(None), is_detailed)
-        document = {**build_sweep_results(sweep_id, sweep.name, sweep.swept_keys, [])}
-        document |= _describe_succession(sweep)
-        return document | {"state": sweep.state, "configurations": results}
+        [document] = await self.list_results([sweep_id], is_detailed)
+        return document
+
+    async def list_results(self, sweep_ids: Sequence[str], is_detailed: bool) -> list[Document]:
+        """Return the results documents of several sweeps, at one ledger position."""
+        return [
+            {**build_sweep_results(sweep.sweep_id, sweep.name, sweep.swept_keys, [])}
+            | _describe_succession(sweep)
+            | {"state": sweep.state, "configurations": results}
+            for sweep, results in await self._read_results(sweep_ids, slice(None), is_detailed)
+        ]
 
     async def build_result(self, key: ConfigurationKey) -> msgspec.Raw:
         """Return one configuration's detailed result."""
         index = key.configuration_index
-        _, [result] = await self._read_results(key.sweep_id, slice(index, index + 1), True)
+        [(_, [result])] = await self._read_results([key.sweep_id], slice(index, index + 1), True)
         return result
 
     async def _read_results(
-        self, sweep_id: str, indices: slice, is_detailed: bool
-    ) -> tuple[StoredSweep, list[msgspec.Raw]]:
+        self, sweep_ids: Sequence[str], indices: slice, is_detailed: bool
+    ) -> list[tuple[StoredSweep, list[msgspec.Raw]]]:
         while True:
-            sweep, rows, explanations = await self._read_sweep(sweep_id)
-            results = await self._encode_results(rows[indices], explanations[indices], is_detailed)
+            sweeps = await self._read_sweeps(sweep_ids)
+            all_rows = [row for _, rows, _ in sweeps for row in rows[indices]]
+            explanations = [x for _, _, documents in sweeps for x in documents[indices]]
+            results = await self._encode_results(all_rows, explanations, is_detailed)
             if results is not None:
-                return sweep, results
+                remaining = iter(results)
+                return [
+                    (sweep, list(itertools.islice(remaining, len(rows[indices]))))
+                    for sweep, rows, _ in sweeps
+                ]
 
     async def _encode_results(
         self, rows: Sequence[ConfigurationRow], explanations: Sequence[Document], is_detailed: bool

@@ -24,6 +24,11 @@ def is_bell_pair_tag(tag: str) -> bool:
     return _BELL_PAIR_TAG.fullmatch(tag) is not None
 
 
+def remove_bell_pair_tags(text: str) -> str:
+    """Return the circuit `text` without the tags that ask for raw pairs."""
+    return _BELL_PAIR_TAG.sub("", text)
+
+
 def format_delay_tag(duration_s: float) -> str:
     return f"[delay={float(duration_s)!r}s]"
 

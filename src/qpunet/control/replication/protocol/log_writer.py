@@ -1,6 +1,7 @@
 """Brings records and their blobs to this host's disk, for a leader and for a follower alike."""
 
 import logging
+from contextlib import suppress
 
 from qpunet.control.ledger.entries import Outcome
 from qpunet.control.ledger.model import Position
@@ -131,7 +132,8 @@ class LogWriter:
             await runner.execute(instructions.StorePromise(epoch))
         copy = host.procedures.start_once("catch up", lambda: self.catch_up(source, epoch))
         await runner.wait_for_result(copy)
-        await runner.execute(instructions.FetchBlobs(self._replica.referenced_blobs, source))
+        with suppress(BlobLostError):  # A restored backup may lack one.
+            await runner.execute(instructions.FetchBlobs(self._replica.referenced_blobs, source))
         self.find_missing_blobs()
         if self._replica.head == report.head:
             await runner.execute(instructions.MarkIntact())

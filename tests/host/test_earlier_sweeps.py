@@ -1,0 +1,57 @@
+"""Requests about sweeps that an earlier release stored."""
+
+import asyncio
+import json
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from qpunet.control.ledger.entries import SubmitSweep
+from qpunet.host import replay
+from qpunet.host.server.submissions import is_stored, parse_submission
+from qpunet.host.subprocess_tasks import ParseTask
+from tests.support.ledger_entries import create_plan, create_sweep, get_key
+from tests.support.ledger_state import ledger  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def parse_sweep(series, shots=100) -> SubmitSweep:
+    circuit = {"generator": "repetition_code:memory", "distance": 3}
+    configuration = {"circuit": circuit, "network": {"qpu_count": 2}, "shots": shots}
+    configurations = [configuration | {"series": series}]
+    body = {"name": "study", "idempotency_key": "key", "configurations": configurations}
+    return parse_submission(ParseTask(json.dumps(body).encode(), "ada")).entry
+
+
+@pytest.mark.parametrize("has_series_key", [False, True], ids=["0.4", "0.5"])
+def test_repeated_submission_may_add_only_a_series_that_was_not_stored(ledger, has_series_key):
+    entry = parse_sweep(None)
+    if not has_series_key:
+        [spec] = entry.configurations
+        values = json.loads(spec.configuration_json)
+        del values["series"]
+        entry = replace(
+            entry, configurations=[replace(spec, configuration_json=json.dumps(values))]
+        )
+    ledger.apply(entry)
+    series = ["circuit.distance", "circuit.rounds"]
+    assert asyncio.run(is_stored(ledger.state, parse_sweep(series))) != has_series_key
+    assert not asyncio.run(is_stored(ledger.state, parse_sweep(series, shots=200)))
+
+
+@pytest.mark.parametrize(("engine_version", "gate"), [(7, b"CX 0 1"), (8, b"CX[bell_pair] 0 1")])
+def test_plan_is_read_with_the_tags_that_its_engine_knew(ledger, engine_version, gate):
+    async def get_blob(_):
+        return b"CX[bell_pair] 0 1"
+
+    async def run_task(task, *_):
+        return task
+
+    ledger.apply(sweep := create_sweep("a", circuit=b"CX[bell_pair] 0 1"))
+    plan = replace(create_plan(key := get_key(sweep)).plan, engine_version=engine_version)
+    host = SimpleNamespace(state=ledger.state, get_blob=get_blob)
+    agent = SimpleNamespace(host=host, subprocesses=SimpleNamespace(run=run_task))
+    task = asyncio.run(replay.export_plan(agent, key, plan, resolve_policy=False))
+    assert task.circuit == gate
