@@ -480,7 +480,7 @@ def test_schedule_has_the_pair_time_that_shots_have(hop_count, round_count, atte
         qpu={"measurement_time": 0.001},
     )
     evaluation = reschedule(batch.compiled.plan.evaluation, prefetch_depth=0)
-    expected_s = evaluation.pilot.mean_duration_s / 20 - 0.001
+    expected_s = (evaluation.pilot.mean_duration_s - 0.001) / 20
     assert evaluation.routes.pair_times == pytest.approx(expected_s, rel=0.05)
 
 

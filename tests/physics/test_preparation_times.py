@@ -17,7 +17,7 @@ from tests.physics.test_longest_path import (
     evaluate_text,
     get_end_times,
 )
-from tests.support.engine_times import change_options
+from tests.support.engine_times import EngineRun, change_options
 from tests.support.simulation import compile_plan_file, simulate_batch
 from tests.support.timelines import get_mean_duration
 
@@ -335,3 +335,33 @@ def test_ancilla_does_not_wait_for_the_pairs_of_its_second_partner(success_proba
         assert second - first < 2 * TWO_QUBIT_S
         assert np.diff(get_end_times(eager, model.GATE2, shot)[-3:-1]) > 0.05
     assert evaluation.pilot.mean_duration_s < eager.pilot.mean_duration_s + 2 * TWO_QUBIT_S
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, reason="the planner compares only the total wait of postponements"
+)
+def test_postponed_remote_preparation_starves_no_qubit():
+    """Qubit 2 is live from each of its two resets to the next measurement."""
+    text = "R 0 1 2 3\nCX 0 2 3 2\nM 0\nCX 3 1\nI[delay=200ms] 0\nCX 3 0\nM 2\nR 2\n"
+    text += "CX 1 3 1 2 0 3\nM 0 1 2 3"
+
+    def compute_live_time(**schedule):
+        plan = {
+            "version": 2,
+            "placement": [0, 1, 2, 0],
+            "schedule": {"prefetch_depth": 0} | schedule,
+        }
+        network = {"network": {"qpu_count": 3, "comm_qubits": 1}}
+        evaluation = compile_plan_file(text, plan, network).plan.evaluation
+        operations, ends = (
+            evaluation.protocols.circuit.operations,
+            EngineRun(evaluation, 0).end_times,
+        )
+        is_own = (evaluation.protocols.qubit_qpus == 2) & ~evaluation.protocols.is_comm_qubit
+        resets, measurements = (
+            ends[(operations["kind"] == kind) & is_own[operations["a"]]]
+            for kind in (model.RESET, model.MEASURE)
+        )
+        return (measurements - resets).sum(axis=0).mean() * 1e-12
+
+    assert compute_live_time() < 2 * compute_live_time(timers=[]) + 0.02

@@ -8,6 +8,7 @@ import pytest
 
 from qpunet.simulation.engine.clock_sampler import ClockSampler
 from qpunet.support.errors import InvalidInputError, RefusalError
+from tests.support.decoding import generate_memory
 from tests.support.distributions import assert_rate
 from tests.support.simulation import IDEAL_NETWORK, compile_plan_file, compile_text, simulate_batch
 from tests.support.timelines import INSTANT_OPERATIONS, get_mean_duration, simulate_cut
@@ -27,6 +28,15 @@ def test_every_communication_qubit_stores_a_pair(comm_qubits):
     text = "I[delay=1s] 0 1\n" + "CX 0 1\n" * 40
     batch = simulate_batch(compile_gates(text, schedule, network={"comm_qubits": comm_qubits}), 1)
     assert get_mean_duration(batch) == pytest.approx(1 + 0.01 * (math.ceil(40 / comm_qubits) - 1))
+
+
+def test_one_qubit_too_few_delays_only_the_last_pair():
+    """Requests in a chain cannot borrow, so their pool needs no notice between the gates."""
+    schedule = {"prefetch_timers": [{"request": gate} for gate in range(40)]}
+    sections = {"network": {"comm_qubits": 39}, "link": {"attempt_time": 0.001}}
+    sections["qpu"] = {"two_qubit_gate_time": 2e-4, "measurement_time": 5e-4}
+    compiled = compile_gates("I[delay=1s] 0 1\n" + "CX 0 1\n" * 40, schedule, **sections)
+    assert get_mean_duration(simulate_batch(compiled, 1)) == pytest.approx(1 + 40 * 2e-4 + 5e-4)
 
 
 def test_pools_beyond_the_register_limit_are_refused():
@@ -71,6 +81,18 @@ def test_pair_time_beyond_63_bits_of_picoseconds(attempt_time, cutoff):
     link = {"success_probability": 2e-8, "attempt_time": attempt_time, "cutoff": cutoff}
     batch = simulate_cut("R 0 1\nCX 0 1\nM 0 1", [0, 1], 10_000, link=link)
     assert get_mean_duration(batch) == pytest.approx(attempt_time / 2e-8, rel=0.05)
+
+
+@pytest.mark.parametrize("attempt_time", [0.01, 1])
+def test_policy_of_very_slow_links_fits_a_plan_file(attempt_time):
+    text = generate_memory(distance=3, rounds=3, noise=0.001)
+    sections = {"network": {"qpu_count": 3, "data_qubits": 8}}
+    sections["link"] = {"success_probability": 2e-8, "attempt_time": attempt_time}
+    plan = {"partition": "contiguous", "remote_gate": "gate", "effort": 0.1}
+    planned = compile_text(text, sections, {"plan": plan})
+    assert 1e17 < planned.plan.evaluation.policy.task_timers["delay"].max() <= 5e17
+    saved = compile_plan_file(text, planned.export_plan(resolve_policy=True), sections)
+    assert saved.program_digest == planned.program_digest
 
 
 @pytest.mark.parametrize(

@@ -32,8 +32,13 @@ from qpunet.simulation.compiler.schedule.order import (
     simulate_order,
     sort_requests,
 )
-from qpunet.simulation.compiler.schedule.policy import Policy, create_timers
-from qpunet.simulation.compiler.schedule.slots import choose_notice, count_analyzers, size_pools
+from qpunet.simulation.compiler.schedule.policy import MAX_POLICY_TIME_S, Policy, create_timers
+from qpunet.simulation.compiler.schedule.slots import (
+    can_borrow,
+    choose_notice,
+    count_analyzers,
+    size_pools,
+)
 from qpunet.simulation.compiler.schedule.tasks import TaskGraph, find_tasks
 from qpunet.simulation.compiler.schedule.user_policy import UserTimers, find_timer_operations
 from qpunet.support.arrays import Array
@@ -53,7 +58,8 @@ def _choose_preparation_limit(routes: Routes, hardware: Hardware) -> int:
     gate_time = get_operation_times(hardware)[model.TWO_QUBIT_GATE_TIME]
     scale = _PREPARATION_SHARE * PICOSECONDS
     limit = max(routes.pair_times.min(initial=np.inf) * scale, gate_time)
-    return int(min(limit, routes.pair_deviations.max(initial=0) * scale))
+    limit = min(limit, routes.pair_deviations.max(initial=0) * scale)
+    return int(min(limit, MAX_POLICY_TIME_S * PICOSECONDS))
 
 
 def _find_time_unit(graph: TaskGraph, routes: Routes, hardware: Hardware, delays: Array) -> int:
@@ -339,7 +345,7 @@ def schedule_circuit(
     slot_counts = size_pools(*arguments, 0, prefetch=prefetch)
     if (borrow_depth := options.borrow_depth) is None:
         borrow_depth = hardware.link.borrow_depth
-    borrow_depth = borrow_depth if slot_counts.any() else 0
+    borrow_depth = borrow_depth if can_borrow(graph, routes, slot_counts) else 0
     if notice := choose_notice(graph, hardware) if borrow_depth else 0:
         slot_counts = size_pools(*arguments, notice, prefetch=prefetch)
     prefetch_depth, analyzer_counts = options.prefetch_depth, count_analyzers(routes, hardware)

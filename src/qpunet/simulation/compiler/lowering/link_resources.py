@@ -19,8 +19,8 @@ from qpunet.support.arrays import Array, Row
 _MAX_DENOMINATOR = 4096
 _FLOAT32_MARGIN = 1e-6
 """Exceeds the relative rounding error of a pair's infidelity."""
-_MAX_PICOSECONDS = (1 << 62) - 2
-"""Exceeds the time of any chain of operations, and twice this fits 63 bits."""
+_MAX_PICOSECONDS = 1 << 61
+"""Exceeds every preparation, and twice this fits 63 bits."""
 _ROUTE_AGE_DIVISOR = 8
 """A preparation gets this part of the age that `min_pair_fidelity` leaves a fresh swapped or
 purified pair. The route's segments need the rest."""

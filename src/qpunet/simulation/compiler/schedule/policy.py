@@ -11,6 +11,8 @@ TIMER = np.dtype([("pair", "i8"), ("delay", "i8")])
 """The time `delay` picoseconds after the consumption of `pair`."""
 SHOT_START, NO_TIMER = -1, -2
 """Further values of a timer's `pair`."""
+MAX_POLICY_TIME_S = 500_000
+"""The longest timer or preparation. With the longest chain of operations, it is below 2^62 ps."""
 
 
 class Policy(NamedTuple):

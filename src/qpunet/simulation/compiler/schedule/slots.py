@@ -6,11 +6,13 @@ from qpunet.simulation.circuit import model
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.protocols import DistributedCircuit
 from qpunet.simulation.compiler.routes import Routes
+from qpunet.simulation.compiler.schedule.clocks import find_last_requests
 from qpunet.simulation.compiler.schedule.durations import (
     PICOSECONDS,
     get_operation_times,
     get_protocol_time,
 )
+from qpunet.simulation.compiler.schedule.policy import create_timers
 from qpunet.simulation.compiler.schedule.tasks import TaskGraph
 from qpunet.support.arrays import Array
 
@@ -24,6 +26,21 @@ def list_hold_times(requests: Array, routes: Routes) -> Array:
     times[routes.offsets[:-1]], times[routes.offsets[1:] - 1] = requests["hold_times"].T
     times[routes.offsets[1:][requests["release_task"] >= 0] - 1] = -1
     return times
+
+
+def can_borrow(graph: TaskGraph, routes: Routes, slot_counts: Array) -> bool:
+    """Return False if each request in a pool waits for the previous one, and so overtakes none.
+
+    `routes` is in the order of pairs.
+    """
+    pairs, rows = np.arange(len(graph.requests)), graph.dependencies
+    last_pairs = find_last_requests(graph, pairs, create_timers(len(graph.tasks)))
+    rows, awaited_pairs = rows[graph.tasks["pair"][rows["after"]] >= 0], np.full(len(pairs), -1)
+    np.maximum.at(awaited_pairs, graph.tasks["pair"][rows["after"]], last_pairs[rows["before"]])
+    entries = np.flatnonzero(slot_counts.any(axis=0)[routes.qpus])
+    entries = entries[np.argsort(routes.qpus[entries], stable=True)]
+    requests, has_same_qpu = routes.requests[entries], np.diff(routes.qpus[entries]) == 0
+    return bool((has_same_qpu & (awaited_pairs[requests[1:]] != requests[:-1])).any())
 
 
 def choose_notice(graph: TaskGraph, hardware: Hardware) -> int:

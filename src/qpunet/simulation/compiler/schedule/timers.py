@@ -14,7 +14,13 @@ from qpunet.simulation.compiler.routes import Routes
 from qpunet.simulation.compiler.schedule.clocks import Schedule, find_last_requests
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS
 from qpunet.simulation.compiler.schedule.fresh_tasks import find_fresh_tasks, find_unmeasured_tasks
-from qpunet.simulation.compiler.schedule.policy import NO_TIMER, SHOT_START, Policy, create_timers
+from qpunet.simulation.compiler.schedule.policy import (
+    MAX_POLICY_TIME_S,
+    NO_TIMER,
+    SHOT_START,
+    Policy,
+    create_timers,
+)
 from qpunet.simulation.compiler.schedule.tasks import TaskGraph, get_dependency_rows
 from qpunet.simulation.engine.timeline_format import LANE_COUNT
 from qpunet.simulation.kernels.jit import inline_int64_kernel, int64_kernel, kernel
@@ -96,6 +102,11 @@ def average_clocks(schedule: Schedule, routes: Routes, samples: Array, tick: int
     return MeanTimes(schedule, means)
 
 
+@inline_int64_kernel
+def _round_delay(picoseconds: float) -> int:
+    return int(min(max(picoseconds, 0.0) + _ROUNDING_MARGIN, MAX_POLICY_TIME_S * PICOSECONDS))
+
+
 @int64_kernel
 def _find_timer(
     means: MeanTimes, clock: int, time: float, lateness: float, ranks: Array, max_rank: int
@@ -107,10 +118,10 @@ def _find_timer(
     while clock:
         own, pair = means.clocks[clock], int(means.schedule.clocks[clock].pair)
         if own.time - time <= lateness * own.deviation and ranks[pair] <= max_rank:
-            return pair, int(max(time - own.time, 0.0) + _ROUNDING_MARGIN), max(time, own.time)
+            return pair, _round_delay(time - own.time), max(time, own.time)
         # A constant delay stands only for the part of a wait that is nearly certain.
         time, clock = min(time, max(own.ready_time, time - own.deviation)), own.previous_request
-    return SHOT_START, int(max(time, 0.0) + _ROUNDING_MARGIN), max(time, 0.0)
+    return SHOT_START, _round_delay(time), max(time, 0.0)
 
 
 @kernel

@@ -10,13 +10,13 @@ from typing import Annotated, Any, Literal, get_args
 import msgspec
 
 from qpunet.simulation.compiler import routing_actions
+from qpunet.simulation.compiler.schedule.policy import MAX_POLICY_TIME_S
 from qpunet.spec.configuration import MAX_ANALYZER_COUNT, MAX_BORROW_DEPTH, MAX_PREFETCH_DEPTH
 from qpunet.spec.units import parse_exact_time
 from qpunet.spec.validation import format_value
 from qpunet.support.errors import InvalidInputError, RefusalError
 
 PLAN_FILE_VERSION = 2
-_MAX_TIME_S = 100_000
 """Keeps sums of picoseconds within 63 bits."""
 
 ACTION_KINDS = {
@@ -52,11 +52,11 @@ _SCHEDULE_VALUES = {
 def parse_picoseconds(time: float | str) -> int:
     """Convert seconds, or a number with a unit. Raises `ValueError` for anything else."""
     with contextlib.suppress(ValueError):
-        if 0 <= (seconds := parse_exact_time(str(time))) <= _MAX_TIME_S:
+        if 0 <= (seconds := parse_exact_time(str(time))) <= MAX_POLICY_TIME_S:
             return round(seconds.scaleb(12))
     raise ValueError(
-        f"{format_value(time)} is no time of 0 to {_MAX_TIME_S:,} s, in seconds or with the unit "
-        "ns, us, ms or s"
+        f"{format_value(time)} is no time of 0 to {MAX_POLICY_TIME_S:,} s, in seconds or with "
+        "the unit ns, us, ms or s"
     )
 
 
