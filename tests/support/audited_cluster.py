@@ -41,6 +41,7 @@ from qpunet.support.leases.reports import (
     SearchFinished,
 )
 from tests.support.ledger_entries import (
+    BATCH_SIZE,
     create_plan,
     create_result,
     create_sweep,
@@ -83,7 +84,7 @@ class AuditedCluster:
     def __init__(self, ledger, worker_ids, host_count=2, decoder=None):
         self.ledger, self.now, self.error_count, self.decoder = ledger, 0.0, 0, decoder
         self.machines, self.holds, self.audits, self.exclusions = {}, {}, [], {}
-        self.get_reuse_key, self.timeline = str, None
+        self.get_reuse_key, self.timeline, self.batch_seconds = str, None, 0.01
         self.hosts = [f"host-{index}" for index in range(host_count)]
         self.elect_leader()
         for name in (*self.hosts, *worker_ids):
@@ -217,8 +218,8 @@ class AuditedCluster:
                 self._send(machine, machine.prepared[key])
                 if lease.indices:
                     self._finish_batches(machine, lease, key)
-                    costs.append(ShotCost(key, 1e-4, 0))
-        self._send(machine, LeaseUsage(lease.lease_id, 0.01, 0, tuple(costs)))
+                    costs.append(ShotCost(key, self.batch_seconds / BATCH_SIZE, 0))
+        self._send(machine, LeaseUsage(lease.lease_id, self.batch_seconds, 0, tuple(costs)))
         if lease.kind != "plan" or (lease.lease_id, lease.keys[0]) not in self.holds:
             self._end_lease(machine, lease.lease_id)
         self.schedule()
