@@ -37,7 +37,7 @@ def can_borrow(graph: TaskGraph, routes: Routes, slot_counts: Array) -> bool:
     last_pairs = find_last_requests(graph, pairs, create_timers(len(graph.tasks)))
     rows, awaited_pairs = rows[graph.tasks["pair"][rows["after"]] >= 0], np.full(len(pairs), -1)
     np.maximum.at(awaited_pairs, graph.tasks["pair"][rows["after"]], last_pairs[rows["before"]])
-    entries = np.flatnonzero(slot_counts.any(axis=0)[routes.qpus])
+    entries = np.flatnonzero(slot_counts[:, routes.qpus].any(axis=0))
     entries = entries[np.argsort(routes.qpus[entries], stable=True)]
     requests, has_same_qpu = routes.requests[entries], np.diff(routes.qpus[entries]) == 0
     return bool((has_same_qpu & (awaited_pairs[requests[1:]] != requests[:-1])).any())
