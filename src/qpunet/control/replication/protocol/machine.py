@@ -57,6 +57,7 @@ class StateMachine:
         host = self.host = HostState(settings, replica, blobs, generator, self._runner)
         writer = self._writer = LogWriter(host)
         self.election = Election(host, writer)
+        self._is_started = False
         follower = Follower(host, writer)
         self._handlers: dict[str, Callable[[Any], Awaitable[object]]] = {
             messages.REPORT.name: follower.serve_report,
@@ -97,11 +98,13 @@ class StateMachine:
                     if host.leader == event.leader:
                         host.follow_leader(None)
                 case events.Started():
+                    self._is_started = True
                     host.procedures.start(self.election.run_elections())
                 case events.Stopped():
                     host.procedures.cancel()
         output = self._runner.advance_procedures(now)
-        host.note_progress()
+        if self._is_started:
+            host.note_progress()
         return output
 
     def get_own_leader(self) -> Leader:
