@@ -15,4 +15,5 @@ A late pair could also be dismissed because its logical paths were minor beside 
 
 **Test.** `tests/estimation/test_combined_causes.py`.
 
-**Cost.** None with one cause. With two, a run has a third stratum with the levels of both, and takes 10 to 25 s on such a code.
+**Cost.** None with one cause. With two, a run has a third stratum with the levels of both, and took 17 s on such a code.
+Sampling a stratum now skips the tests and levels that cannot affect it, which gives the same bits in 7 to 11 s.

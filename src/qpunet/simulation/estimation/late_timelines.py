@@ -492,6 +492,7 @@ def _iterate_levels(
     generator, timeline_sampler = sampler.generator, sampler.timeline_sampler
     probability = 1.0
     timeline_sampler.counted_test = test = timeline_sampler.tests[test_index]
+    timeline_sampler.min_level_count = 0
     timelines = timeline_sampler.draw_timelines(generator, count)
     level_count = test.level_count
     proposals = [timeline_sampler.propose_timelines]
@@ -505,6 +506,7 @@ def _iterate_levels(
         if share < _RESAMPLING_SHARE or index + 1 == level_count:
             probability, share = probability * share, 1.0
             timelines = timelines.select(resample_indices(generator, is_passing, count))
+            timeline_sampler.min_level_count = index + 1
             for propose in proposals:
                 moved = propose(generator, timelines)
                 timelines.copy_rows(moved.level_counts[:, test_index] > index, moved)

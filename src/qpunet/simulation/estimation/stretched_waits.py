@@ -212,18 +212,18 @@ class LatenessTest:
             is_late &= self.condition.find_late_lanes(key, first_draws)
         return is_late & self._find_reachable_lanes(key, first_draws)
 
-    def count_levels(self, key: int, first_draws: Array) -> Array:
-        """Return for each lane how many levels it passes, from the first."""
+    def count_levels(self, key: int, first_draws: Array, min_count: int) -> Array:
+        """Return how many levels each lane passes. A count below `min_count` may be too low."""
         if not self.condition:
-            return self._count_own_levels(key, first_draws)
-        counts = self.condition.count_levels(key, first_draws)
-        if (is_late := counts == self.condition.level_count).any():
-            counts += is_late * self._count_own_levels(key, first_draws)
+            return self._count_own_levels(key, first_draws, min_count)
+        counts = self.condition.count_levels(key, first_draws, min_count)
+        if (is_late := counts == (offset := self.condition.level_count)).any():
+            counts += is_late * self._count_own_levels(key, first_draws, min_count - offset)
         return counts
 
-    def _count_own_levels(self, key: int, first_draws: Array) -> Array:
+    def _count_own_levels(self, key: int, first_draws: Array, min_count: int) -> Array:
         if self.kind != LevelKind.STRETCHED:
-            return self._count_shifted_levels(key, first_draws)
+            return self._count_shifted_levels(key, first_draws, min_count)
         counts, is_passing = np.zeros(LANE_COUNT, np.int64), np.ones(LANE_COUNT, np.bool_)
         for level in self.levels:
             is_passing &= self._find_passing_lanes(level, key, first_draws)
@@ -232,11 +232,11 @@ class LatenessTest:
             counts += is_passing
         return counts
 
-    def _count_shifted_levels(self, key: int, first_draws: Array) -> Array:
+    def _count_shifted_levels(self, key: int, first_draws: Array, min_count: int) -> Array:
         counts = np.zeros(LANE_COUNT, np.int64)
         for count, level in reversed([*enumerate(self.levels, 1)]):
             counts = np.maximum(counts, count * self._find_passing_lanes(level, key, first_draws))
-            if counts.all():
+            if counts.all() or count <= min_count:
                 break
         return counts * self._find_reachable_lanes(key, first_draws)
 

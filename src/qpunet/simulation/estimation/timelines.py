@@ -65,7 +65,8 @@ class Timelines(NamedTuple):
         draws: float32: the exponential samples for attempts and purification outcomes.
         intensities: float32, by fault, at scale 1.
         level_counts: by `LatenessTest`, the result of its `count_levels`. Unless it was the
-            sampler's `counted_test`, that is replaced by 0 for a timeline that is not late.
+            sampler's `counted_test`, that is replaced by 0 for a timeline that is not late. While
+            a test is counted, the others are valid only if they precede it and it finds lateness.
     """
 
     draws: Array
@@ -114,6 +115,7 @@ class TimelineSampler:
         has_retries: whether a long wait can consist of many elementary pairs whose draws are kept.
         tests: those that each new timeline takes.
         counted_test: the one of them whose levels are being sampled, if any.
+        min_level_count: the argument of its `count_levels`.
     """
 
     def __init__(self, arrays: ArrayBundle) -> None:
@@ -121,6 +123,7 @@ class TimelineSampler:
         self._saturations = arrays["saturations"]
         self.tests, self.has_retries = list[LatenessTest](), False
         self.counted_test: LatenessTest | None = None
+        self.min_level_count = 0
         self.size, self._depth, self._draw_count = 0, 1, 0
         if term_count := len(noise.wait_terms) + 30 * noise.pair_faults.size:
             program = Timeline._make(arrays[TIMELINE_PREFIX + name] for name in Timeline._fields)
@@ -241,12 +244,15 @@ class TimelineSampler:
             key = int(draw_integers(generator, 1, 1 << 52)[0])
             sampler.run(key, first_draws := self.arrange_lanes(draws[rows]))
             _add_link_noise(self._noise, sampler.clocks, sampler.pair_errors, intensities[rows])
-            for index, test in enumerate(self.tests):
-                level_counts[rows, index] = (
-                    test.count_levels(key, first_draws)
-                    if test is self.counted_test
-                    else test.find_late_lanes(key, first_draws) * test.level_count
-                )
+            tests = self.tests
+            if (counted := self.counted_test) and counted in tests:
+                index = tests.index(counted)
+                counts = counted.count_levels(key, first_draws, self.min_level_count)
+                level_counts[rows, index] = counts
+                tests = tests[:index] if counts.max() == counted.level_count else []
+            for index, test in enumerate(tests):
+                is_late = test.find_late_lanes(key, first_draws)
+                level_counts[rows, index] = is_late * test.level_count
         return Timelines(draws, intensities, level_counts[: len(draws)])
 
 
