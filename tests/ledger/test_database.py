@@ -9,7 +9,9 @@ import pytest
 
 from qpunet.control.ledger.database import Database
 from qpunet.control.ledger.errors import CorruptReplicaError
+from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.records import Record, RecordId
+from qpunet.control.ledger.tables import Table, encode_value
 from qpunet.support.errors import QpunetError, UnavailableError
 
 TABLES = {
@@ -123,3 +125,29 @@ def test_failed_statement_is_no_corruption(tmp_path):
         with pytest.raises(UnavailableError, match=r"a statement on .* failed: .* already exists"):
             database.write_snapshot(target)
     assert not corruptions
+
+
+@pytest.mark.parametrize(
+    "damaged_key",
+    [
+        b"planskey-19x",
+        pytest.param(
+            b"planskez-199",
+            marks=pytest.mark.xfail(
+                raises=AssertionError, reason="no checksum covers the keys of a range"
+            ),
+        ),
+    ],
+)
+def test_damage_to_the_index_gives_no_wrong_list_of_keys(tmp_path, damaged_key):
+    rows = {f"key-{index}": encode_value(index) for index in range(100, 200)}
+    with closing(Database(path := tmp_path / "replica.sqlite")) as database:
+        database.write_checkpoint([("plans", rows)], Position(), 0)
+        database.empty_write_ahead_log()
+        with path.open("r+b") as file:
+            content = file.read()
+            file.seek(0)
+            file.write(content.replace(b"planskey-199", damaged_key))
+        drop_page_caches(database)
+        with suppress(CorruptReplicaError):
+            assert Table("plans", int, database).list_keys("key-") == list(rows)

@@ -288,3 +288,26 @@ def test_one_step_of_a_purge_changes_a_bounded_number_of_rows(ledger):
         ledger.apply(PurgeSweeps())
         assert 0 < sum(len(table.changes) for table in ledger.state.tables) < 1010
     assert not ledger.state.specs.list_keys()
+
+
+@pytest.mark.parametrize("max_shared_count", [50, None])
+def test_one_step_deletes_a_bounded_number_of_shared_batches(ledger, max_shared_count):
+    """Without the limit, as in a stored log, one step deletes all of them."""
+    key, counts = run_configuration(ledger, "many", shots=12_000), []
+    ledger.apply(DeleteSweep(key.sweep_id))
+    while ledger.state.purges.rows:
+        counts.append(len(ledger.state.shared_batches.list_keys()))
+        ledger.apply(PurgeSweeps(max_shared_count))
+    assert counts == ([120, 70, 20] if max_shared_count else [120])
+    assert read_rows(ledger).keys() <= BOUNDED_TABLES | {"deleted_sweeps"}
+
+
+def test_a_configuration_that_starts_during_a_purge_gets_the_results_of_a_fresh_run(ledger):
+    key = run_configuration(ledger, "deleted", shots=12_000)
+    expected = ledger.state.get_packed_totals(key).tally
+    ledger.apply(DeleteSweep(key.sweep_id))
+    ledger.apply(PurgeSweeps(50))
+    later_key = run_configuration(ledger, "later", shots=12_000)
+    while ledger.state.purges.rows:
+        ledger.apply(PurgeSweeps(50))
+    assert ledger.state.get_packed_totals(later_key).tally == expected

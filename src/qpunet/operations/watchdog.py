@@ -43,6 +43,8 @@ _CHECK_INTERVAL_S = 0.2
 _HANG_CHECK_INTERVAL_S = 1.0
 _HANG_MEMORY_S = 3600.0
 _MAX_LOG_BYTES = 64 << 20
+_MIN_FREE_BYTES = 256 << 20
+"""The default of `StorageSettings.min_free_bytes`, below which sweeps are refused."""
 _LOG_TAIL_BYTES = 64 << 10
 _FAILURE_RETENTION_S = 60.0
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
@@ -210,8 +212,20 @@ class Watchdog:
         for path in map(self._directory.get_log_file, self._agent_pids):
             with contextlib.suppress(OSError):
                 if path.stat().st_size > _MAX_LOG_BYTES:
-                    shutil.copyfile(path, path.with_suffix(".log.1"))
-                    os.truncate(path, 0)
+                    _rotate_log(path)
+
+
+def _rotate_log(path: Path) -> None:
+    """Truncate `path`. Keep a copy only if the disk has space for it beside the ledger."""
+    copy = path.with_suffix(".log.1")
+    try:
+        copy.unlink(missing_ok=True)
+        if shutil.disk_usage(path).free > _MIN_FREE_BYTES + path.stat().st_size:
+            shutil.copyfile(path, copy)
+    except OSError:
+        copy.unlink(missing_ok=True)
+    finally:
+        os.truncate(path, 0)
 
 
 async def _run_watchdog(directory: DataDirectory) -> int:

@@ -7,7 +7,7 @@ import os
 import re
 import time
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator, Set
+from collections.abc import Callable, Collection, Iterable, Iterator, Set
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from pathlib import Path
 
@@ -106,6 +106,11 @@ class BlobStore:
                     del self._pin_counts[digest]
                 if digest in self:
                     self._use_times[digest] = self._read_clock()
+
+    async def measure_new_bytes(self, blobs: Iterable[bytes]) -> int:
+        """Return the size of the files that `put` would add for `blobs`."""
+        new_blobs = (data for data in blobs if compute_digest(data) not in self)
+        return await asyncio.to_thread(lambda: sum(map(len, map(compress_blob, new_blobs))))
 
     async def put(self, data: bytes) -> str:
         """Store `data` durably, unless a correct copy is present, and return its digest."""

@@ -2,6 +2,7 @@
 
 import os
 import sqlite3
+import sys
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -51,7 +52,7 @@ _READ_ERROR_CODES = (
 )
 
 _SCHEMA = f"""
-PRAGMA auto_vacuum = FULL;
+PRAGMA auto_vacuum = INCREMENTAL;
 BEGIN;
 CREATE TABLE log (record_index INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE rows (
@@ -61,11 +62,13 @@ CREATE TABLE rows (
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
-# In WAL mode, only `synchronous = FULL` syncs every commit.
+# In WAL mode, only `synchronous = FULL` syncs every commit. A deletion must need almost no space,
+# so its commit neither overwrites the freed pages nor moves others into them: see `shrink_file`.
 _WRITER_SETTINGS = """
 PRAGMA journal_mode = WAL;
 PRAGMA synchronous = FULL;
 PRAGMA journal_size_limit = 4194304;
+PRAGMA secure_delete = FAST;
 """
 _SELECT_ROW = "SELECT checksum, value FROM rows WHERE table_name = ? AND key = ?"
 _SELECT_RECORD = "SELECT record_index, data FROM log WHERE record_index = ?"
@@ -83,6 +86,9 @@ _SELECT_SIZES = (
 )
 _DELTA_PAGE_BYTES = 32 << 10
 _BULK_CACHE_KIB = 64 << 10
+_FULL_AUTO_VACUUM = 1
+_MAX_UNUSED_BYTES = 256 << 10
+_SHRINK_PAGE_COUNT = 1000
 
 
 class Metadata(msgspec.Struct, frozen=True):
@@ -172,7 +178,7 @@ def _encode_row(table_name: str, key: str, value: bytes) -> tuple[str, str, int,
     return table_name, key, compute_checksum(table_name, key, value), value
 
 
-def _verify_contents(path: Path, connection: sqlite3.Connection) -> RowChecksums:
+def _verify_contents(path: Path | None, connection: sqlite3.Connection) -> RowChecksums:
     """Check every page, row and record."""
     checksums = verify_rows(path, connection)
     metadata = _read_metadata(connection)
@@ -190,6 +196,20 @@ def _verify_contents(path: Path, connection: sqlite3.Connection) -> RowChecksums
     return checksums
 
 
+def verify_open_database(connection: sqlite3.Connection) -> None:
+    """Verify what the read transaction of `connection` sees, while others write."""
+    try:
+        _verify_contents(None, connection)
+    except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+        if _is_resource_error(error):
+            raise
+        raise CorruptReplicaError(f"the database is corrupt: {error}") from error
+
+
+def _read_pragma(connection: sqlite3.Connection, name: str) -> int:
+    return int(connection.execute(f"PRAGMA {name}").fetchone()[0])
+
+
 class Database:
     """An open, verified replica file.
 
@@ -198,6 +218,10 @@ class Database:
     Args:
         report_corruption: called, in any thread, before a `CorruptReplicaError` is raised.
         checksums: from a `Database` that has just closed this file. They replace its verification.
+
+    Attributes:
+        used_bytes: the size of the pages with data, as of the last checkpoint.
+        unused_bytes: the size of the pages that `shrink_file` can return to the file system.
     """
 
     def __init__(
@@ -221,6 +245,9 @@ class Database:
             self._inodes = _get_inodes(path)
             self.checksums = checksums or _verify_contents(path, self._reader)
             self.metadata = _read_metadata(self._reader)
+            if _read_pragma(self._writer, "auto_vacuum") == _FULL_AUTO_VACUUM:  # Up to 0.5.
+                self._writer.executescript("PRAGMA auto_vacuum = INCREMENTAL")
+            self._count_pages()
             cleanup.pop_all()
 
     def close(self) -> None:
@@ -414,11 +441,35 @@ class Database:
             self.checksums.set_checksum(table_name, key, checksum, rowid)
         self.checksums.add_sweep_bytes(sizes.sweep_bytes)
         self.metadata = metadata
-        if (
-            sizes.sweep_bytes.total() < 0
-        ):  # The file shrinks only when the write-ahead log is copied.
-            with suppress(StorageFullError), self._translate_errors():
-                self._writer.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
+        with suppress(StorageFullError):
+            has_deletions = sizes.sweep_bytes.total() < 0
+            self.shrink_file(0 if has_deletions else sys.maxsize)
+
+    def _count_pages(self) -> None:
+        page_bytes = _read_pragma(self._writer, "page_size")
+        self.unused_bytes = page_bytes * _read_pragma(self._writer, "freelist_count")
+        self.used_bytes = page_bytes * _read_pragma(self._writer, "page_count") - self.unused_bytes
+
+    def _copy_write_ahead_log(self) -> bool:
+        """Return whether no reader has kept a commit from the main file."""
+        row = self._writer.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchone()
+        is_blocked, frame_count, copied_count = row
+        return not is_blocked and frame_count == copied_count
+
+    def shrink_file(self, max_unused_bytes: int = _MAX_UNUSED_BYTES) -> bool:
+        """Free some unused pages if they exceed `max_unused_bytes`, and return whether it did.
+
+        A step needs space for the pages that it moves, until the write-ahead log has been copied.
+        """
+        with self._translate_errors():
+            self._count_pages()
+            previous_bytes = self.unused_bytes
+            if previous_bytes <= max_unused_bytes or not self._copy_write_ahead_log():
+                return False
+            self._writer.executescript(f"PRAGMA incremental_vacuum({_SHRINK_PAGE_COUNT})")
+            self._count_pages()
+            self._copy_write_ahead_log()
+        return self.unused_bytes < previous_bytes
 
     def empty_write_ahead_log(self) -> None:
         """Make the main file complete by itself. `close` does so too, but reports no failure."""
@@ -427,8 +478,13 @@ class Database:
         if is_blocked:
             raise StorageFullError(f"cannot write {self.path}: another connection is reading it")
 
-    def write_snapshot(self, target: Path) -> None:
+    def write_snapshot(self, target: Path, max_bytes: int = sys.maxsize) -> None:
         """Write a verified copy to `target`. Reads and writes may continue meanwhile."""
+        if self.used_bytes > max_bytes:
+            raise StorageFullError(
+                f"a copy of {self.path} takes {self.used_bytes >> 20} MiB, but the disk has space "
+                f"for {max_bytes >> 20} MiB"
+            )
         target.touch(mode=0o600)
         with self._translate_errors():
             self._require_linked()  # A new connection would not see the open write-ahead log.
@@ -443,7 +499,7 @@ class Database:
         metadata_checksum = np.uint64(self.checksums.get_checksum(_METADATA_TABLE, "") or 0)
         return deltas.encode_checksums(checksums[checksums != metadata_checksum])
 
-    def begin_delta(self, target: Path) -> Callable[[bytes], None]:
+    def begin_delta(self, target: Path, max_bytes: int = sys.maxsize) -> Callable[[bytes], None]:
         """Fix the contents of a snapshot at `target`. No thread may write during this call.
 
         Returns a function that writes them for the receiver of a manifest, while writes continue.
@@ -459,6 +515,8 @@ class Database:
                 )
             connection = cleanup.enter_context(closing(connect_database(self.path)))
             connection.execute("ATTACH ? AS copy", (str(target),))
+            page_limit = min(max(max_bytes // _DELTA_PAGE_BYTES, 1), 1 << 30)
+            connection.executescript(f"PRAGMA copy.max_page_count = {page_limit}")
             connection.executescript(
                 f"PRAGMA copy.synchronous = OFF; PRAGMA copy.cache_size = -{_BULK_CACHE_KIB}; BEGIN"
             )
@@ -471,7 +529,7 @@ class Database:
                     connection.commit()
                     return
             target.unlink()
-            self.write_snapshot(target)
+            self.write_snapshot(target, max_bytes)
 
         return write_delta
 

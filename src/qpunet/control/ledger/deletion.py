@@ -48,11 +48,11 @@ def delete_sweep(state: LedgerState, entry: DeleteSweep) -> Outcome:
     return APPLIED
 
 
-def purge_sweeps(state: LedgerState) -> Outcome:
+def purge_sweeps(state: LedgerState, max_shared_count: int | None = None) -> Outcome:
     """Apply a `PurgeSweeps`."""
     if not state.purges.rows:
         return DUPLICATE
-    step = _PurgeStep(state)
+    step = _PurgeStep(state, max_shared_count)
     for sweep_id in sorted(state.purges.rows):
         if not (step.purge_configurations(sweep_id) and step.purge_remaining_rows(sweep_id)):
             break
@@ -63,8 +63,13 @@ def purge_sweeps(state: LedgerState) -> Outcome:
 class _PurgeStep:
     """Removes about `_ROWS_PER_STEP` rows. Its methods return whether they have finished."""
 
-    def __init__(self, state: LedgerState) -> None:
+    def __init__(self, state: LedgerState, max_shared_count: int | None) -> None:
         self._state = state
+        self._shared_count = max_shared_count
+        """How many more shared batches this step may delete."""
+        self._released_keys: set[str] = set()
+        """The reuse keys that `_shared_count` includes."""
+        self._batch_keys: list[str] = []
         self._remaining_count = _ROWS_PER_STEP
         self._holders = defaultdict[str, set[ConfigurationKey]](set)
         """By results key, the purged configurations."""
@@ -79,12 +84,33 @@ class _PurgeStep:
         pages = unaudited.list_pages(state, sweep_id) if index < purge.configuration_count else {}
         while index < purge.configuration_count and self._remaining_count > 0:
             key = ConfigurationKey(sweep_id, index)
+            if not self._limit_shared_batches(state.plans.get(format_row_key(key))):
+                break
             spec = state.specs[format_row_key(key)]
             digests.update(filter(None, (spec.circuit_digest, spec.plan_file_digest or None)))
             self._purge_configuration(state.statuses[format_row_key(key)], pages.get(index, []))
             index += 1
         state.purges[sweep_id] = replace(purge, next_index=index, blob_digests=sorted(digests))
         return index == purge.configuration_count
+
+    def _limit_shared_batches(self, plan: Plan | None) -> bool:
+        """Return whether this step can delete all shared batches that nobody needs after `plan`.
+
+        Otherwise it deletes some, as an eviction would, and the configuration stays for now.
+        """
+        state, reuse_key = self._state, plan.reuse_key if plan else None
+        if self._shared_count is None or not reuse_key or reuse_key in self._released_keys:
+            return True
+        self._released_keys.add(reuse_key)
+        if next(holders.iterate_holders(state, reuse_key), None):
+            return True
+        batch_keys = state.shared_batches.list_keys(f"{reuse_key}/")
+        if len(batch_keys) > self._shared_count:
+            # In order of index, since neighbours share their pages of the queue for eviction.
+            self._batch_keys = sorted(batch_keys, key=len)[len(batch_keys) - self._shared_count :]
+            return False
+        self._shared_count -= len(batch_keys)
+        return True
 
     def purge_remaining_rows(self, sweep_id: str) -> bool:
         state = self._state
@@ -150,7 +176,7 @@ class _PurgeStep:
 
     def release_shared_results(self) -> None:
         """Delete what only the purged configurations held, and offer other holders' results."""
-        state, batch_keys = self._state, list[str]()
+        state, batch_keys = self._state, self._batch_keys
         for reuse_key in self._unverifiable_keys:
             batch_keys += state.shared_batches.list_keys(f"{reuse_key}/")
         for results_key, keys in self._holders.items():

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import sys
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
@@ -401,6 +402,21 @@ class Replica:
                 await asyncio.sleep(0)
             await self._write(write)
 
+    @property
+    def used_bytes(self) -> int:
+        """See `Database.used_bytes`."""
+        return self._database.used_bytes
+
+    @property
+    def unused_bytes(self) -> int:
+        """See `Database.unused_bytes`."""
+        return self._database.unused_bytes
+
+    async def shrink_file(self) -> bool:
+        """Run one step of `Database.shrink_file`."""
+        self._require_open()
+        return await self._run_exclusively(lambda: self._run_in_thread(self._database.shrink_file))
+
     async def encode_manifest(self) -> bytes:
         """Return what another host needs to omit this replica's rows from a snapshot."""
         await self.write_checkpoint()
@@ -408,14 +424,19 @@ class Replica:
             lambda: self._run_in_thread(self._database.encode_manifest)
         )
 
-    async def write_snapshot(self, target: Path, manifest: bytes = b"") -> None:
-        """Copy the current state and the log to the new file `target`, for a `manifest`'s host."""
+    async def write_snapshot(
+        self, target: Path, manifest: bytes = b"", max_bytes: int = sys.maxsize
+    ) -> None:
+        """Copy the current state and the log to the new file `target`, for a `manifest`'s host.
+
+        Raises `StorageFullError` if that takes more than `max_bytes`.
+        """
         await self.write_checkpoint()
         if not manifest:
-            await self.copy_database(target)
+            await self._run_in_thread(self._database.write_snapshot, target, max_bytes)
             return
         write_delta = await self._run_exclusively(
-            lambda: self._run_in_thread(self._database.begin_delta, target)
+            lambda: self._run_in_thread(self._database.begin_delta, target, max_bytes)
         )
         await self._run_in_thread(write_delta, manifest)
 

@@ -136,17 +136,21 @@ def _run_subprocess(path: Path, part: int, part_count: int) -> _Scan | None:
     return None
 
 
-def verify_rows(path: Path, connection: sqlite3.Connection) -> RowChecksums:
-    """Verify the file `path` of `connection`, which nobody may write meanwhile."""
+def verify_rows(path: Path | None, connection: sqlite3.Connection) -> RowChecksums:
+    """Verify the file `path` of `connection`, which nobody may write meanwhile.
+
+    Without `path`, only `connection` reads, so its transaction may isolate it from writers.
+    """
     (page_count,) = connection.execute("PRAGMA page_count").fetchone()
     (page_bytes,) = connection.execute("PRAGMA page_size").fetchone()
-    process_count = page_count * page_bytes // _BYTES_PER_PROCESS
+    process_count = page_count * page_bytes // _BYTES_PER_PROCESS if path else 0
     part_count = max(min(process_count, count_cores(), _MAX_ROW_PART_COUNT), 1)
     parts, checksums, key_digest = range(_READ_AHEAD, part_count), RowChecksums(), 0
     with ThreadPoolExecutor(len(parts)) as executor:
         futures = {
             part: executor.submit(_run_subprocess, path, part, part_count)
-            for part in (parts if process_count else ())
+            for part in parts
+            if path and process_count
         }
         for part in reversed(parts):
             # A part whose process has failed runs here, which tells corruption from other causes.

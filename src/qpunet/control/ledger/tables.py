@@ -9,6 +9,7 @@ import msgspec
 import zstandard
 
 from qpunet.control.ledger.caches import BoundedCache
+from qpunet.control.ledger.errors import CorruptReplicaError
 from qpunet.support.zstd_errors import translate_allocation_errors
 
 Value = TypeVar("Value")
@@ -131,6 +132,8 @@ class Table(Generic[Value]):
     def list_keys(self, prefix: str = "") -> list[str]:
         """Return the keys that start with `prefix`, in order."""
         keys = {key for key in self._source.list_keys(self.name, prefix) if key not in self.changes}
+        if not all(self._source.has_row(self.name, key) for key in keys):
+            raise CorruptReplicaError(f"the index of {self.name} has a key that was never written")
         keys.update(k for k, v in self.changes.items() if k.startswith(prefix) and v is not None)
         return sorted(keys)
 

@@ -176,7 +176,7 @@ def _dispatch_entry(state: LedgerState, entry: Entry) -> Outcome:
         case DeleteSweep():
             return deletion.delete_sweep(state, entry)
         case PurgeSweeps():
-            return deletion.purge_sweeps(state)
+            return deletion.purge_sweeps(state, entry.max_shared_count)
         case EndConfiguration():
             return _end_configuration(state, entry)
         case AddUser():

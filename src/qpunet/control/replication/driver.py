@@ -14,6 +14,7 @@ from typing import Any
 from qpunet.control.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
 from qpunet.control.ledger.model import ConfigurationKey, Position
 from qpunet.control.ledger.replica import Replica
+from qpunet.control.replication.disk_reserve import DiskReserve
 from qpunet.control.replication.etcd.client import EtcdClient
 from qpunet.control.replication.etcd.log import EtcdLog
 from qpunet.control.replication.etcd.maintenance import EtcdMaintenance
@@ -24,12 +25,17 @@ from qpunet.control.replication.protocol import events, instructions
 from qpunet.control.replication.protocol.etcd_layout import get_client_url
 from qpunet.control.replication.protocol.host_state import HostSettings
 from qpunet.control.replication.protocol.machine import PEER_METHODS, StateMachine
-from qpunet.control.replication.protocol.messages import ETCD_TIMEOUT_S, LEADER_TIMEOUT_S, PING
+from qpunet.control.replication.protocol.messages import (
+    ETCD_TIMEOUT_S,
+    LEADER_TIMEOUT_S,
+    PING,
+    DiskSpace,
+)
 from qpunet.control.replication.replica_copy import save_replica
 from qpunet.control.replication.storage import DiskMonitor, StorageSettings
 from qpunet.control.replication.synced_position import read_synced_position, write_synced_position
 from qpunet.spec.engine_version import ENGINE_VERSION
-from qpunet.support.errors import QpunetError, UnavailableError
+from qpunet.support.errors import QpunetError, StorageFullError, UnavailableError
 from qpunet.support.network.concurrency import Notifier, TaskSet
 from qpunet.support.network.identity import HostIdentity, read_known_membership
 from qpunet.support.network.members import Member
@@ -67,10 +73,11 @@ class Driver:
         self.replica.save_fork = self._save_fork
         self.replica.handle_reload = partial(self._notify_subscribers, None)
         self.disk = DiskMonitor(identity.ledger_directory, settings.min_free_bytes)
+        self.reserve = DiskReserve(identity.ledger_directory, self.disk)
         self.blobs = BlobStore(
             identity.ledger_directory / BLOB_DIRECTORY_NAME, self.disk.track_write
         )
-        self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.tasks)
+        self.transfer = FileTransfer(self.rpc, self.replica, self.blobs, self.disk, self.tasks)
         self.etcd = EtcdMember(identity, etcd_path)
         self.mark = HighWaterMark(identity)
         membership = read_known_membership(identity)
@@ -103,7 +110,11 @@ class Driver:
 
     async def start(self) -> None:
         """Load the replica, accept connections and take part in elections."""
-        await self.send_request(events.OPEN, None)
+        try:
+            await self.send_request(events.OPEN, None)
+        except StorageFullError:
+            await self.reserve.release_slice(has_failed=True)
+            await self.send_request(events.OPEN, None)
         await self.rpc.listen()
         self._is_started = True
         self.send_event(events.Started())
@@ -118,11 +129,13 @@ class Driver:
             self._set_response(request_id, self._create_stopped_error())
         await asyncio.sleep(0)  # A task that is cancelled before it starts skips its cleanup.
         await self.tasks.cancel()
+        self.transfer.close()
         await self.etcd.transfer_leadership()
         await self.etcd.stop()
         with suppress(UnavailableError):
             await self.replica.write_checkpoint(self.machine.host.trim_index)
         await self.replica.close()
+        self.reserve.close()
         self.mark.close()
 
     @property
@@ -168,6 +181,7 @@ class Driver:
             self.disk.state,
             self.unreachable_term,
             self.disk.is_write_overdue,
+            space=DiskSpace(self.disk.free_bytes, self.disk.device_id, self.reserve.is_complete),
         )
         if health != self.machine.host.health:
             new_events.insert(0, events.HealthChanged(health))

@@ -20,10 +20,12 @@ from qpunet.control.ledger.blobs import BlobStore
 from qpunet.control.ledger.database import list_database_files, read_unapplied_records
 from qpunet.control.ledger.errors import CorruptReplicaError
 from qpunet.control.ledger.records import Record
-from qpunet.control.ledger.replica import Replica
+from qpunet.control.ledger.replica import DATABASE_NAME, Replica
+from qpunet.control.ledger.snapshot_stream import SnapshotStream
 from qpunet.control.replication.protocol import messages
 from qpunet.control.replication.protocol.errors import BlobLostError
 from qpunet.control.replication.protocol.messages import ChunkRequest, FetchRequest, SnapshotRequest
+from qpunet.control.replication.storage import DiskMonitor
 from qpunet.support.durable_files import create_private_directory
 from qpunet.support.errors import StorageFullError, UnavailableError
 from qpunet.support.network.concurrency import TaskSet
@@ -34,6 +36,8 @@ from qpunet.support.network.transfer import TRANSFER_TIMEOUT_S, Chunk, download_
 SNAPSHOT_TIMEOUT_S = 300.0
 _SNAPSHOT_RETENTION_S = 30.0
 _CORRUPT_SNAPSHOT_DELAY_S = 2.0
+_FULL_DISK_DELAY_S = 5.0
+_STREAM_CHUNK_BYTES = 1 << 20
 _AVOIDANCE_PERIOD_S = 30.0
 _HEDGE_DELAY_S = 0.5
 """Time without a chunk after which the next source is asked too, since this one may be paused."""
@@ -89,7 +93,7 @@ async def download_snapshot(
 
 def _delete_files(snapshot: Path) -> None:
     """This takes seconds for a large file."""
-    for path in list_database_files(snapshot):
+    for path in [*list_database_files(snapshot), snapshot.with_name(f"{snapshot.name}-journal")]:
         with suppress(OSError):
             path.unlink()
 
@@ -98,16 +102,28 @@ class FileTransfer:
     """Serves this host's blobs and snapshots, and fetches those of other hosts."""
 
     def __init__(
-        self, rpc: RpcEndpoint, replica: Replica, blobs: BlobStore, tasks: TaskSet
+        self,
+        rpc: RpcEndpoint,
+        replica: Replica,
+        blobs: BlobStore,
+        disk: DiskMonitor,
+        tasks: TaskSet,
     ) -> None:
         self._rpc = rpc
         self._replica = replica
         self._blobs = blobs
+        self._disk = disk
         self._tasks = tasks
         self._fetch_semaphore = asyncio.Semaphore(_CONCURRENT_FETCH_COUNT)
         self._get_distribution_semaphore = cache(asyncio.Semaphore)
         self._snapshot_directory = replica.directory / "snapshots"
         self._snapshot_read_times: dict[str, float] = {}
+        self._streams: dict[str, SnapshotStream] = {}
+        """The snapshots that have no file."""
+        self._snapshot_names: dict[str, str] = {}
+        """By receiver, its latest snapshot."""
+        self._claimed_bytes = 0
+        """The most that the snapshots in progress will take."""
         self._accepts_delta = True
         self._log_retentions: dict[str, tuple[int, float]] = {}
         """By snapshot, a record index, and until when the log is kept from there on."""
@@ -133,6 +149,38 @@ class FileTransfer:
         if retention := self._log_retentions.get(name):
             self._log_retentions[name] = retention[0], time.monotonic() + _SNAPSHOT_RETENTION_S
 
+    async def _write_snapshot(self, path: Path, manifest: bytes, max_bytes: int) -> None:
+        """Raise `StorageFullError` if the file would exceed `max_bytes` or this disk's budget."""
+        budget_bytes = await self._disk.measure_copy_budget()
+        max_bytes = max(min(max_bytes, budget_bytes - self._claimed_bytes), 0)
+        self._claimed_bytes += (claimed_bytes := min(max_bytes, self._replica.used_bytes))
+        try:
+            await self._replica.write_snapshot(path, manifest, max_bytes)
+        finally:
+            self._claimed_bytes -= claimed_bytes
+
+    async def _open_stream(self, name: str, max_bytes: int) -> None:
+        replica = self._replica
+        if (size := replica.used_bytes + replica.unused_bytes) > max_bytes:
+            raise StorageFullError(
+                f"the snapshot takes {size >> 20} MiB, but its receiver has space for "
+                f"{max_bytes >> 20} MiB"
+            )
+        stream = self._streams[name] = SnapshotStream(replica.directory / DATABASE_NAME)
+        try:
+            await asyncio.to_thread(stream.wait_until_verified)
+        except CorruptReplicaError:
+            replica.is_damaged = True
+            raise
+
+    def _read_snapshot(self, name: str, stream: SnapshotStream | None, offset: int) -> Chunk:
+        if stream is None:
+            return read_chunk(self.get_snapshot_path(name), offset)
+        if offset != stream.offset:
+            return Chunk(None, is_last=True)
+        data = stream.read_bytes(_STREAM_CHUNK_BYTES)
+        return Chunk(data, is_last=len(data) < _STREAM_CHUNK_BYTES)
+
     async def _serve_create_snapshot(self, request: SnapshotRequest) -> str:
         create_private_directory(self._snapshot_directory)
         path, manifest = self.get_snapshot_path(secrets.token_hex(8)), io.BytesIO()
@@ -141,11 +189,20 @@ class FileTransfer:
                 self._rpc, request.receiver, "snapshot", request.manifest_name, manifest
             )
         if request.receiver:
+            previous_name = self._snapshot_names.get(request.receiver.name, "")
+            if previous_name in self._snapshot_read_times:
+                self.delete_snapshot(previous_name)
+            self._snapshot_names[request.receiver.name] = path.name
             self._log_retentions[path.name] = self._replica.state.position.index, math.inf
         try:
-            await self._replica.write_snapshot(path, manifest.getvalue())
+            try:
+                await self._write_snapshot(path, manifest.getvalue(), request.max_bytes)
+            except StorageFullError:
+                await asyncio.to_thread(_delete_files, path)
+                await self._open_stream(path.name, request.max_bytes)
         except BaseException:
-            path.unlink(missing_ok=True)
+            self._log_retentions.pop(path.name, None)
+            self.delete_snapshot(path.name)
             raise
         finally:
             self._extend_retention(path.name)
@@ -162,7 +219,8 @@ class FileTransfer:
             return Chunk(None, is_last=True)
         self._snapshot_read_times[name] = time.monotonic()
         self._extend_retention(name)
-        chunk = await asyncio.to_thread(read_chunk, self.get_snapshot_path(name), request.offset)
+        stream = self._streams.get(name)
+        chunk = await asyncio.to_thread(self._read_snapshot, name, stream, request.offset)
         if chunk.is_last:
             self.delete_snapshot(name)
         return chunk
@@ -178,13 +236,23 @@ class FileTransfer:
     def delete_snapshot(self, name: str) -> None:
         """Delete the files of the snapshot `name`. The next start deletes any that remain."""
         self._snapshot_read_times.pop(name, None)
+        if stream := self._streams.pop(name, None):
+            self._tasks.start(asyncio.to_thread(stream.close))
         self._tasks.start(asyncio.to_thread(_delete_files, self.get_snapshot_path(name)))
 
     def delete_abandoned_snapshots(self) -> None:
-        """Delete the snapshots whose reader has stopped."""
+        """Delete the snapshots whose reader has stopped, and the streams that fill the disk."""
+        for name, stream in list(self._streams.items()):
+            if stream.measure_log_growth() > self._disk.free_bytes:
+                self.delete_snapshot(name)
         for snapshot_id, read_time in list(self._snapshot_read_times.items()):
             if time.monotonic() - read_time > _SNAPSHOT_RETENTION_S:
                 self.delete_snapshot(snapshot_id)
+
+    def close(self) -> None:
+        """End the streams."""
+        while self._streams:
+            self._streams.popitem()[1].close()
 
     async def _store_manifest(self) -> str:
         """Return the name under which other hosts can read the manifest, or "" if there is none."""
@@ -202,11 +270,20 @@ class FileTransfer:
     async def fetch_snapshot(self, source: Member, name: str, own_member: Member) -> list[Record]:
         """Download a snapshot of `source` as `name`, and return the records after its state."""
         create_private_directory(self._snapshot_directory)
-        path, request = (
-            self.get_snapshot_path(name),
-            SnapshotRequest(own_member, await self._store_manifest()),
-        )
-        await download_snapshot(self._rpc, source, path, request)
+        path, manifest_name = self.get_snapshot_path(name), ""
+        try:
+            max_bytes = await self._disk.measure_download_budget()
+            manifest_name = await self._store_manifest()
+            request = SnapshotRequest(own_member, manifest_name, max_bytes)
+            await download_snapshot(self._rpc, source, path, request)
+        except StorageFullError as error:
+            _logger.warning("cannot catch up: %s", error)
+            self.delete_snapshot(name)
+            await asyncio.sleep(_FULL_DISK_DELAY_S)  # The next download follows at once.
+            raise
+        finally:
+            if manifest_name:
+                self.delete_snapshot(manifest_name)
         async with self._handle_corruption():
             return await asyncio.to_thread(read_unapplied_records, path)
 

@@ -3,8 +3,16 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping
-from contextlib import suppress
+from collections.abc import (
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Coroutine,
+    Iterable,
+    Mapping,
+    Sequence,
+)
+from contextlib import asynccontextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -12,6 +20,7 @@ from typing import Any
 import msgspec
 
 from qpunet.control.ledger.entries import (
+    CancelSweep,
     Entry,
     EntryPart,
     Outcome,
@@ -41,10 +50,11 @@ from qpunet.control.replication.protocol.messages import (
     AppendRequest,
     AppendResponse,
     MemberChange,
+    SpaceRequest,
 )
 from qpunet.control.replication.protocol.readiness import ReadinessCause, ReadinessIssue, is_serving
 from qpunet.control.replication.revocation import Revocations
-from qpunet.control.replication.storage import DiskReserve, StorageSettings
+from qpunet.control.replication.storage import StorageSettings
 from qpunet.control.replication.storage_maintenance import StorageMaintenance
 from qpunet.support.durable_files import create_private_directory
 from qpunet.support.errors import StorageFullError, UnavailableError
@@ -94,16 +104,18 @@ class LedgerHost:
         self._host_state = driver.machine.host
         self._election = driver.machine.election
         self._changed = driver.changed
-        self._reserve = DiskReserve(identity.ledger_directory, driver.disk)
+        self._submitted_bytes = 0
+        """Of the sweeps that this host is appending. The hosts' reports may not show them yet."""
         self._part_lock = asyncio.Lock()
         self.confirmation_count = 0
         """The confirmations that `synchronize` has started."""
         self._last_confirmation = 0, Position()
         """The number and the position of the latest one that has succeeded."""
         self.register(messages.APPEND, self._serve_append)
+        self.register(messages.REQUIRE_SPACE, self._serve_require_space)
         self.register(messages.CHANGE_MEMBER, self.change_member)
         self.register(messages.SYNCHRONIZE, lambda _: self._confirm_with_leader())
-        self.register(messages.RELEASE_RESERVE, self._reserve.serve_release)
+        self.register(messages.RELEASE_RESERVE, lambda _: driver.reserve.release_slice())
         self.register(messages.RECOVER, lambda _: self.recover())
 
     async def start(self) -> None:
@@ -119,7 +131,7 @@ class LedgerHost:
             lambda: self._revocations.register_certificate(self.append),
             maintenance.run_periodically,
             lambda: maintenance.purge_deleted_sweeps(self.append),
-            self._reserve.maintain_space,
+            driver.reserve.maintain_space,
             driver.blobs.scrub,
             driver.disk.probe_periodically,
             lambda: monitor_leader(driver),
@@ -183,7 +195,7 @@ class LedgerHost:
         return measure_user_storage(self.state, self._driver.blobs)
 
     def release_reserves(self) -> None:
-        """Ask every member whose disk is full to free its `DiskReserve`. It needs no quorum."""
+        """Ask every member whose disk is full for part of its reserve. It needs no quorum."""
 
         async def ask_member(name: str) -> None:
             with suppress(UnavailableError):
@@ -221,7 +233,7 @@ class LedgerHost:
             return issue
         elif host.promised_epoch > self.term.epoch:
             reason = f"epoch {host.promised_epoch} is starting"
-        elif not driver.disk.is_writable:
+        elif not (driver.disk.is_writable and driver.reserve.is_complete):
             cause, reason = ReadinessCause.DISK_FAILURE, UNWRITABLE_DISK
         elif driver.unreachable_term == self.term:
             cause = ReadinessCause.NO_LEADER
@@ -413,12 +425,30 @@ class LedgerHost:
         """
         with self._driver.blobs.pin(digests := entry.blob_digests):
             timeout += TIMEOUT_PER_BLOB_S * len(digests)
-            return await self._append_entry(entry, blobs, timeout)
+            return await self._append_entry(entry, list(blobs), timeout)
+
+    @asynccontextmanager
+    async def _claim_space(
+        self, entry: Entry | RequestEntry, entry_bytes: int, blobs: Sequence[bytes], timeout: float
+    ) -> AsyncIterator[None]:
+        """Have the leader refuse a sweep that does not fit, before any host stores a part of it."""
+        if not (isinstance(entry, SubmitSweep) and (blobs or entry_bytes > MAX_WHOLE_BYTES)):
+            yield
+            return
+        byte_count = entry_bytes + await self._driver.blobs.measure_new_bytes(blobs)
+        self._submitted_bytes += byte_count
+        try:
+            request = SpaceRequest(entry.sweep_id, self._submitted_bytes)
+            await self._retry(lambda: self.call_leader(messages.REQUIRE_SPACE, request), timeout)
+            yield
+        finally:
+            self._submitted_bytes -= byte_count
 
     async def _append_entry(
-        self, entry: Entry | RequestEntry, blobs: Iterable[bytes], timeout: float
+        self, entry: Entry | RequestEntry, blobs: Sequence[bytes], timeout: float
     ) -> Outcome:
-        driver = self._driver
+        if isinstance(entry, CancelSweep):  # A running sweep can be deleted only after that.
+            self.release_reserves()
         if isinstance(entry, RequestEntry) and entry.request_id is None:
             entry = msgspec.structs.replace(entry, request_id=secrets.token_hex(16))
         entry_json = msgspec.json.encode(entry)
@@ -426,17 +456,26 @@ class LedgerHost:
             return Outcome(
                 "rejected", f"the entry has {size} bytes; the limit is {MAX_ENTRY_BYTES}"
             )
+        async with self._claim_space(entry, size, blobs, timeout):
+            await self._store_blobs(blobs)
+            if size <= MAX_WHOLE_BYTES:
+                return await self._propose_entry(entry, entry_json, timeout)
+            parts = await asyncio.to_thread(split_entry, entry, entry_json)
+            del entry_json
+            return await self._propose_parts(parts[:-1], parts[-1], timeout)
+
+    async def _store_blobs(self, blobs: Sequence[bytes]) -> None:
         try:
             for data in blobs:
-                await self._wait_for_disk(driver.blobs.put(data))
+                await self._wait_for_disk(self._driver.blobs.put(data))
         except OSError as error:
             # Only the leader knows whether another host could accept the entry.
-            await self.call_leader(messages.REQUIRE_SPACE, None)
+            await self.call_leader(messages.REQUIRE_SPACE, SpaceRequest())
             raise UnavailableError(f"host {self.name} cannot store a blob: {error}") from error
-        if size <= MAX_WHOLE_BYTES:
-            return await self._propose_entry(entry, entry_json, timeout)
-        *parts, last_part = await asyncio.to_thread(split_entry, entry, entry_json)
-        del entry_json
+
+    async def _propose_parts(
+        self, parts: list[EntryPart], last_part: EntryPart, timeout: float
+    ) -> Outcome:
         while True:
             for part in parts:
                 async with self._part_lock:  # Concurrent parts would form one large record.
@@ -478,6 +517,8 @@ class LedgerHost:
     async def put_compressed_blob(self, digest: str, compressed: bytes) -> None:
         """Verify and store a blob on this host, for a later `append` of an entry that names it."""
         blobs = self._driver.blobs
+        if not self._driver.reserve.is_complete:
+            raise StorageFullError(f"host {self.name} cannot store a blob: {UNWRITABLE_DISK}")
         try:
             is_stored = blobs.retain(digest) or await self._wait_for_disk(
                 blobs.put_compressed(digest, compressed)
@@ -502,6 +543,11 @@ class LedgerHost:
         await self._driver.send_request(events.FORCE_RECOVERY, time.time())
         return await self._confirm_with_leader(_RECOVERY_TIMEOUT_S)
 
+    async def _serve_require_space(self, request: SpaceRequest) -> None:
+        leader = self._driver.machine.get_own_leader()
+        if not (request.sweep_id and self.state.get_sweep(request.sweep_id)):
+            leader.require_space(request.byte_count)
+
     async def _serve_append(self, request: AppendRequest) -> AppendResponse:
         """Validate a host's entry, and propose it."""
         leader = self._driver.machine.get_own_leader()
@@ -516,5 +562,7 @@ class LedgerHost:
         sweep_id = entry.sweep_id if isinstance(entry, SubmitSweep | EntryPart) else None
         if sweep_id and not self.state.get_sweep(sweep_id):
             leader.require_space()
+        if entry.is_bulk or (isinstance(entry, EntryPart) and not sweep_id):
+            leader.require_reserves()
         proposal = events.ProposeRequest(request.origin, entry, request.entry_json)
         return await self._driver.send_request(events.PROPOSE, proposal)

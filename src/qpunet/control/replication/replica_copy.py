@@ -1,5 +1,6 @@
 """Copies a replica and its blobs to a directory that has the layout of a backup."""
 
+import shutil
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -12,7 +13,7 @@ from qpunet.support.durable_files import (
     replace_durably,
     sync_path,
 )
-from qpunet.support.errors import InvalidInputError, QpunetError
+from qpunet.support.errors import InvalidInputError, QpunetError, StorageFullError
 
 
 @contextmanager
@@ -34,6 +35,11 @@ def create_directory_atomically(target: Path) -> Iterator[Path]:
 async def save_replica(replica: Replica, blobs: BlobStore, target: Path) -> None:
     """Copy this process's `replica` and the available `blobs` to the new directory `target`."""
     with create_directory_atomically(target) as directory:
+        size = replica.used_bytes + sum(map(blobs.get_size, replica.referenced_blobs))
+        if size > (free_bytes := shutil.disk_usage(directory).free):
+            raise StorageFullError(
+                f"cannot write {target}: it takes {size >> 20} MiB, and {free_bytes >> 20} are free"
+            )
         await replica.copy_database(directory / DATABASE_NAME)
         sync_path(directory / DATABASE_NAME)
         copies = BlobStore(directory / BLOB_DIRECTORY_NAME)

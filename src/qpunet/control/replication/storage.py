@@ -7,10 +7,9 @@ import shutil
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import IO
 
 from qpunet.control.replication.protocol.messages import DiskState
 
@@ -23,10 +22,6 @@ _STALLED_WRITE_S = 4.0
 """If all disks stall together, each has been probed and found slow before one is stalled."""
 
 _MAX_WRITE_S = 30.0
-_RESERVE_BYTES = 32 << 20
-"""Enough for a deletion's record, and for the checkpoints of a few steps of its purge."""
-
-_RESERVE_PAUSE_S = 60.0
 
 
 @dataclass(frozen=True)
@@ -47,12 +42,17 @@ class StorageSettings:
 
 
 class DiskMonitor:
-    """Tracks whether the file system of `directory` has `min_free_bytes` and completes writes."""
+    """Tracks whether the file system of `directory` has `min_free_bytes` and completes writes.
+
+    Attributes:
+        free_bytes: as of the last probe.
+        device_id: equal for the hosts of one machine that share a file system.
+    """
 
     def __init__(self, directory: Path, min_free_bytes: int) -> None:
         self._directory = directory
-        self._min_free_bytes = min_free_bytes
-        self._free_bytes = min_free_bytes
+        self.min_free_bytes = self.free_bytes = min_free_bytes
+        self.device_id = 0
         self._write_failure_time = self._slow_write_time = -math.inf
         self._start_times: list[float] = []
         """Of the open writes, oldest first."""
@@ -100,14 +100,33 @@ class DiskMonitor:
     @property
     def has_space(self) -> bool:
         """Whether the disk is writable and has the required free space."""
-        return self.is_writable and self._free_bytes >= self._min_free_bytes
+        return self.is_writable and self.free_bytes >= self.min_free_bytes
 
     def record_write_failure(self) -> None:
         """Count the disk as unwritable for a moment."""
         self._write_failure_time = time.monotonic()
 
+    def measure_free_bytes(self) -> int:
+        """Update and return `free_bytes`. This blocks."""
+        self.free_bytes = shutil.disk_usage(self._directory).free
+        return self.free_bytes
+
+    async def measure_copy_budget(self) -> int:
+        """Return the size of the largest temporary copy that leaves the ledger its space.
+
+        Its receiver may be on the same disk, and a small copy must be possible on any disk.
+        """
+        free_bytes = await asyncio.to_thread(self.measure_free_bytes)
+        return max((free_bytes - self.min_free_bytes) // 2, free_bytes // 4)
+
+    async def measure_download_budget(self) -> int:
+        """Return the size of the largest file that this host may add in order to catch up."""
+        free_bytes = await asyncio.to_thread(self.measure_free_bytes)
+        return max(free_bytes - self.min_free_bytes // 4, free_bytes // 2)
+
     def _try_write(self) -> None:
-        self._free_bytes = shutil.disk_usage(self._directory).free
+        self.measure_free_bytes()
+        self.device_id = self._directory.stat().st_dev
         with tempfile.TemporaryFile(dir=self._directory) as file:
             file.write(bytes(_PROBE_BYTES))
             file.flush()
@@ -128,38 +147,3 @@ class DiskMonitor:
         while True:
             await asyncio.sleep(_PROBE_INTERVAL_S)
             await self.probe()
-
-
-class DiskReserve:
-    """Space in `directory` that only a deletion gets, since a full disk could not record one.
-
-    It is an unlinked file, so it ends with the process and appears in no copy of the directory.
-    """
-
-    def __init__(self, directory: Path, disk: DiskMonitor) -> None:
-        self._directory = directory
-        self._disk = disk
-        self._is_needed = asyncio.Event()
-
-    async def serve_release(self, _: None) -> None:
-        """Free the reserve if the disk is short of space."""
-        if not self._disk.has_space:
-            self._is_needed.set()
-
-    async def maintain_space(self) -> None:
-        """Hold the reserve, and allocate it again some time after a release, until cancelled."""
-        while True:
-            self._is_needed.clear()
-            with suppress(OSError), await asyncio.to_thread(self._allocate_file):
-                await self._is_needed.wait()
-            await asyncio.sleep(_RESERVE_PAUSE_S)
-            while self._is_needed.is_set() and not self._disk.has_space:  # Deletions continue.
-                self._is_needed.clear()
-                await asyncio.sleep(_RESERVE_PAUSE_S)
-
-    def _allocate_file(self) -> IO[bytes]:
-        with ExitStack() as cleanup:
-            file = cleanup.enter_context(tempfile.TemporaryFile(dir=self._directory))
-            os.posix_fallocate(file.fileno(), 0, _RESERVE_BYTES)
-            cleanup.pop_all()
-        return file

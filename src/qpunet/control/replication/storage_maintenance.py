@@ -8,10 +8,11 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from qpunet.control.ledger.entries import Entry, PurgeSweeps
+from qpunet.control.replication.disk_reserve import SLICE_BYTES
 from qpunet.control.replication.driver import Driver
 from qpunet.control.replication.protocol import events
 from qpunet.control.replication.storage import StorageSettings
-from qpunet.support.errors import UnavailableError
+from qpunet.support.errors import StorageFullError, UnavailableError
 
 _INTERVAL_S = 1.0
 _CHECKPOINT_ROWS_PER_S = 100
@@ -20,6 +21,7 @@ _MAX_BUFFERED_ROW_COUNT = 500
 
 _ROWS_PER_CONFIGURATION = 3
 _MAX_CHECKPOINT_INTERVAL_S = 15.0
+_MAX_SHARED_COUNT = 4000
 _STEP_INTERVAL_S = 0.01
 _PURGE_INTERVAL_S = 0.05
 _FULL_DISK_PURGE_INTERVAL_S = 1.5 * _INTERVAL_S
@@ -74,6 +76,13 @@ class StorageMaintenance:
         if self._is_checkpoint_due():
             await replica.write_checkpoint(driver.transfer.limit_trim_index(host.trim_index))
             self._checkpoint_time = time.monotonic()
+        while await replica.shrink_file():
+            await asyncio.sleep(_STEP_INTERVAL_S)
+
+    def _is_freeing_space(self) -> bool:
+        replica = self._driver.replica
+        purges = replica.state.purges
+        return bool(purges.rows or purges.changes) or replica.unused_bytes > SLICE_BYTES
 
     async def purge_deleted_sweeps(self, append: Callable[[Entry], Awaitable[object]]) -> None:
         """While this host leads, have all hosts remove the rows of deleted sweeps."""
@@ -83,7 +92,7 @@ class StorageMaintenance:
                 lambda: bool(driver.replica.state.purges.rows and election.leader)
             )
             with suppress(UnavailableError):
-                await append(PurgeSweeps())
+                await append(PurgeSweeps(_MAX_SHARED_COUNT))
                 await driver.replica.write_checkpoint()
             reports = election.leader.replicator.list_reports(math.inf) if election.leader else {}
             has_space = all(report.has_space for report in reports.values())
@@ -93,9 +102,13 @@ class StorageMaintenance:
         """Checkpoint, trim, repair and collect garbage, until cancelled."""
         while True:
             await asyncio.sleep(_INTERVAL_S)
+            has_failed = False
             try:
                 await self._maintain_files()
             except (UnavailableError, OSError) as error:
+                has_failed = isinstance(error, StorageFullError)
                 _logger.warning("maintenance failed: %s", error)
             except Exception:
                 _logger.exception("maintenance failed")
+            if self._is_freeing_space() and (has_failed or not self._driver.disk.is_writable):
+                await self._driver.reserve.release_slice(has_failed=True)

@@ -10,6 +10,7 @@ from qpunet.control.ledger.model import Position
 from qpunet.control.replication.protocol.instructions import Operation
 from qpunet.control.replication.protocol.messages import (
     AppendResponse,
+    DiskSpace,
     DiskState,
     EtcdReport,
     ReplicaReport,
@@ -36,6 +37,7 @@ class HostHealth(msgspec.Struct, frozen=True):
     disk_state: DiskState = "responsive"
     unreachable_term: Position | None = None
     is_write_overdue: bool = False
+    space: DiskSpace = DiskSpace()
 
 
 class Started(msgspec.Struct):

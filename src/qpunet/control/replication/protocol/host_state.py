@@ -305,6 +305,7 @@ class HostState:
             is_intact=self.replica.is_intact,
             has_blobs=self.has_blobs,
             has_space=self.health.has_space,
+            space=self.health.space,
             is_writable=self.health.is_writable,
             leader_name=leader.name if (leader := self.leader) else None,
             etcd=self.health.etcd,

@@ -1,7 +1,8 @@
 """One term of leadership: orders entries in etcd, counts their copies, and confirms reads."""
 
 import logging
-from collections.abc import Callable, Coroutine, Iterable
+from collections import Counter
+from collections.abc import Callable, Coroutine, Iterable, Mapping
 
 from qpunet.control.ledger.entries import Entry
 from qpunet.control.ledger.model import Position
@@ -263,15 +264,36 @@ class Leader:
             raise UnavailableError(str(error)) from error
         return await self.propose_entry(request.entry, request.entry_json)
 
-    def require_space(self) -> None:
-        """Raise `StorageFullError` if full disks leave no majority that can take new work."""
+    def _format_full_hosts(self, has_space: Mapping[str, bool]) -> str:
+        """Return the names of the hosts without space, unless the others are a majority."""
+        full_names = sorted(name for name, value in has_space.items() if not value)
+        if not full_names or is_majority(self._replica.members, has_space.keys() - full_names):
+            return ""
+        return ", ".join(full_names)
+
+    def require_space(self, byte_count: int = 0) -> None:
+        """Raise `StorageFullError` unless a majority has space for new work of `byte_count`."""
         reports = self.replicator.list_reports(2 * LEADER_TIMEOUT_S)
-        full_names = sorted(name for name, report in reports.items() if not report.has_space)
-        if full_names and not is_majority(self._replica.members, reports.keys() - full_names):
+        min_bytes = self._host.settings.min_free_bytes
+        disks = {name: (x.member.address, x.space.device_id) for name, x in reports.items()}
+        host_counts = Counter(disks.values())
+        has_space = {
+            name: report.has_space
+            and report.space.free_bytes - byte_count * host_counts[disks[name]] >= min_bytes
+            for name, report in reports.items()
+        }
+        if names := self._format_full_hosts(has_space):
+            addition = f" beside {byte_count >> 20} MiB for each host" if byte_count >> 20 else ""
             raise StorageFullError(
-                f"new sweeps are refused: the disk of {', '.join(full_names)} has less than "
-                f"{self._host.settings.min_free_bytes >> 20} MiB free or cannot be written"
+                f"new sweeps are refused: the disk of {names} has less than "
+                f"{min_bytes >> 20} MiB free{addition} or cannot be written"
             )
+
+    def require_reserves(self) -> None:
+        """Raise if more results would take the space that a majority needs for a deletion."""
+        reports = self.replicator.list_reports(2 * LEADER_TIMEOUT_S)
+        if names := self._format_full_hosts({n: x.space.has_reserve for n, x in reports.items()}):
+            raise UnavailableError(f"results wait, because the disk of {names} is full")
 
     async def _write_records(self) -> None:
         term, runner, replica = self.term, self._runner, self._replica

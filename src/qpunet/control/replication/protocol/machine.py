@@ -30,7 +30,6 @@ PEER_METHODS: tuple[Method[Any, Any], ...] = (
     messages.PROMISE,
     messages.START_ETCD,
     messages.READ_LOG,
-    messages.REQUIRE_SPACE,
     messages.CONFIRM_POSITION,
     messages.LEADER_CHANGE_MEMBER,
     messages.LIST_CONTACTS,
@@ -67,7 +66,6 @@ class StateMachine:
             messages.PROMISE.name: follower.serve_promise,
             messages.START_ETCD.name: follower.serve_start_etcd,
             messages.READ_LOG.name: follower.serve_read_log,
-            messages.REQUIRE_SPACE.name: self._serve_require_space,
             messages.CONFIRM_POSITION.name: lambda _: self.get_own_leader().confirm_position(),
             messages.LEADER_CHANGE_MEMBER.name: self._serve_change_member,
             messages.LIST_CONTACTS.name: self._serve_list_contacts,
@@ -123,9 +121,6 @@ class StateMachine:
         except Exception as error:
             response = error
         self._runner.emit(Respond(event.request_id, response))
-
-    async def _serve_require_space(self, _: None) -> None:
-        self.get_own_leader().require_space()
 
     async def _serve_list_contacts(self, _: None) -> dict[str, messages.Contact]:
         links = self.get_own_leader().replicator.links

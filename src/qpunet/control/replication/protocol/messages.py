@@ -1,5 +1,6 @@
 """The messages and timeouts of ledger replication. Timeouts affect progress, never correctness."""
 
+import sys
 from collections.abc import Container, Iterable, Mapping
 from types import NoneType
 from typing import Literal
@@ -75,6 +76,14 @@ class EtcdReport(msgspec.Struct, frozen=True, array_like=True):
     failure: str | None = None
 
 
+class DiskSpace(msgspec.Struct, frozen=True, array_like=True):
+    """A host's `DiskMonitor.free_bytes` and `device_id`, and its `DiskReserve.is_complete`."""
+
+    free_bytes: int = sys.maxsize
+    device_id: int = 0
+    has_reserve: bool = True
+
+
 class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
     """A host's replication state.
 
@@ -117,6 +126,7 @@ class ReplicaReport(msgspec.Struct, frozen=True, array_like=True):
     certificate_serial: str = ""
     last_applied: LabeledRecordId = LabeledRecordId()
     acknowledged_position: Position = Position()
+    space: DiskSpace = DiskSpace()
 
     def knows_later_members(self, head: Position) -> bool:
         """Return whether a log that ends at `head` predates the change at `membership_index`."""
@@ -221,10 +231,22 @@ class FetchRequest(msgspec.Struct, frozen=True):
 
 
 class SnapshotRequest(msgspec.Struct, frozen=True):
-    """With a `receiver`, the snapshot may omit the rows in that host's file `manifest_name`."""
+    """With a `receiver`, the snapshot may omit the rows in that host's file `manifest_name`.
+
+    Attributes:
+        max_bytes: a larger snapshot is refused, because the receiver has no space for it.
+    """
 
     receiver: Member | None = None
     manifest_name: str = ""
+    max_bytes: int = sys.maxsize
+
+
+class SpaceRequest(msgspec.Struct, frozen=True):
+    """Asks whether each host can store `byte_count` more. The stored sweep `sweep_id` passes."""
+
+    sweep_id: str | None = None
+    byte_count: int = 0
 
 
 class AppendRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -283,7 +305,7 @@ FETCH_BLOBS = Method("ledger.fetch_blobs", FetchRequest, NoneType)
 
 # Served by the leader.
 APPEND = Method("ledger.append", AppendRequest, AppendResponse)
-REQUIRE_SPACE = Method("ledger.require_space", NoneType, NoneType)
+REQUIRE_SPACE = Method("ledger.require_space", SpaceRequest, NoneType)
 CONFIRM_POSITION = Method("ledger.confirm_position", NoneType, Position)
 LIST_CONTACTS = Method("ledger.list_contacts", NoneType, dict[str, Contact])
 LEADER_CHANGE_MEMBER = Method("ledger.leader_change_member", MemberChange, Outcome)
