@@ -65,3 +65,13 @@ def test_every_host_is_asked_once_whatever_the_retry_timeout(create_client):
 
     assert create_client(handle_request, retry_timeout=0).list_sweeps() == []
     assert len(set(hosts)) == 3
+
+
+def test_an_upload_waits_for_a_host_that_does_not_read_it_yet(clock, create_client):
+    def handle_request(request):
+        if clock.now > 60:
+            return httpx.Response(200)
+        clock.sleep(request.extensions["timeout"]["write"])
+        raise httpx.WriteTimeout("timed out")
+
+    assert create_client(handle_request).request("POST", "/v1/sweeps", json=b"{}").is_success

@@ -160,3 +160,14 @@ def test_waiting_sweeps_and_dry_runs_have_forecasts(shared_cluster, tmp_path):
 def test_a_filter_that_exceeds_a_url_is_invalid_input(shared_cluster):
     with pytest.raises(InvalidInputError, match=r"name = 'x+: expected at most 1000 characters"):
         shared_cluster.client.list_sweeps(name="x" * 70_000)
+
+
+def test_a_long_name_or_tag_list_widens_only_its_own_piped_row(shared_cluster):
+    user, client = shared_cluster.add_user()
+    name, tags = "n" * 150, [str(index) * 30 for index in range(5)]
+    long_id = client.submit(create_sweep(shots=1, name=name), tags=tags)
+    short_id = client.submit(create_sweep(shots=2))
+    text = run_qpunet("list", "--user", user, config=shared_cluster.directory.client_file).stdout
+    rows = {line.split()[0]: line for line in text.splitlines()}
+    assert name in rows[long_id] and ", ".join(tags) in rows[long_id]
+    assert len(rows[short_id]) < 200

@@ -65,7 +65,7 @@ def _list_ratios(row: Row, key: str, x_key: str) -> Iterator[Hashable]:
     if is_declared and None not in (row.settings[key], row.settings[x_key]):
         value, x = (convert_to_strength(k, float(row.settings[k])) for k in (key, x_key))
         if 0 < x < math.inf and 0 < value < math.inf:
-            yield from ((exponent, f"{value / x**exponent:.9g}") for exponent in (1, -1))
+            yield from ((1, f"{value / x:.9g}"), (-1, f"{value * x:.9g}"))
 
 
 def group_along_key(

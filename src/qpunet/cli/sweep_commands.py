@@ -3,6 +3,7 @@
 import enum
 import json
 import math
+import sys
 from datetime import datetime, timedelta
 from pathlib import Path
 from typing import Annotated, Any
@@ -28,6 +29,7 @@ from qpunet.cli.output import (
 from qpunet.support.errors import InvalidInputError, QpunetError
 
 _FORECAST_KEYS = ("seconds_until_start", "remaining_seconds")
+_MAX_COLUMN_WIDTH = 40
 _MAX_SHOWN_SECONDS = 3650 * 86_400
 
 SweepIdArgument = Annotated[str, typer.Argument(metavar="ID", show_default=False)]
@@ -103,11 +105,26 @@ def _format_summary(summary: dict[str, Any]) -> list[str]:
     ]
 
 
+def _print_unwrapped_table(headers: list[str], rows: list[list[str]]) -> None:
+    """Print one line for each row. A cell beyond `_MAX_COLUMN_WIDTH` widens only its own."""
+    widths = [
+        max(len(cell) for cell in column if len(cell) <= _MAX_COLUMN_WIDTH)
+        for column in zip(headers, *rows, strict=True)
+    ]
+    header, *lines = ("  ".join(map(str.rjust, row, widths)) for row in (headers, *rows))
+    print(header, "-" * len(header), *lines, sep="\n")
+
+
 def _print_summaries(summaries: list[dict[str, Any]]) -> None:
     from qpunet.analysis.tables import build_table
 
-    headers = ("ID", "name", "user", "submitted", "state", "completed", "shots", "priority", "tags")
-    print_rich(build_table((*headers, "start", "finish"), map(_format_summary, summaries)))
+    headers = ["ID", "name", "user", "submitted", "state", "completed", "shots", "priority", "tags"]
+    headers += ["start", "finish"]
+    rows = list(map(_format_summary, summaries))
+    if sys.stdout.isatty():
+        print_rich(build_table(headers, rows))
+    else:
+        _print_unwrapped_table(headers, rows)
 
 
 def _print_summary(summary: dict[str, Any], output_format: Format) -> None:

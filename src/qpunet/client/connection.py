@@ -235,7 +235,8 @@ class ClusterConnection:
             try:
                 response = self._send_request(method, endpoint + path, options)
             except (httpx.RequestError, httpx.InvalidURL) as error:
-                self._has_reached_host |= isinstance(error, httpx.ReadTimeout)
+                # A host reads no upload that waits for a slot, so its write times out.
+                self._has_reached_host |= isinstance(error, httpx.ReadTimeout | httpx.WriteTimeout)
                 failures.add_failure(endpoint, str(error) or type(error).__name__)
                 continue
             code = response.status_code

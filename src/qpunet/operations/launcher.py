@@ -355,6 +355,8 @@ def _fetch_issue(
         with contextlib.closing(connection):
             connection.request("GET", "/health")
             health = json.loads(connection.getresponse().read())
+    except ConnectionRefusedError:
+        return ReadinessIssue(ReadinessCause.NO_ANSWER, f"it is not listening on port {port} yet")
     except (OSError, ValueError, http.client.HTTPException) as error:
         reason = f"it does not answer on port {port}: {error}"
         return ReadinessIssue(ReadinessCause.NO_ANSWER, reason)

@@ -19,7 +19,7 @@ from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from qpunet.control.replication.host import LedgerHost
-from qpunet.host.server.bodies import JsonResponse
+from qpunet.host.server.bodies import JsonResponse, parse_content_length
 from qpunet.host.server.http_connection import HttpConnection
 from qpunet.operations.client_file import HEARTBEAT_HEADER
 
@@ -154,7 +154,7 @@ async def suspend_request(request: Request) -> AsyncIterator[None]:
 def _classify_request(scope: Scope) -> _RequestKind:
     if scope["method"] != "GET":
         headers = Headers(scope=scope)
-        is_large = int(headers.get("content-length", 0)) > _MAX_WRITE_BYTES
+        is_large = parse_content_length(headers) > _MAX_WRITE_BYTES
         return "upload" if is_large or "transfer-encoding" in headers else "write"
     if scope["path"] == "/v1/cluster" or not scope["path"].startswith("/v1/"):
         return "status"

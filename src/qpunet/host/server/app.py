@@ -67,6 +67,11 @@ async def _reply_with_invalid_parameter(_: Request, error: Exception) -> Respons
 
 
 class _Application(FastAPI):
+    def setup(self) -> None:
+        """Serve no viewer of the schema. The arguments for that differ between FastAPI versions."""
+        self.docs_url = self.redoc_url = None
+        super().setup()
+
     def openapi(self) -> dict[str, Any]:
         """Add the schemas of the bodies that routes read themselves."""
         document = super().openapi()
@@ -97,8 +102,6 @@ def create_app(agent: Agent) -> FastAPI:
     app = _Application(
         title="qpunet",
         version=version("qpunet"),
-        docs_url=None,
-        redoc_url=None,
         responses=_ERROR_RESPONSES,
     )
     app.state.agent = agent

@@ -6,6 +6,7 @@ therefore call `read_body`, and declare the schema with `describe_body`.
 
 import asyncio
 import os
+from collections.abc import Mapping
 from functools import partial
 from typing import Any, BinaryIO
 
@@ -55,12 +56,17 @@ def describe_body(model: type[BaseModel], *, is_required: bool = True) -> dict[s
     return {"requestBody": {"required": is_required, "content": content}}
 
 
+def parse_content_length(headers: Mapping[str, str]) -> int:
+    """Return the declared size of a body, or 0. `int` counts leading zeros towards its limit."""
+    return int(headers.get("content-length", "").strip().lstrip("0") or 0)
+
+
 async def read_body(request: Request, max_size: int) -> bytes:
     """Return the request's body, or refuse it as soon as it exceeds `max_size` bytes."""
     too_large = HTTPException(
         status.HTTP_413_CONTENT_TOO_LARGE, f"the body exceeds the limit of {max_size:,} bytes"
     )
-    if int(request.headers.get("content-length", 0)) > max_size:
+    if parse_content_length(request.headers) > max_size:
         raise too_large
     body = bytearray()
     try:
