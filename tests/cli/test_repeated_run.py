@@ -192,7 +192,7 @@ def test_submission_that_ends_within_a_round_trip_adds_one_sweep(shared_cluster,
 
     monkeypatch.setattr(client, "get_progress", get_progress_after_cancellation)
     for expected_count in (1, 2):
-        client.submit_or_resume(create_sweep(shots=ENDLESS_SHOTS))
+        client.submit_or_resume(create_sweep(shots=ENDLESS_SHOTS, batch_size=None))
         assert len(client.list_sweeps(user=name)) == expected_count
 
 

@@ -43,12 +43,19 @@ def _format_cell(entry: Document) -> str:
     return f"{format_point(point)} +-{(point.high - point.low) / 2 / point.value:.0%}"
 
 
+def _mark_estimates(points: list[Document]) -> str:
+    """A point whose interval starts at zero is in no fit."""
+    rates = (Point(*point["rate"]) for point in points if point["rate"])
+    return "est. " * any(rate.is_estimated and rate.low > 0 for rate in rates)
+
+
 def _describe_thresholds(fit: Document) -> Iterator[str]:
+    mark = _mark_estimates(fit["points"])
     x_unit = " s" if is_time_key(fit["x_key"]) else ""
     for unit, suffix in (("shot", ""), ("round", "_per_round"))[: 1 + fit["is_per_round"]]:
         if threshold := fit[f"threshold{suffix}"]:
             yield (
-                f"Threshold of the rate per {unit}: {fit['x_key']} = "
+                f"Threshold of the rate per {unit}: {fit['x_key']} = {mark}"
                 f"{_format_fitted_value(threshold)}{x_unit}; with sampling error alone, "
                 f"{_format_fitted_value(threshold, 'sampling_interval')}{x_unit}."
             )
@@ -62,10 +69,11 @@ def _build_fit(fit: Document) -> Iterator[RenderableType]:
 
     def format_cells(points: list[Document]) -> list[str]:
         cells = {point["distance"]: _format_cell(point) for point in points}
+        factor = factors.get(points[0]["x"])
         return [
             format_parameter(x_key, points[0]["x"]) if x_key else "",
             *(cells.get(distance, MISSING) for distance in fit["distances"]),
-            _format_fitted_value(factor := factors.get(points[0]["x"])),
+            _mark_estimates(points) * bool(factor) + _format_fitted_value(factor),
             _format_fitted_value(factor, "sampling_interval"),
         ]
 

@@ -2,11 +2,14 @@
 "use strict";
 
 const ROLES = ["etcd", "qpu", "link", "decoder"];
+const MIN_SHOWN_SHARE = 0.0005;
 const EXPIRY_WARNING_S = 7 * 86400;
 
 function createShareTable(users) {
-  const busy = users.filter((user) => user.running_batches || user.queued_configurations);
-  const totalSeconds = sumValues(busy.map((user) => user.recent_cpu_seconds));
+  const hasWork = (user) => user.running_batches || user.queued_configurations;
+  const totalSeconds = sumValues(users.map((user) => user.recent_cpu_seconds));
+  // A user between two turns has neither a running batch nor a queued configuration.
+  const busy = users.some(hasWork) ? users.filter((user) => hasWork(user) || user.recent_cpu_seconds > MIN_SHOWN_SHARE * totalSeconds) : [];
   const columns = [
     ["User", (user) => user.user, "name"],
     ["Share", (user) => `${((100 * user.recent_cpu_seconds) / (totalSeconds || 1)).toFixed(1)}%`],
@@ -91,7 +94,7 @@ function createClusterView({ cluster, queue, history }) {
     createSweepList("queue", queue),
     createBlock(
       "grid",
-      createCard("users", "Recent CPU shares of users with work", createShareTable(cluster.users)),
+      createCard("users", "Recent CPU shares", createShareTable(cluster.users)),
       createCard("hosts", "Node health", createHostTable(cluster)),
       createCard("storage", "Storage by user", createStorageTable(cluster.users)),
       createWorkerCard(cluster.worker_groups),

@@ -10,7 +10,7 @@ function listFigures(result, { points }) {
     ["Committed shots", formatShots(result)],
     ["Reused shots", formatNumber(result.reused_shots || null)],
     ["Decoder", result.decoder],
-    ["Sampled error rate per shot", formatRate(result.logical_error_rate)],
+    ["Sampled error rate per shot", result.logical_error_rate === 0 ? `0 (${formatInterval(result.confidence_interval)})` : formatRate(result.logical_error_rate)],
     ["Sampled error rate per round", isLowerBound(points.round_rate) ? "saturated" : formatRate(result.logical_error_rate_per_round)],
     ["Sampled error rate per second", points.second_rate ? formatRate(result.logical_error_rate_per_second) : MISSING],
     ["Estimated error rate per shot", formatRate(estimate?.logical_error_rate)],

@@ -28,7 +28,8 @@ function patchNode(node, target) {
   if (node.nodeValue !== target.nodeValue) node.nodeValue = target.nodeValue;
   if (!node.properties) return node;
   for (const [name, value] of Object.entries(target.properties)) {
-    if (node.properties[name] !== value) node[name] = value;
+    // Setting the value that an input already has would restart the typing of a date's field.
+    if (node.properties[name] !== value && node[name] !== value) node[name] = value;
   }
   node.properties = target.properties;
   if (!node.figure) patchChildren(node, [...target.childNodes]); // Plotly owns a plot's children.

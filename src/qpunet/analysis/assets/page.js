@@ -14,10 +14,13 @@ function scrollToLinkedRow() {
   row.focus({ preventScroll: true });
 }
 
-/** The row under the pointer, or else the focused one, keeps its position in the window. */
+/** The row under the pointer, or else the focused one, keeps its position in its table's box and in the window. */
 function renderPage() {
   const anchor = document.querySelector("tr[id]:hover") ?? document.querySelector("tr[id]:focus-within");
   const anchorTop = anchor?.getBoundingClientRect().top;
+  const box = anchor?.closest(".scroll");
+  const getOffsetInBox = () => anchor.getBoundingClientRect().top - box.getBoundingClientRect().top;
+  const anchorOffset = box && getOffsetInBox();
   const oldPlots = document.querySelectorAll(".plot");
   patchChildren(document.querySelector("main"), [...createElement("main", {}, createPage()).childNodes]);
   oldPlots.forEach((plot) => plot.isConnected || Plotly.purge(plot));
@@ -25,6 +28,7 @@ function renderPage() {
   const scrollTop = scrollY; // The page is shorter while `fitTable` measures.
   document.querySelectorAll(".scroll").forEach(fitTable);
   if (scrollY !== scrollTop) scrollTo(scrollX, scrollTop);
+  if (box && anchor.isConnected) box.scrollTop += getOffsetInBox() - anchorOffset;
   if (anchor?.isConnected && anchorTop >= 0 && anchorTop < innerHeight) scrollBy(0, anchor.getBoundingClientRect().top - anchorTop);
   scrollToLinkedRow();
 }

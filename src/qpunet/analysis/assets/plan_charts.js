@@ -158,7 +158,7 @@ function buildPartitionMap({ plan, qpus, links }) {
 }
 
 function buildOccupancyChart({ plan }) {
-  if (!plan?.timeline?.occupancy?.length) return null;
+  if (!plan?.timeline?.occupancy?.some(Boolean)) return null;
   const { occupancy, peak_occupancy: peakOccupancy, bin_s: binSeconds } = plan.timeline;
   const x = occupancy.map((_, bin) => (bin + 0.5) * binSeconds);
   return {

@@ -85,7 +85,7 @@ function describeMarkers(rows, metric) {
     points.some(([, low, high]) => low < high) && "95% intervals",
     points.some((point) => point[3]) && "open markers: estimated, not sampled",
     points.some(isUpperBound) && "\u25bd upper bound at zero errors",
-    points.some(isLowerBound) && "\u25b3 lower bound: the observables are as wrong as random ones",
+    points.some(isLowerBound) && "\u25b3 lower bound: an observable is as wrong as a random one",
     rows.some((row) => isOffAxis(row, metric)) && "\u2295 at the bottom edge: exactly 0",
     rejected.length && `\u00d7 ${describeStates(rejected)}`,
   ];
@@ -154,14 +154,15 @@ function getLinearAxisOptions(values) {
   return { exponentformat: "none", rangemode: distinct.length > 1 ? "normal" : distinct[0] ? "tozero" : "nonnegative" };
 }
 
-/** Over one to three decades Plotly labels every digit, and the labels overlap. A single height spans two. */
+/** Over one to three decades Plotly labels every digit, and the labels overlap. A single height spans two, and a narrow range has even steps. */
 function buildMetricAxis(metric, traces) {
   const listHeights = ({ y, error_y: bars }) => y.flatMap((value, i) => (value && bars ? [value - bars.arrayminus[i], value + bars.array[i]] : [value]));
   const allHeights = traces.filter((trace) => !trace.yaxis).flatMap(listHeights);
   if (LINEAR_METRICS.includes(metric)) return buildAxis(METRIC_TITLES[metric], getLinearAxisOptions(allHeights));
   const heights = allHeights.filter((height) => height > 0);
   const decades = Math.log10(Math.max(...heights) / Math.min(...heights)) || 2;
-  const dtick = decades > 0.5 && decades < 3 ? "D2" : decades >= 3 ? Math.ceil(decades / 10) : null;
+  const linearStep = (Math.max(...heights) - Math.min(...heights)) / 4;
+  const dtick = decades >= 3 ? Math.ceil(decades / 10) : decades >= 1 ? "D2" : decades > 0 ? `L${linearStep.toPrecision(1)}` : null;
   return buildAxis(METRIC_TITLES[metric], { type: "log", minorloglabels: "complete", tickformat: ".3~e", dtick });
 }
 
@@ -205,7 +206,7 @@ function buildReferenceTraces(lines, metric, keys, options) {
       line: { ...REFERENCE_LINE, dash: REFERENCE_DASHES[index % REFERENCE_DASHES.length] },
       marker: {
         color: REFERENCE_LINE.color,
-        size: 7,
+        size: hasBounds ? 18 : 7, // A cut with as many shots and no errors has the same bound.
         symbol: points.map((point) => (hasBounds ? getBoundSymbol(point) : point?.[3] ? "circle-open" : "circle")),
       },
       hovertext: rows.map((row) => (row ? describeRow(row, metric) : "")),

@@ -34,7 +34,7 @@ async function fetchSweepList(list, previous) {
   const page = { active: list === "queue", offset: getPageIndex(list) * PAGE_SIZE, limit: PAGE_SIZE + 1 };
   const query = String(new URLSearchParams([...listFilterParameters(), ...Object.entries(page)]));
   const { sweeps } = await fetchDocument(`sweeps?${query}`);
-  const isPinned = previous?.query === query && document.querySelector("tbody:hover button");
+  const isPinned = previous?.query === query && matchMedia("(hover: hover)").matches && document.querySelector("tbody:hover button");
   if (!isPinned) return { query, summaries: sweeps };
   const updateSummary = (old) => sweeps.find((summary) => summary.sweep_id === old.sweep_id) ?? fetchSummary(old);
   const summaries = await Promise.all(previous.summaries.map(updateSummary));
@@ -80,21 +80,27 @@ function createSweepList(list, content) {
     summary.remaining_shots > 0 && createElement("progress", { value: 1 - summary.remaining_shots / summary.requested_shots, ariaLabel: "Progress" }),
     summary.shots_per_second > 0 && createBlock("muted", `${formatShotRate(summary)} a second`),
   ];
+  const describeConfigurations = ({ state_counts: counts, active_estimate_count: estimating }) =>
+    Object.entries({ ...counts, ...(estimating > 0 && { estimating }) }).map(([state, count]) => `${count} ${state}`).join(", ");
   const columns = [
     ["Sweep", (summary) => [createSweepLink(summary.sweep_id, summary.name), createBlock("muted", summary.sweep_id), createTagLinks(summary)], "text"],
     ["User", (summary) => summary.user, "name"],
     ["Submitted", (summary) => formatDate(summary.submitted_at), "name"],
     ["Priority", (summary) => isActive(summary) && summary.priority],
-    ["Configurations", (summary) => Object.entries(summary.state_counts).map(([state, n]) => `${n} ${state}`).join(", "), "name"],
+    ["Configurations", describeConfigurations, "name"],
     ["Committed shots", (summary) => [formatShots(summary), isActive(summary) && createBlock("", describeProgress(summary))], "name"],
     ["Expected start", formatExpectedStart, "name"],
     ["Expected finish", formatExpectedFinish, "name"],
     ["", (summary) => mayChange(summary) && createChangeButtons(summary, `${list}-${summary.sweep_id}`), "buttons"],
   ];
   const pageIndex = getPageIndex(list);
+  const openPage = (index) => {
+    changeQuery({ [list]: index || "" });
+    document.querySelector(`#${list} .scroll`)?.scrollTo(0, 0);
+    document.querySelector(`#${list} h3`).scrollIntoView({ block: "nearest" });
+  };
   // A button with `disabled` would lose the focus on the last page.
-  const createPageButton = (text, index, isEnabled) =>
-    createButton(text, () => isEnabled && changeQuery({ [list]: index || "" }), { ariaDisabled: String(!isEnabled) });
+  const createPageButton = (text, index, isEnabled) => createButton(text, () => isEnabled && openPage(index), { ariaDisabled: String(!isEnabled) });
   const hasNextPage = summaries.length > PAGE_SIZE;
   const pages = [createPageButton("Newer", pageIndex - 1, pageIndex > 0), `Page ${pageIndex + 1}`, createPageButton("Older", pageIndex + 1, hasNextPage)];
   const createRow = (summary, cells) => createElement("tr", { id: `${list}-${summary.sweep_id}` }, cells);
