@@ -127,6 +127,48 @@ async def check_catching_up_fills_no_disk(cluster):
     assert len((await cluster.read(index)).committed_shots) == 6
 
 
+async def check_full_host_applies_the_deletions_that_it_missed(cluster):
+    sweeps = await store_ended_sweeps(cluster, 4, 5 * MIB)
+    index = 2 if await cluster.find_leader() == 1 else 1
+    host, other = cluster.identities[index], cluster.identities[0]
+    cluster.kill(index)
+    for sweep in sweeps:
+        await cluster.append(0, DeleteSweep(sweep.sweep_id))
+    await wait_until(lambda: measure_replica(other) < 2 * MIB)
+    fill_disk(host)
+    cluster.start(index)
+    await wait_until(lambda: measure_replica(host) < 2 * MIB)
+
+
+async def stop_fill_and_start(cluster):
+    processes = [cluster.processes.pop(index) for index in range(3)]
+    for process in processes:
+        process.terminate()
+    for process in processes:
+        process.wait()
+    for host in cluster.identities:
+        fill_disk(host)
+    cluster.start(0, 1, 2)
+
+
+async def check_deletion_works_after_a_stop_on_full_disks(cluster):
+    [sweep] = await store_ended_sweeps(cluster, 1, 1000)
+    await wait_until_full(cluster)
+    await stop_fill_and_start(cluster)
+    await delete_sweep(cluster, sweep)
+
+
+async def check_hosts_start_on_disks_that_filled_during_a_stop(cluster):
+    await stop_fill_and_start(cluster)
+    process = cluster.processes[0]
+
+    async def has_answered_or_exited():
+        return process.poll() is not None or await cluster.get_status(0)
+
+    await wait_until(has_answered_or_exited)
+    assert process.poll() is None
+
+
 async def run_check(check, directory):
     cluster = LedgerCluster(directory, 3, log_retention_s=0.5)
     for host in cluster.identities:
@@ -146,6 +188,15 @@ async def run_check(check, directory):
         check_refused_sweep_stores_nothing,
         check_deletions_work_after_a_deletion_and_a_crash,
         check_catching_up_fills_no_disk,
+        check_full_host_applies_the_deletions_that_it_missed,
+        check_deletion_works_after_a_stop_on_full_disks,
+        pytest.param(
+            check_hosts_start_on_disks_that_filled_during_a_stop,
+            marks=pytest.mark.xfail(
+                raises=subprocess.CalledProcessError,
+                reason="a host that stops with free space keeps neither its reserve nor etcd's",
+            ),
+        ),
     ],
 )
 def test_hosts_with_own_disks(tmp_path, check):

@@ -131,7 +131,7 @@ class Driver:
         await self.tasks.cancel()
         self.transfer.close()
         await self.etcd.transfer_leadership()
-        await self.etcd.stop()
+        await (self.etcd.stop() if self.disk.has_space else self.etcd.end_process())
         with suppress(UnavailableError):
             await self.replica.write_checkpoint(self.machine.host.trim_index)
         await self.replica.close()

@@ -131,6 +131,7 @@ class FileTransfer:
         """Until when each host that has failed to answer is the last source of blobs."""
         shutil.rmtree(self._snapshot_directory, ignore_errors=True)
         rpc.register(messages.CREATE_SNAPSHOT, self._serve_create_snapshot)
+        rpc.register(messages.MEASURE_REPLICA, lambda _: asyncio.sleep(0, replica.used_bytes))
         rpc.register(messages.READ_CHUNK, self._serve_read_chunk)
         rpc.register(messages.FETCH_BLOBS, self._serve_fetch_blobs)
         rpc.register(messages.RETAIN_BLOBS, self._serve_retain_blobs)

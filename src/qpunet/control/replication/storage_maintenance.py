@@ -8,9 +8,9 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from qpunet.control.ledger.entries import Entry, PurgeSweeps
-from qpunet.control.replication.disk_reserve import SLICE_BYTES
+from qpunet.control.replication.disk_reserve import RESERVE_BYTES, SLICE_BYTES
 from qpunet.control.replication.driver import Driver
-from qpunet.control.replication.protocol import events
+from qpunet.control.replication.protocol import events, messages
 from qpunet.control.replication.storage import StorageSettings
 from qpunet.support.errors import StorageFullError, UnavailableError
 
@@ -79,10 +79,18 @@ class StorageMaintenance:
         while await replica.shrink_file():
             await asyncio.sleep(_STEP_INTERVAL_S)
 
-    def _is_freeing_space(self) -> bool:
-        replica = self._driver.replica
-        purges = replica.state.purges
-        return bool(purges.rows or purges.changes) or replica.unused_bytes > SLICE_BYTES
+    async def _needs_reserve(self, has_failed: bool) -> bool:
+        """Return whether a lack of space keeps this host from freeing more."""
+        driver, replica = self._driver, self._driver.replica
+        purges, has_failed = replica.state.purges, has_failed or not driver.disk.is_writable
+        if has_failed and (purges.rows or purges.changes or replica.unused_bytes > SLICE_BYTES):
+            return True
+        # A host that was away learns of deletions only by catching up, which needs space.
+        if (leader := driver.leader) and (has_failed or driver.disk.free_bytes < RESERVE_BYTES):
+            with suppress(UnavailableError):
+                size = await driver.rpc.call(leader, messages.MEASURE_REPLICA, None, _INTERVAL_S)
+                return size < replica.used_bytes - SLICE_BYTES
+        return False
 
     async def purge_deleted_sweeps(self, append: Callable[[Entry], Awaitable[object]]) -> None:
         """While this host leads, have all hosts remove the rows of deleted sweeps."""
@@ -110,5 +118,5 @@ class StorageMaintenance:
                 _logger.warning("maintenance failed: %s", error)
             except Exception:
                 _logger.exception("maintenance failed")
-            if self._is_freeing_space() and (has_failed or not self._driver.disk.is_writable):
+            if await self._needs_reserve(has_failed):
                 await self._driver.reserve.release_slice(has_failed=True)

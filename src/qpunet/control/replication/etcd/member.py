@@ -201,11 +201,15 @@ class EtcdMember:
             self._check_start()
             raise UnavailableError(self._failure)
 
-    async def _kill(self) -> None:
-        if self._process:
-            self._process.kill()
-            await asyncio.to_thread(self._process.wait)
+    async def end_process(self) -> None:
+        """End the process, but keep its files, whose space the next start can then use."""
+        if process := self._process:
+            process.kill()
+            await asyncio.to_thread(process.wait)
             self._process = None
+
+    async def _kill(self) -> None:
+        await self.end_process()
         await asyncio.to_thread(shutil.rmtree, self._directory, ignore_errors=True)
 
     async def transfer_leadership(self) -> None:

@@ -300,6 +300,7 @@ PROMISE = Method("ledger.promise", PromiseRequest, PromiseResponse)
 START_ETCD = Method("ledger.start_etcd", StartEtcdRequest, NoneType)
 READ_LOG = Method("ledger.read_log", RecordId, LogPage)
 CREATE_SNAPSHOT = Method("ledger.create_snapshot", SnapshotRequest, str)
+MEASURE_REPLICA = Method("ledger.measure_replica", NoneType, int)
 READ_CHUNK = Method("ledger.read_chunk", ChunkRequest, Chunk)
 FETCH_BLOBS = Method("ledger.fetch_blobs", FetchRequest, NoneType)
 
