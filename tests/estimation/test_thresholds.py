@@ -76,7 +76,7 @@ def test_more_observables_than_label_bits_keep_the_rate(tmp_path):
 def test_case_below_the_rounding_error_of_its_channel_keeps_its_rate(probability, tmp_path):
     """Likely X errors are detected. The rare Z error is an undetected logical error."""
     lines = ["H 0", "CX 0 1", f"PAULI_CHANNEL_1(0.3, 0, {probability}) 0", "CX 0 1", "H 0", "M 0 1"]
-    lines += ["DETECTOR rec[-1]", "OBSERVABLE_INCLUDE(0) rec[-2]"]
+    lines += ["DETECTOR rec[-1]", "OBSERVABLE_INCLUDE(0) rec[-2]", "OBSERVABLE_INCLUDE(1) rec[-1]"]
     write_uncut_model(parse_circuit("\n".join(lines)), "bp-ensemble", tmp_path)
     check_estimate(Estimator(tmp_path), probability, 1.1)
 
