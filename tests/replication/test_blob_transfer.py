@@ -8,6 +8,7 @@ from qpunet.control.ledger.entries import SubmitSweep
 from qpunet.control.ledger.model import ConfigurationSpec
 from qpunet.control.replication.file_transfer import FileTransfer
 from qpunet.control.replication.protocol import messages
+from qpunet.control.replication.storage import DiskMonitor
 from qpunet.support.network.compression import compress_blob, compute_digest
 from qpunet.support.network.concurrency import TaskSet
 from qpunet.support.network.members import Member
@@ -70,6 +71,7 @@ async def test_fetch_does_not_wait_for_the_timeout_of_a_paused_source(tmp_path):
     rpc = SimpleNamespace(call=call_peer, register=lambda *_: None)
     blobs, digest = BlobStore(tmp_path), compute_digest(b"model")
     replica = SimpleNamespace(directory=tmp_path, members=members)
-    fetch = FileTransfer(rpc, replica, blobs, TaskSet()).fetch_blobs([digest], members["paused"])
+    transfer = FileTransfer(rpc, replica, blobs, DiskMonitor(tmp_path, 0), TaskSet())
+    fetch = transfer.fetch_blobs([digest], members["paused"])
     await asyncio.wait_for(fetch, 60)
     assert await blobs.get(digest) == b"model"
