@@ -12,7 +12,7 @@ Unless another file is named, the tests are in `tests/planner/test_applied_objec
 |---|---|---|---|
 | 256 logical flows | Only the circuit's own observables counted | Removed | `test_planning_circuit.py`, with 258 flows |
 | Checks without detectors | Their classes were dropped | They are derived | `test_planning_circuit.py` |
-| A derived check has at most twice the records of the largest detector | It gets no detector. A class that only such checks protect is dropped | **Open** if other classes remain: the result says `accuracy` | `test_planning_circuit.py`, on the honeycomb code |
+| A derived check has at most twice the records of the largest detector | It may be a global parity | It counts if more classes are then protected | `test_planning_circuit.py`: honeycomb, and Bacon-Shor with 14 records against 6 |
 | No protected class, or all measured by the circuit | Its own observables count | `measured` | One round; `MPP` |
 | No detectors, sensitivities over `MAX_ELEMENT_COUNT`, or no predictor (256 detectors, half of the errors listed, a third hyperedges) in a circuit too large to race (20,000 operations) | Faults are counted | `faults` | No detector; a refusal of the flows |
 | Every finalist's error model is refused | Ties are broken by ebits | `ebits` | Infinite objectives |
@@ -30,6 +30,7 @@ Unless another file is named, the tests are in `tests/planner/test_applied_objec
 | QPUs without routes are left out after a refusal | `used_qpu_count` and the loads show it. |
 | Automatic purification has 0 to 2 rounds | It is stated in the manual. |
 | `partition` is listed up to 2^18 qubit indices | Beyond that it is `null`. |
+| A plan file omits a link under automatic purification | The planner chooses its rounds, which were 0. They stay 0 if the file's routing cannot run with them (`test_plan_files.py`). |
 | A plan file's times are at most 100,000 s | A longer one is refused. |
 | A suggestion's variant is refused | It is not suggested. |
 

@@ -161,6 +161,23 @@ def test_hand_written_entries_expand_to_their_actions(plan, expected):
     )
 
 
+def test_automatic_purification_chooses_for_the_links_that_a_file_omits():
+    text = generate_circuit_text("surface_code:rotated_memory_z", 3, 3, 0.001)
+    sections = {"network": {"qpu_count": 2}, "qpu": {"t2": "inf"}}
+    plan_text = compile_text(text, sections, {"plan": {"effort": 0.1}}).export_plan()
+
+    def compile_file(plan_text, fidelity):
+        link = {"fidelity": fidelity, "purification_rounds": "auto", "memory_t2": "inf"}
+        compiled = compile_plan_file(text, plan_text, sections, {"link": link})
+        return compiled, compiled.plan.evaluation.hardware.purification_rounds[0, 1]
+
+    assert compile_file(plan_text, 0.85)[1] > 0
+    perfect, rounds = compile_file(plan_text, 1)
+    assert rounds == 0
+    assert compile_file(perfect.export_plan(), 1)[0].program_digest == perfect.program_digest
+    assert compile_file(perfect.export_plan(), 0.85)[1] == 0
+
+
 def test_purification_is_saved_and_applied():
     entries = [{"qpus": [0, 1], "rounds": 1}]
     compiled = compile_small_plan({"purification": entries})

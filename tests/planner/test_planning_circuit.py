@@ -85,6 +85,41 @@ def test_undeclared_checks_protect_every_class_at_full_distance(text):
     assert measure_distances(reduced) == measure_distances(complete)
 
 
+@pytest.mark.parametrize(
+    "separator",
+    [
+        "DEPOLARIZE1(0.001) 0\n",
+        pytest.param(
+            "",
+            marks=pytest.mark.xfail(
+                reason="sorting mixes the last two rounds, which hides a class",
+                raises=AssertionError,
+            ),
+        ),
+    ],
+    ids=["noise between rounds", "adjacent rounds"],
+)
+def test_undeclared_checks_that_are_far_larger_than_the_detectors_protect_their_class(separator):
+    # A Bacon-Shor code of 3 rows and 7 columns declares only its Z checks, of 3 results a round.
+    x_gauges = " ".join(f"X{qubit}*X{qubit + 7}" for qubit in range(14))
+    z_gauges = " ".join(f"Z{7 * y + x}*Z{7 * y + x + 1}" for x in range(6) for y in range(3))
+    measurements = f"{separator}MPP {x_gauges}\nMPP {z_gauges}\n"
+
+    def declare_checks(count, size, end):
+        rows = np.arange(count * size).reshape(count, size) - end
+        return "".join(
+            f"DETECTOR {' '.join(f'rec[{index}] rec[{index - 32}]' for index in row)}\n"
+            for row in rows
+        )
+
+    z_checks, x_checks = declare_checks(6, 3, 18), declare_checks(2, 7, 32)
+    reduced, complete = (
+        build_planning(measurements + 4 * (measurements + checks))
+        for checks in (z_checks, z_checks + x_checks)
+    )
+    assert len(reduced.circuit.observables) == len(complete.circuit.observables) == 2
+
+
 def test_every_class_of_129_logical_qubits_counts():
     def generate_patches(basis):
         layers = [[(index, index + 1) for index in range(0, 128, 2)] + [(128, 0)]]

@@ -399,38 +399,36 @@ class Hardware:
     @cached_property
     def graph(self) -> LinkGraph:
         """The links whose ends have enough communication qubits."""
-        first, second = self._usable_links
-        classes = self._hop_classes[first, second]
+        is_usable = self._is_usable
+        classes = self._hop_classes[is_usable]
         times, erasures = self._estimate_delays_and_erasures()
         switch_times = np.append(self.switch_table["reconfiguration_time"], 0)
-        waits = times[classes] + switch_times[self.link_switches[first, second]]
-        attempt_times = self.link_table["attempt_time"][self.link_classes[first, second]]
-        attempts = times[classes] / attempt_times.clip(_MIN_TIME_S)
+        waits = times[classes] + switch_times[self.link_switches[is_usable]]
+        # Rows of `_hop_estimates` repeat `link_table` for each number of rounds.
+        attempts = times / np.resize(self.link_table["attempt_time"], len(times)).clip(_MIN_TIME_S)
         # The pair's halves wait, and so does a data qubit at each end.
-        qpus = self.qpu_table
         rates = 1 / self.link.memory_t2 + 1 / self.qpu.t2 + 1.5 * self.qpu.failure_rate
-        costs = self.fresh_costs + 0.75 * erasures[classes] + waits * rates
-        costs += attempts * (qpus["attempt_dephasing"][first] + qpus["attempt_dephasing"][second])
+        costs = self.fresh_costs + (0.75 * erasures)[classes] + waits * rates
+        costs += self._sum_ends("attempt_dephasing") * attempts[classes]
         costs += _SLOWNESS_WEIGHT * waits / max(waits.min(initial=np.inf), _MIN_TIME_S)
+        qpus = np.broadcast_to(np.arange(self.qpu_count, dtype=np.int32), is_usable.shape)
         return LinkGraph(
-            np.searchsorted(first, np.arange(self.qpu_count + 1)),
-            second.astype(np.int32),
+            np.append(0, np.cumsum(is_usable.sum(axis=1))),
+            qpus[is_usable],
             costs,
-            self.purification_rounds[first, second].astype(np.int32),
+            self.purification_rounds[is_usable].astype(np.int32),
         )
 
     @cached_property
     def fresh_costs(self) -> Array:
         """By entry of `graph`: the rough infidelity of the hop's pair and of half of two swaps."""
-        first, second = self._usable_links
-        infidelities = self._hop_estimates[1].sum(axis=1)[self._hop_classes[first, second]]
-        errors = self.qpu_table["protocol_error"]
-        return np.asarray(infidelities + _SWAP_FAULT_COUNT / 2 * (errors[first] + errors[second]))
+        infidelities = self._hop_estimates[1].sum(axis=1)[self._hop_classes[self._is_usable]]
+        return np.asarray(self._sum_ends("protocol_error") * (_SWAP_FAULT_COUNT / 2) + infidelities)
 
     @cached_property
     def aged_costs(self) -> Array:
         """`fresh_costs` with the loss of a pair that is stored for the hop's own time."""
-        times = self._hop_estimates[0][self._hop_classes[self._usable_links]]
+        times = self._hop_estimates[0][self._hop_classes[self._is_usable]]
         return np.asarray(self.fresh_costs + times / self.link.memory_t2)
 
     def estimate_hop_errors(self, classes: Array, rounds: Array) -> Array:
@@ -438,9 +436,14 @@ class Hardware:
         return np.asarray(self._hop_estimates[1][classes + rounds * len(self.link_table)])
 
     @cached_property
-    def _usable_links(self) -> tuple[Array, ...]:
+    def _is_usable(self) -> Array:
+        """The entries of `graph` as a bool matrix, which is far smaller than their indices."""
         has_slots = self.comm_qubits > self.purification_rounds
-        return np.nonzero((self.link_classes >= 0) & has_slots & has_slots.T)
+        return np.asarray((self.link_classes >= 0) & has_slots & has_slots.T)
+
+    def _sum_ends(self, name: str) -> Array:
+        """Return by entry of `graph` the sum of its two QPUs' values in `qpu_table`."""
+        return np.asarray(np.add.outer(self.qpu_table[name], self.qpu_table[name])[self._is_usable])
 
     def _estimate_delays_and_erasures(self) -> tuple[Array, Array]:
         """Return by row of `_hop_estimates` the time without a deadline, and the erased share."""

@@ -2,7 +2,7 @@
 
 import operator
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -54,7 +54,7 @@ from qpunet.simulation.decoding.models import (
 from qpunet.simulation.decoding.readout import build_readout, resolve_postselection
 from qpunet.simulation.error_model.detector_model import ErrorModel, build_error_model
 from qpunet.simulation.estimation.prediction import Prediction, measure_distances, predict_errors
-from qpunet.simulation.planner.plan_files.reader import read_plan_file
+from qpunet.simulation.planner.plan_files.reader import read_plan_file, select_unlisted_links
 from qpunet.simulation.planner.plan_files.writer import write_plan_file
 from qpunet.simulation.planner.selection import Planner, SelectedPlan
 from qpunet.spec.configuration import Configuration, GeneratedCircuit, hash_circuit_text
@@ -205,7 +205,12 @@ class CompiledConfiguration:
             options = resolve_options(
                 options, evaluation.protocols, evaluation.graph, evaluation.policy
             )
-        return write_plan_file(self.circuit, self.plan.routing, options)
+        routing = self.plan.routing
+        if self.configuration.link.purification_rounds == "auto":  # 0 rounds are a choice too.
+            links = select_unlisted_links(evaluation.routes.links, routing.purification)
+            rows = np.vstack([routing.purification, np.pad(links, ((0, 0), (0, 1)))])
+            routing = replace(routing, purification=rows)
+        return write_plan_file(self.circuit, routing, options)
 
     def get_reference_sample(self) -> Array:
         """Return one noiseless result of every measurement, which records are flips against."""
@@ -375,15 +380,24 @@ def compile_configuration(
     circuit = parse_circuit(circuit_text)
     resolve_postselection(configuration.postselected_detectors, len(circuit.detectors))
     call_cache_directory = call_cache_directory or (cache_directory and cache_directory / "calls")
-    hardware, used_search_result = Hardware.from_configuration(configuration), None
-    pool = ThreadPool(thread_count)
+    pool, used_search_result = ThreadPool(thread_count), None
+
+    def create_planner() -> Planner:
+        cache = StageCache(cache_directory, hash_circuit_text(circuit_text), call_cache_directory)
+        return Planner(circuit, circuit_text, cache, pool, search_result)
+
     if serialized_plan is None and configuration.plan.file:
         if plan_file_text is None:
             raise ValueError("plan_file_text is None, but configuration.plan.file is set")
-        plan = read_plan_file(plan_file_text, circuit, configuration, hardware)
+        plan = read_plan_file(
+            plan_file_text,
+            circuit,
+            configuration,
+            Hardware.from_configuration(configuration),
+            lambda placement: create_planner().choose_purification(configuration, placement),
+        )
     elif serialized_plan is None:
-        cache = StageCache(cache_directory, hash_circuit_text(circuit_text), call_cache_directory)
-        planner = Planner(circuit, circuit_text, cache, pool, search_result)
+        planner = create_planner()
         if share_search:
             planner.run_search(configuration)
             share_search(planner.search_results.serialize())
@@ -392,6 +406,7 @@ def compile_configuration(
     else:
         routing, options, objective = deserialize_plan(serialized_plan)
         sorted_circuit = sort_products(circuit, routing.placement)
+        hardware = Hardware.from_configuration(configuration)
         evaluation = evaluate_routing(
             sorted_circuit, routing, hardware, options, call_cache_directory, pool
         )

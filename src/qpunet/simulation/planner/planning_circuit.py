@@ -184,16 +184,6 @@ def _open_data_qubits(circuit: Circuit, interactions: Interactions) -> Circuit:
     return dataclasses.replace(circuit, detectors=Parities(offsets.astype(np.int64), records))
 
 
-def _declare_checks(circuit: Circuit) -> tuple[Circuit, RecordVectors]:
-    """Return an opened circuit with a detector for every check, and its `encode_records`."""
-    encoded = encode_records(circuit)
-    if not (checks := list_undeclared_checks(circuit, encoded)):
-        return circuit, encoded
-    own = np.split(circuit.detectors.records, circuit.detectors.offsets[1:])[:-1]
-    circuit = dataclasses.replace(circuit, detectors=sort_detectors(create_parities(own + checks)))
-    return circuit, encode_records(circuit)
-
-
 def _list_protected_flows(circuit: Circuit, flows: list[Array]) -> list[Array]:
     """Return independent sums of `flows` that no undetected fault at a two-qubit gate flips."""
     circuit = dataclasses.replace(circuit, observables=create_parities(flows))
@@ -215,8 +205,23 @@ def _list_protected_flows(circuit: Circuit, flows: list[Array]) -> list[Array]:
 
 
 def _find_targets(circuit: Circuit) -> dict[str, Array]:
-    """Return an opened circuit's detectors, the logical flows that they protect, and its window."""
-    circuit, encoded = _declare_checks(circuit)
+    """Return an opened circuit's detectors, the logical flows that they protect, and its window.
+
+    Large undeclared checks get detectors only if more flows are then protected.
+    """
+    encoded = encode_records(circuit)
+    local, large = list_undeclared_checks(circuit, encoded)
+    choices = [local, local + large] if large else [local]
+    return max((_add_checks(circuit, encoded, x) for x in choices), key=lambda x: len(x["2"]))
+
+
+def _add_checks(circuit: Circuit, encoded: RecordVectors, checks: list[Array]) -> dict[str, Array]:
+    """Return `_find_targets` with `checks` as further detectors. `encoded` is without them."""
+    if checks:
+        own = np.split(circuit.detectors.records, circuit.detectors.offsets[1:])[:-1]
+        detectors = sort_detectors(create_parities(own + checks))
+        circuit = dataclasses.replace(circuit, detectors=detectors)
+        encoded = encode_records(circuit)
     window = find_window(circuit)
     finder = FlowFinder(circuit, encoded, window)
     own = np.split(circuit.detectors.records, circuit.detectors.offsets[1:])[:-1]

@@ -187,6 +187,13 @@ class Planner:
         hardware = replace(plan.evaluation.hardware, data_qubits=hardware.data_qubits)
         return replace(plan, evaluation=replace(plan.evaluation, hardware=hardware))
 
+    def choose_purification(self, configuration: Configuration, placement: Array) -> Array:
+        """Return the `Routing.purification` of the best plan that starts from `placement`."""
+        qpus = dict(zip(self._input_circuit.qubit_labels.tolist(), placement.tolist(), strict=True))
+        partition = tuple(map(qpus.get, range(max(qpus, default=-1) + 1)))
+        variant = update_section(configuration, "plan", file=None, partition=partition)
+        return self.choose_plan(variant).routing.purification
+
     def _choose_within_budget(self, configuration: Configuration) -> SelectedPlan:
         budget, violations = configuration.budget, []
         for plan in self._list_budget_plans(configuration):

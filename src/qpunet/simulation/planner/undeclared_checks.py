@@ -10,8 +10,7 @@ from qpunet.simulation.planner.logical_classes import RecordVectors, find_window
 from qpunet.support.arrays import Array
 
 _MIN_CHECK_SIZE, _MAX_SIZE_FACTOR = 4, 2
-"""A check has at most twice the records of the largest detector, or of `_MIN_CHECK_SIZE`. A larger
-parity is global, like the product of a Floquet code's measurements, and no decoder uses it."""
+"""A local check has at most twice the records of the largest detector, or of `_MIN_CHECK_SIZE`."""
 _MAX_NEIGHBOR_DISTANCE = 2
 _Basis = dict[int, tuple[int, int, frozenset[int]]]
 """By leading bit: the first record of a sum of records, its vector and its records."""
@@ -71,24 +70,28 @@ def _shorten_parity(parity: frozenset[int], checks: dict[int, frozenset[int]]) -
     return parity
 
 
-def list_undeclared_checks(circuit: Circuit, encoded: RecordVectors) -> list[Array]:
+def list_undeclared_checks(
+    circuit: Circuit, encoded: RecordVectors
+) -> tuple[list[Array], list[Array]]:
     """Return the records of a detector for each constant parity that `circuit` does not declare.
 
     A check is compared with its previous measurement, or else with the latest records that
-    determine it. The first round has no detector, even where its checks are redundant.
+    determine it. The first round has no detector, even where its checks are redundant. The
+    first list has the local checks. The second has the large ones, which may be global parities
+    that no decoder uses, like the product of a Floquet code's measurements.
 
     Args:
         encoded: `encode_records` of `circuit`.
     """
     measurements = circuit.operations[circuit.operations["kind"] == MEASURE]
     if not (ends := _list_check_ends(circuit, measurements["argument"], encoded)):
-        return []
+        return [], []
     max_size = _MAX_SIZE_FACTOR * np.diff(circuit.detectors.offsets).max(initial=_MIN_CHECK_SIZE)
     first_round_end = find_window(circuit)[0]
     basis: _Basis = {}
     rows = np.split(circuit.detectors.records, circuit.detectors.offsets[1:-1])
     checks = {int(row.max()): frozenset(row.tolist()) for row in rows if len(row)}
-    previous_records, found = dict[int | tuple[int, int], int](), []
+    previous_records, local, large = dict[int | tuple[int, int], int](), [], []
     records = measurements["argument"].tolist()
     vectors = [vector >> len(encoded.free_records) for vector in encoded.vectors]
     for index, (record, qubit) in enumerate(zip(records, measurements["a"].tolist(), strict=True)):
@@ -100,8 +103,10 @@ def list_undeclared_checks(circuit: Circuit, encoded: RecordVectors) -> list[Arr
         if previous is not None:
             parity = frozenset([previous, record])
         elif len(parity) > max_size:
-            parity = _find_local_parity(records[: index + 1], vectors)
-        if 0 < len(parity := _shorten_parity(parity, checks)) <= max_size:
+            parity = _find_local_parity(records[: index + 1], vectors) or parity
+        if len(parity := _shorten_parity(parity, checks)) <= max_size:
             checks[record] = parity
-            found.append(np.array(sorted(parity)))
-    return found
+            local.append(np.array(sorted(parity)))
+        else:
+            large.append(np.array(sorted(parity)))
+    return local, large

@@ -1,6 +1,8 @@
 """Applies a plan file to a circuit and a network."""
 
+import contextlib
 import dataclasses
+from collections.abc import Callable
 
 import numpy as np
 
@@ -57,27 +59,65 @@ def _read_purification(plan_file: PlanFile, hardware: Hardware) -> Array:
 
 
 def _evaluate_plan_file(
-    plan_file: PlanFile, circuit: Circuit, hardware: Hardware, prefetch_depth: int | str
+    plan_file: PlanFile,
+    circuit: Circuit,
+    configuration: Configuration,
+    hardware: Hardware,
+    choose_purification: Callable[[Array], Array],
 ) -> SelectedPlan:
     placement = _read_placement(plan_file, circuit, hardware)
     circuit = sort_products(circuit, placement)
     actions, sources = expand_entries(plan_file, circuit, placement, hardware)
     options = ScheduleNames(circuit, actions).read_table(plan_file.schedule)
-    if isinstance(prefetch_depth, int):
+    if isinstance(prefetch_depth := configuration.plan.prefetch_depth, int):
         options = dataclasses.replace(options, prefetch_depth=prefetch_depth)
-    routing = Routing(placement, actions, _read_purification(plan_file, hardware))
-    try:
-        return SelectedPlan(
-            routing, options, evaluate_routing(circuit, routing, hardware, options), []
-        )
-    except MissingRouteError as error:
-        raise RefusalError(f"{sources[error.action_index]}: {error}") from None
+
+    def evaluate_purification(rows: Array) -> SelectedPlan:
+        routing = Routing(placement, actions, rows)
+        try:
+            evaluation = evaluate_routing(circuit, routing, hardware, options)
+        except MissingRouteError as error:
+            raise RefusalError(f"{sources[error.action_index]}: {error}") from None
+        return SelectedPlan(routing, options, evaluation, [])
+
+    listed = _read_purification(plan_file, hardware)
+    if configuration.link.purification_rounds == "auto":
+        with contextlib.suppress(RefusalError):
+            plan = evaluate_purification(listed)
+            if not len(select_unlisted_links(plan.evaluation.routes.links, listed)):
+                return plan
+        # The file's own routing may lack the slots or the budget for the chosen rounds.
+        with contextlib.suppress(RefusalError):
+            chosen = select_unlisted_links(choose_purification(placement), listed)
+            return _check_plan(evaluate_purification(np.vstack([listed, chosen])), configuration)
+    return evaluate_purification(listed)
+
+
+def _check_plan(plan: SelectedPlan, configuration: Configuration) -> SelectedPlan:
+    budget = configuration.budget
+    if violation := check_budget(*bound_means(plan.evaluation.pilot, budget), budget):
+        raise RefusalError(violation)
+    return plan
+
+
+def select_unlisted_links(rows: Array, purification: Array) -> Array:
+    """Return the `rows`, which start with two QPUs, whose links `purification` lacks."""
+    keys, listed_keys = (np.sort(x[:, :2]) @ [1 << 32, 1] for x in (rows, purification))
+    return np.asarray(rows[~np.isin(keys, listed_keys)])
 
 
 def read_plan_file(
-    text: bytes, circuit: Circuit, configuration: Configuration, hardware: Hardware
+    text: bytes,
+    circuit: Circuit,
+    configuration: Configuration,
+    hardware: Hardware,
+    choose_purification: Callable[[Array], Array],
 ) -> SelectedPlan:
     """Return the plan in `text`, which is the content of `configuration.plan.file`.
+
+    Args:
+        choose_purification: returns the planner's `Routing.purification` for a placement. With
+            `link.purification_rounds = "auto"`, it decides for the links that the file omits.
 
     Raises:
         InvalidInputError: `text` is malformed or does not match `circuit`.
@@ -86,9 +126,6 @@ def read_plan_file(
     assert configuration.plan.file is not None
     with locate_plan_errors(configuration.plan.file.name):
         plan = _evaluate_plan_file(
-            parse_plan_file(text), circuit, hardware, configuration.plan.prefetch_depth
+            parse_plan_file(text), circuit, configuration, hardware, choose_purification
         )
-    budget = configuration.budget
-    if violation := check_budget(*bound_means(plan.evaluation.pilot, budget), budget):
-        raise RefusalError(violation)
-    return plan
+    return _check_plan(plan, configuration)

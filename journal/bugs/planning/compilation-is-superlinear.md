@@ -1,0 +1,17 @@
+# Compilation grew faster than the job
+
+**Found by** two testers (models), with inputs within the documented limits. Their figures are in the "before" column, and were taken on a cluster.
+The others are of one compilation on a busy machine.
+
+| Input | Before | After | Cause | Fix |
+|---|---|---|---|---|
+| 17 qubits on 4,096 QPUs | Over 6.9 GiB | 1.5 GiB, 11 s | Each search tabulated every two QPUs, many times | A uniform network is searched on its 256 nearest QPUs. The link graph uses a mask instead of index arrays. |
+| 200,000 and 800,000 random results | 2.9 and 35 s | 1.8 and 5.8 s | Each random result widened the frames for good | Dead columns are dropped, unless later feedback needs them. |
+| 10,000 and 40,000 observables | 2.4 and 39 s | 0.6 and 2.4 s | Each observable scanned every edge | Each word of 64 reads only its own components. |
+| 12 purification rounds, refused | 25 s | 0.3 s | The pilot's draws double with each round | A link is refused at once if a pair must outlast `cutoff` before the last round. |
+
+**Tests.** `tests/planner/test_subnetwork.py`, `test_parity_checks_drop_dead_columns_but_keep_those_of_later_feedback`,
+`test_each_of_many_observables_reads_only_the_components_of_its_word` and `test_refusal_gives_the_numbers`.
+
+**Open.** With an override, a switch, a list of links or sizes, or a given partition, the search still tabulates all QPUs. An expected failure shows it.
+Many rounds on a link with a deadline, or with attempts fast enough for the cutoff, still run the pilot.
