@@ -48,6 +48,8 @@ Leaving out the waits that continue another one of the segment would save only 1
 
 ### Heralds of failures
 
+Sharing heralds proved [wrong](bugs/timing/shared-heralds.md), and was removed.
+
 A record for each wait would be 12 times the circuit's own. One herald for each QPU and round would be cheap, but no decoder
 could use it: all of them take a herald's faults for exclusive cases, and one failure causes 50.
 So consecutive waits of one qubit share a herald, as far as needed for 65,536 heralds. The reference circuit has 10 waits in each.
