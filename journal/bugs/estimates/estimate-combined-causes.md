@@ -17,3 +17,4 @@ A late pair could also be dismissed because its logical paths were minor beside 
 
 **Cost.** None with one cause. With two, a run has a third stratum with the levels of both, and took 17 s on such a code.
 Sampling a stratum now skips the tests and levels that cannot affect it, which gives the same bits in 7 to 11 s.
+A code with three causes got 12 strata, and its pilot took about 75 s.

@@ -26,8 +26,8 @@ never fails also refused a code of 201 qubits with erasure 0.1, whose rate is 1e
 | (101, 0.8, 0) | 8.2e-11 | 0.95, unfinished after 46 | 1.02, the first 8 runs |
 | (7, 0.03, 0) and (61, 0, 0.1) | 1.1e-11 | 1.02, 12 runs | 1.02, 12 runs |
 
-All ten estimates that completed without fix 4, of 15 circuits, had the exact rate in their interval.
+All nine estimates that completed without fix 4, of 15 circuits, had the exact rate in their interval.
 
 **Test.** `tests/estimation/test_erasures.py`.
 
-**Cost.** Runs of models with exclusive sites have other bits (estimator 7). A run of a long erasure code takes 2 to 6 s instead of 0.2 to 1.7 s.
+**Cost.** Runs of models with exclusive sites have other bits (estimator 7). A run of a long erasure code takes 2 to 6 s, against 0.2 to 1.7 s without fix 4.
