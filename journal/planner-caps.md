@@ -27,6 +27,7 @@ Unless another file is named, the tests are in `tests/planner/test_applied_objec
 | Six partial repairs of mean loads | Every visit is then cancelled, which meets the limits (`test_loads.py`). |
 | A mean load is rounded down | It is stated in the manual, and results give the exact mean. |
 | A scaled pilot may exceed a budget by 3% | The finalist only stays in the ranking. The whole circuit is checked without that tolerance. |
+| The cheapest plan is 1.5 times above a limit | The configuration is refused with that plan's figures, without further searches (`test_planner.py`, at half the cost). |
 | QPUs without routes are left out after a refusal | `used_qpu_count` and the loads show it. |
 | Automatic purification has 0 to 2 rounds | It is stated in the manual. |
 | `partition` is listed up to 2^18 qubit indices | Beyond that it is `null`. |

@@ -19,3 +19,19 @@ The wrong guess was that annealing would make repairs rare. It comes within abou
 a cancelled visit loads its own QPU, which is also at its limit. The margin between annealing's aim and the limit removes most repairs.
 
 Annealing must not price a QPU that its data slots already limit, because the router then exchanges qubits. That tripled the rate of one case.
+
+## The cost of the final design
+
+These are rates against 0.5.0 again, with `--variants default --max-seconds 2 --max-errors 1000` unless stated. Only `regimes` guided the design.
+
+| Benchmark | Geometric mean | Worst case | Its old plan |
+|---|---|---|---|
+| `regimes --seed 61803 --case-count 32` | 0.99 | 1.21 | Not examined |
+| `random --seed 27182 --case-count 24` | 1.11, and a median of 1.02 | 4.17, then 1.53, 1.37 and 1.33 | Loads of 39.3 and 1.7. The next three also had a QPU one qubit or more above its limit. |
+| The same `regimes`, with `state` and 1 second | 1.12, and a median of 1.01 | 4.78 | A load of 93.7 for a limit of 89. The search, not only the limit, may explain this loss. |
+| The same, with `graph` and `state` | 1.04 | Below 1.5 | |
+| `reference`, with 30 seconds and 400 errors | 0.80 on 48 QPUs and 1.12 on 64, each within about 16% | | |
+| `phased --seed 31415 --case-count 8`, and `ebits --cases 0 1` | Equal pairs in every case | | |
+
+Planning the reference circuit took 12.7, 12.8 and 13.3 CPU seconds before, and 14.1, 14.9 and 12.7 after, alternately on a busy machine. A profile showed an
+idle search for undeclared checks. Without it, one profile each gave 15.0 and 15.1 s. The benchmarks' own planning times rose by 19 to 36%, but those runs were not alternated, and the machine's load had risen.

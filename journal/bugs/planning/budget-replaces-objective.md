@@ -23,5 +23,5 @@ These are predicted X plus Z rates of that circuit. The plan of `duration` takes
 
 **Test.** `tests/planner/test_applied_objective.py`.
 
-**Cost.** A budget that the best plan misses takes six searches instead of one to three, and a refusal eight or more.
-The times above exclude two searches, which were cached.
+**Cost.** A budget that the best plan misses takes seven searches instead of one to three. A refusal takes two if the cheapest plan is
+1.5 times above the limit, and otherwise thirteen. The times above are of four searches, since the others were cached.

@@ -50,6 +50,8 @@ _MIN_THREADED_OPERATION_COUNT = 20_000
 """In a smaller planning circuit, kernel calls are so short that threads mostly wait for the GIL."""
 _SQUARING_COUNTS = (5, 7)
 """Of each search for a budget. A steeper penalty comes nearer to the limit, and anneals worse."""
+_MAX_SAVING = 1.5
+"""No further search is tried for a limit that is this many times below the cheapest plan's cost."""
 
 
 @dataclass(frozen=True)
@@ -209,9 +211,21 @@ class Planner:
         raise RefusalError(min(violations)[-1])
 
     def _list_budget_plans(self, configuration: Configuration) -> Iterator[SelectedPlan]:
-        """Yield the plan without a budget, and then those of each objective under the budget."""
-        yield next(self._list_plans(_remove_limits(configuration)))
-        names = [*_list_limited_resources(configuration), "ebits", "duration"]
+        """Yield the plan without a budget, and then those of each objective under the budget.
+
+        If even the cheapest plan is far above a limit, only that follows, for the refusal.
+        """
+        unlimited, budget = _remove_limits(configuration), configuration.budget
+        yield next(self._list_plans(unlimited))
+        for name in (names := _list_limited_resources(configuration)):
+            cheapest = next(self._list_plans(update_section(unlimited, "plan", objective=name)))
+            pilot = cheapest.evaluation.pilot
+            ebits = pilot.ebits_per_shot * (name == "ebits")
+            duration_s = pilot.mean_duration_s * (name == "duration")
+            if check_budget(ebits / _MAX_SAVING, duration_s / _MAX_SAVING, budget):
+                yield cheapest
+                return
+        names += ["ebits", "duration"]
         for objective in dict.fromkeys([configuration.plan.objective, *names]):
             yield from self._list_plans(update_section(configuration, "plan", objective=objective))
 

@@ -5,7 +5,7 @@ import operator
 
 import numpy as np
 
-from qpunet.simulation.circuit.model import MEASURE, Circuit, Parities
+from qpunet.simulation.circuit.model import GATE2, MEASURE, Circuit, Parities
 from qpunet.simulation.planner.logical_classes import RecordVectors, find_window, reduce_vectors
 from qpunet.support.arrays import Array
 
@@ -84,7 +84,9 @@ def list_undeclared_checks(
         encoded: `encode_records` of `circuit`.
     """
     measurements = circuit.operations[circuit.operations["kind"] == MEASURE]
-    if not (ends := _list_check_ends(circuit, measurements["argument"], encoded)):
+    operations = circuit.operations[np.argmax(circuit.operations["kind"] == GATE2) :]
+    measured = operations["argument"][operations["kind"] == MEASURE]
+    if not (ends := _list_check_ends(circuit, measured, encoded)):
         return [], []
     max_size = _MAX_SIZE_FACTOR * np.diff(circuit.detectors.offsets).max(initial=_MIN_CHECK_SIZE)
     first_round_end = find_window(circuit)[0]
