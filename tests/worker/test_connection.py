@@ -12,7 +12,7 @@ from qpunet.compute.worker.connection import HostConnector, RemoteChannel
 from qpunet.spec.plans import ConfigurationKey
 from qpunet.support.errors import UnavailableError
 from qpunet.support.leases.orders import CancelLease
-from qpunet.support.leases.reports import LeaseEnded, Progress, Report
+from qpunet.support.leases.reports import LeaseEnded, Progress, Report, SearchFinished
 from qpunet.support.network.streams import MessageStream
 from tests.support.ledger_cluster import run_async
 
@@ -65,3 +65,16 @@ async def test_a_busy_leader_must_accept_only_after_each_other_host_has_failed_t
     monkeypatch.setattr(connection, "_MIN_BACKOFF_S", 0)
     await connector.open_session(None)
     assert attempts[-1] == "leader" and {attempts.count("a"), attempts.count("b")} <= {2, 3}
+
+
+@run_async
+async def test_reports_that_exceed_a_message_together_are_split(monkeypatch):
+    monkeypatch.setattr(protocol, "MAX_MESSAGE_BYTES", 2500)
+    reports, received = [SearchFinished(index, bytes(1000)) for index in range(5)], []
+    async with open_channel() as (channel, host):
+        channel.send_reports(reports)
+        while len(received) < len(reports):
+            message = await host.receive(REPORTS)
+            assert len(message) <= 2
+            received += message
+    assert received == reports

@@ -1,22 +1,29 @@
-"""What a `SubprocessPool` concludes from the ends of its subprocesses."""
+"""When a `SubprocessPool` starts tasks, and what it concludes from their ends."""
 
 import asyncio
 import contextlib
+import os
 from pathlib import Path
 
+import psutil
 import pytest
 
+from qpunet.compute.worker.memory_admission import MemoryAdmission, MemoryClaim
 from qpunet.compute.worker.subprocesses import (
+    CpuAccount,
     SubprocessPool,
     SubprocessUnavailableError,
     UnsupportedTaskError,
 )
 from tests.support.allocating_tasks import Allocation
+from tests.support.ledger_cluster import run_async, wait_until
 
 
 @contextlib.asynccontextmanager
-async def start_pool(directory, limit_bytes=1 << 30):
-    pool = SubprocessPool("tests.support.allocating_tasks", directory, limit_bytes, 1)
+async def start_pool(directory, budget_bytes=1 << 30):
+    pool = SubprocessPool(
+        "tests.support.allocating_tasks", directory, 1 << 30, 1, MemoryAdmission(budget_bytes, 4)
+    )
     serving = asyncio.create_task(pool.serve())
     try:
         while not (pool.is_ready or serving.done()):
@@ -42,3 +49,47 @@ def test_a_task_needs_more_memory_only_if_it_is_always_killed_after_growing(tmp_
             assert error.value.required_memory_bytes > 200 << 20
 
     asyncio.run(run())
+
+
+def list_large_tasks():
+    """Return the subprocesses that hold far more memory than their fork server."""
+    processes = []
+    for process in psutil.Process().children(recursive=True):
+        with contextlib.suppress(psutil.Error):
+            size = process.memory_info().rss - process.parent().memory_info().rss
+            processes += [process] * (process.ppid() != os.getpid() and size > 200 << 20)
+    return processes
+
+
+@run_async
+async def test_tasks_that_outgrow_the_budget_run_in_turn_and_small_ones_pass_them(tmp_path):
+    (hold_path := tmp_path / "hold").touch()
+    task, accounts = Allocation(350 << 20, str(hold_path)), [CpuAccount() for _ in range(4)]
+    async with start_pool(tmp_path, budget_bytes=600 << 20) as pool:
+        results = asyncio.gather(*(pool.run(task, Allocation, x, "circuit") for x in accounts))
+
+        def has_settled():
+            return len(list_large_tasks()) == sum(x.pid is not None for x in accounts) == 1
+
+        await wait_until(has_settled)
+        assert await pool.run(Allocation(1), Allocation, CpuAccount()) == Allocation(1)
+        await wait_until(has_settled)
+        hold_path.unlink()
+        assert await results == [task] * 4
+
+
+@pytest.mark.parametrize(("is_urgent", "expected"), [(False, 4), (True, 6)])
+@run_async
+async def test_few_new_tasks_start_at_once_whatever_the_memory(is_urgent, expected):
+    admission, admitted = MemoryAdmission(1 << 40, slot_count=2), []
+
+    async def hold_claim(claim):
+        async with admission.admit(claim):
+            admitted.append(claim)
+            await asyncio.Future()
+
+    tasks = [asyncio.create_task(hold_claim(MemoryClaim(1, is_urgent))) for _ in range(20)]
+    await wait_until(lambda: admitted)
+    assert len(admitted) == expected
+    tasks[0].cancel()
+    await wait_until(lambda: len(admitted) == expected + 1)

@@ -9,7 +9,7 @@ import logging
 import math
 import os
 import signal
-from collections.abc import Container, Sequence
+from collections.abc import Collection, Container, Sequence
 
 import xxhash
 
@@ -44,19 +44,27 @@ def choose_nodes(
 
 
 def _select_reserved_nodes(nodes: Sequence[NodeHandle]) -> list[NodeHandle]:
-    """Return an eighth of `nodes`, but not all. No coordinator or program has another."""
-    count = min(math.ceil(_RESERVED_FRACTION * len(nodes)), len(nodes) - 1)
-    return sorted(nodes, key=lambda node: xxhash.xxh3_64_intdigest(node.address.id.encode()))[
-        :count
-    ]
+    reserved_ids = _select_reserved_ids([node.address.id for node in nodes])
+    return [node for node in nodes if node.address.id in reserved_ids]
 
 
-def vacate_reserved_nodes(decoder_nodes: Sequence[NodeHandle]) -> None:
-    """After `resolve_long_steps`, kill each reserved node that a new slow program has blocked."""
+def _select_reserved_ids(node_ids: Collection[str]) -> list[str]:
+    """Return an eighth of `node_ids`, but not all. No coordinator or program has another."""
+    count = min(math.ceil(_RESERVED_FRACTION * len(node_ids)), len(node_ids) - 1)
+    return sorted(node_ids, key=lambda node_id: xxhash.xxh3_64_intdigest(node_id.encode()))[:count]
+
+
+def vacate_reserved_nodes(decoder_nodes: Sequence[NodeHandle], node_ids: Collection[str]) -> None:
+    """After `resolve_long_steps`, kill each reserved node that a new slow program has blocked.
+
+    Args:
+        node_ids: also those of nodes that are restarting, which keep their reservation.
+    """
     for node in decoder_nodes:
         if node.long_step and (attempt := node.attempts.get(node.long_step.attempt_id)):
             attempt.cost_model.has_blocked_node = True
-            if attempt.cost_model.has_long_steps and node in _select_reserved_nodes(decoder_nodes):
+            is_slow = attempt.cost_model.has_long_steps
+            if is_slow and node.address.id in _select_reserved_ids(node_ids):
                 kill_node(node, "is reserved for fast decoders")
 
 

@@ -7,7 +7,7 @@ import errno
 import logging
 import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Hashable, Iterable
+from collections.abc import Awaitable, Callable, Hashable, Iterable, MutableMapping
 from itertools import islice
 from pathlib import Path
 
@@ -31,6 +31,7 @@ _RESCAN_WINDOW_S = 2.0
 _PEER_TIMEOUT_NS = 10_000_000_000
 """For how long a node without tasks remains a reference for the speed of the others."""
 
+_RESTART_TIMEOUT_S = 10.0
 _MAX_SHORTAGE_COUNT = 1 << 14
 _REMOTE_TIMEOUT_S = 2.0
 _REMOTE_REFRESH_INTERVAL_S = 5.0
@@ -84,6 +85,9 @@ class NodeDirectory:
         self._handles: dict[str, NodeHandle] = {}
         self._local_nodes: dict[Role, list[NodeHandle]] = {role: [] for role in ROLES}
         self._remote_nodes: list[NodeHandle] = []
+        self._lost_decoders: MutableMapping[str, None] = cachetools.TTLCache(
+            _MAX_SHORTAGE_COUNT, _RESTART_TIMEOUT_S
+        )
         self._monitored_nodes: dict[NodeHandle, int] = {}  # When each last needed a check, in ns.
         self._modification_time = 0.0
         self._rescan_until_s = 0.0
@@ -114,6 +118,10 @@ class NodeDirectory:
 
     def list_local_nodes(self) -> list[NodeHandle]:
         return [node for role in ROLES for node in self._local_nodes[role]]
+
+    def list_decoder_ids(self) -> set[str]:
+        """Return the IDs of this machine's decoder nodes, with those that may be restarting."""
+        return {*(node.address.id for node in self._local_nodes["decoder"]), *self._lost_decoders}
 
     def count_local_nodes(self, role: Role) -> int:
         return len(self._local_nodes[role])
@@ -241,6 +249,8 @@ class NodeDirectory:
     def handle_disconnection(self, node: NodeHandle) -> None:
         self._handles.pop(node.socket_name, None)
         self._monitored_nodes.pop(node, None)
+        if node in self._local_nodes["decoder"]:
+            self._lost_decoders[node.address.id] = None
         for nodes in (*self._local_nodes.values(), self._remote_nodes):
             if node in nodes:
                 nodes.remove(node)

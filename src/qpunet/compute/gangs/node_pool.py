@@ -381,7 +381,8 @@ class NodePool:
                 if node.long_step:
                     token = get_batch_token(node.long_step.attempt_id)
                     cpu_ns_by_token[token] += node.health.unanswered_cpu_ns
-        vacate_reserved_nodes(self._directory.list_usable_nodes("decoder"))
+        decoder_nodes = self._directory.list_usable_nodes("decoder")
+        vacate_reserved_nodes(decoder_nodes, self._directory.list_decoder_ids())
         for token in cpu_ns_by_token.keys() & self._batches.keys():
             self._batches[token].record_long_steps(cpu_ns_by_token[token])
 

@@ -44,6 +44,11 @@ class BatchBarrier:
         self._member_count -= 1
         self._start_if_complete()
 
+    def detach_member(self, member: "BatchSequence") -> "BatchBarrier":
+        """Stop waiting for `member`, and return a barrier for it alone."""
+        self.remove_member(member)
+        return BatchBarrier(self._nodes, self._lease, 1)
+
     def start_batches(self) -> None:
         """Start the batch for the members that wait now."""
         waiting, self._waiting = self._waiting, {}
@@ -93,6 +98,10 @@ class BatchSequence:
         self._finished_cpu_ns += self.batch.cpu_ns
         self.batch = None
         return result
+
+    def leave_group(self) -> None:
+        """Before the first batch, let the other members start without this one."""
+        self.barrier = self.barrier.detach_member(self)
 
     def close(self) -> None:
         """Cancel the running batch, and let the other members continue alone."""

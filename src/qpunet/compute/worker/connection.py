@@ -95,8 +95,16 @@ class RemoteChannel:
             self._reports[:0] = (x for members in self._progress.values() for x in members.values())
             self._progress.clear()
             self._progress_sent_at = now
-        self._messages.send(self._reports)
+        self._send_messages(self._reports)
         self._reports, self._flush_timer, self._flush_deadline = [], None, now + REPORT_INTERVAL_S
+
+    def _send_messages(self, reports: list[Report]) -> None:
+        data = msgspec.msgpack.encode(reports)
+        if len(data) <= protocol.MAX_MESSAGE_BYTES or len(reports) == 1:
+            self._messages.send(msgspec.Raw(data))
+        else:
+            self._send_messages(reports[: len(reports) // 2])
+            self._send_messages(reports[len(reports) // 2 :])
 
     async def receive_orders(self) -> list[Order]:
         while isinstance(message := await self._messages.receive(_ORDERS), float):

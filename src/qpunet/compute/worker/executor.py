@@ -11,6 +11,7 @@ from qpunet.compute.gangs.node_pool import NodePool
 from qpunet.compute.worker.lease_runner import LeaseResources, LeaseRunner
 from qpunet.compute.worker.preemption import SubprocessPreemptor
 from qpunet.compute.worker.prepared_programs import OpenPrograms, PreparedPrograms
+from qpunet.compute.worker.program_cache import ProgramCache
 from qpunet.compute.worker.programs import ProgramBuilder, read_compressed_model
 from qpunet.compute.worker.subprocesses import SubprocessPool
 from qpunet.spec.plans import ConfigurationKey
@@ -32,12 +33,10 @@ from qpunet.support.leases.reports import (
     Report,
 )
 from qpunet.support.network.concurrency import TaskSet, run_first
-from qpunet.support.processes.resources import get_available_memory_fraction
 
 _STARTUP_POLL_INTERVAL_S = 0.02
 _ESTIMATE_RUN_BYTES = 256 << 20
 _NODE_OUTAGE_TIMEOUT_S = 2.0
-_MIN_MEMORY_FRACTION_TO_COMPILE = 0.25
 _MAX_THREAD_COUNT = 4
 """A compilation without a search has about this many independent steps."""
 
@@ -51,9 +50,10 @@ class Executor:
         nodes: NodePool,
         subprocesses: SubprocessPool,
         builder: ProgramBuilder,
+        cache: ProgramCache,
     ) -> None:
         self.info = info
-        self._prepared = PreparedPrograms()
+        self._prepared = PreparedPrograms(cache)
         preemptor = SubprocessPreemptor(nodes.arbiter, nodes.subprocess_slots)
         self._resources = LeaseResources(
             info, nodes, subprocesses, builder, self._prepared, preemptor, self._count_threads
@@ -154,7 +154,7 @@ class Executor:
         if entry.phase == "sample":
             target_count = self._resources.nodes.get_target_batch_count(program)
             memory_bytes = program.estimate_memory_bytes(program.batch_size)
-        return Prepared(key, entry.phase, target_count, memory_bytes, entry.is_for_audit)
+        return Prepared(key, entry.phase, target_count, memory_bytes, entry.claim.is_for_audit)
 
     async def _send_reports(self, channel: LeaseChannel) -> NoReturn:
         while True:
@@ -170,7 +170,11 @@ class Executor:
             self._prepared.release_unused({key for runner in runners for key in runner.members})
             for runner in runners:
                 runner.report_progress()
-            availability = Availability(self._can_compile(), self._check_nodes())
+            availability = Availability(
+                self._resources.subprocesses.is_ready,
+                self._check_nodes(),
+                self._prepared.count_fitting_programs(),
+            )
             if availability != self._availability:
                 self._availability = availability
                 self._reports.append(availability)
@@ -189,12 +193,6 @@ class Executor:
             await asyncio.sleep(interval_s)
             if get_readiness() != readiness:
                 return
-
-    def _can_compile(self) -> bool:
-        return self._resources.subprocesses.is_ready and (
-            all(isinstance(runner.lease, RunLease) for runner in self._runners.values())
-            or get_available_memory_fraction() >= _MIN_MEMORY_FRACTION_TO_COMPILE
-        )
 
     def _are_nodes_usable(self) -> bool:
         return not self.info.is_computing or self._resources.nodes.can_run_batches

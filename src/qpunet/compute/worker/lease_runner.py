@@ -12,12 +12,14 @@ from qpunet.compute.gangs.batch_program import BatchFailedError, ProgramUnavaila
 from qpunet.compute.gangs.node_pool import NodePool
 from qpunet.compute.worker.batch_groups import BatchBarrier, BatchSequence
 from qpunet.compute.worker.preemption import SubprocessPreemptor
-from qpunet.compute.worker.prepared_programs import OpenPrograms, PreparedPrograms
+from qpunet.compute.worker.prepared_programs import DiskClaim, OpenPrograms, PreparedPrograms
+from qpunet.compute.worker.program_cache import ProgramDirectory
 from qpunet.compute.worker.programs import (
     ModelMismatchError,
     ProgramBuilder,
     require_plugin_inputs,
 )
+from qpunet.compute.worker.size_history import get_size_key
 from qpunet.compute.worker.subprocess_tasks import BatchTask, EstimateRun, EstimateTask, LocalBatch
 from qpunet.compute.worker.subprocesses import (
     CpuAccount,
@@ -25,6 +27,8 @@ from qpunet.compute.worker.subprocesses import (
     TaskFailedError,
     UnsupportedTaskError,
 )
+from qpunet.spec.batches import BatchResult
+from qpunet.spec.counters import list_counters
 from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.optional_decoders import (
     DecoderChangedError,
@@ -89,7 +93,6 @@ class LeaseRunner:
         self._resources = resources
         self._queue_report = partial(queue_report, self)
         self._arbitrate = resources.preemptor.arbitrate
-        self._compile_slots = asyncio.Semaphore(resources.info.compile_slot_count)
         if isinstance(lease, PlanLease):
             member = _Member(lease.source, CpuAccount(lease.is_urgent, lease.priority_seconds))
             self._start_member(member, partial(self._find_plan, member, lease))
@@ -193,44 +196,74 @@ class LeaseRunner:
         builder, fetch_file = self._resources.builder, self._channel.fetch_file
 
         def share_search(content: bytes) -> None:
-            self._queue_report(reports.SearchFinished(lease.lease_id, content))
+            if len(content) <= reports.MAX_REPORT_BYTES:
+                self._queue_report(reports.SearchFinished(lease.lease_id, content))
 
         thread_count = max(lease.thread_count, self._resources.count_threads())
         lease = msgspec.structs.replace(lease, thread_count=thread_count)
         has_search = not (lease.search_result or lease.serialized_plan)
-        with self._arbitrate(member.account, has_search=has_search):
-            plan, directory = await builder.find_plan(
-                lease, fetch_file, member.account, share_search
+        plans = []
+
+        async def compile_plan() -> ProgramDirectory:
+            with self._arbitrate(member.account, has_search=has_search):
+                plan, directory = await builder.find_plan(
+                    lease, fetch_file, member.account, share_search
+                )
+            plans.append(plan)
+            return directory
+
+        await self._resources.prepared.open_directory(self._create_claim(member), compile_plan)
+        report = reports.PlanFound(lease.lease_id, plans[0])
+        if (size := len(msgspec.msgpack.encode(report))) > reports.MAX_REPORT_BYTES:
+            raise RefusalError(
+                f"the plan has {size:,} bytes, and the limit is {reports.MAX_REPORT_BYTES:,}"
             )
-        self._resources.prepared.retain(lease.source.key, directory)
-        self._queue_report(reports.PlanFound(lease.lease_id, plan))
+        self._queue_report(report)
+
+    def _create_claim(self, member: _Member) -> DiskClaim:
+        source, lease = member.source, self.lease
+        size_key = get_size_key(source.configuration_json, source.circuit_digest)
+        user = lease.user.removesuffix("/urgent")
+        return DiskClaim(source.key, user, size_key, self._is_audit)
+
+    @property
+    def _is_audit(self) -> bool:
+        return not isinstance(self.lease, PrepareLease) and self.lease.is_audit
 
     async def _prepare_programs(
         self, member: _Member, programs: Programs, phase: Phase
     ) -> OpenPrograms:
         prepared = self._resources.prepared
+
+        async def open_programs() -> ProgramDirectory:
+            thread_count = self._resources.count_threads()
+            with self._arbitrate(member.account):
+                return await self._resources.builder.open_programs(
+                    programs, phase, self._channel.fetch_file, member.account, thread_count
+                )
+
         async with prepared.get_lock(programs.source.key):
             if (entry := prepared.get_entry(programs, phase)) is None:
                 self._require_decoder(programs.source)
-                async with self._compile_slots:
-                    with self._arbitrate(member.account):
-                        directory = await self._resources.builder.open_programs(
-                            programs,
-                            phase,
-                            self._channel.fetch_file,
-                            member.account,
-                            self._resources.count_threads(),
-                        )
-                entry = prepared.add_entry(programs, phase, directory)
-        entry.is_for_audit &= isinstance(self.lease, RunLease) and self.lease.is_audit
+                handle_wait = member.batches.leave_group if member.batches else lambda: None
+                is_cached = self._resources.builder.has_programs(programs.plan, phase)
+                await prepared.open_directory(
+                    self._create_claim(member), open_programs, handle_wait, is_cached=is_cached
+                )
+                entry = prepared.add_entry(programs, phase)
+        entry.claim.is_for_audit &= self._is_audit
         prepared.changed_keys.add(programs.source.key)
         self._report_member_progress(member)  # It sends `Prepared` without delay.
         return entry
 
     async def _run_batches(self, member: _Member, programs: Programs, lease: RunLease) -> None:
-        key, prepared = programs.source.key, self._resources.prepared
         self._require_decoder_version(programs)
         entry = await self._prepare_programs(member, programs, lease.phase)
+        with self._resources.prepared.use_entry(entry):
+            await self._run_indices(member, entry, lease)
+
+    async def _run_indices(self, member: _Member, entry: OpenPrograms, lease: RunLease) -> None:
+        key, prepared = member.source.key, self._resources.prepared
         try:
             for index in lease.indices:
                 if member.batches:
@@ -260,6 +293,11 @@ class LeaseRunner:
     ) -> None:
         result = await entry.directory.run_verified(batches.run_batch(entry.program, index))
         self._resources.prepared.changed_keys.add(key)  # The batch has refined the target count.
+        self._report_batch(key, index, result)
+
+    def _report_batch(self, key: ConfigurationKey, index: int, result: BatchResult) -> None:
+        counters = list_counters(result.link_statistics, result.tally)
+        reports.require_result_size(sum(map(len, counters)))
         self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, result))
 
     async def _sample_without_nodes(
@@ -270,10 +308,9 @@ class LeaseRunner:
         subprocesses = self._resources.subprocesses
         with self._arbitrate(member.account):
             batch = await entry.directory.run_verified(
-                subprocesses.run(task, LocalBatch, member.account)
+                subprocesses.run(task, LocalBatch, member.account, entry.program.key)
             )
-        key = member.source.key
-        self._queue_report(reports.BatchFinished(self.lease.lease_id, key, index, batch.result))
+        self._report_batch(member.source.key, index, batch.result)
 
     async def _execute_estimate_run(
         self, key: ConfigurationKey, account: CpuAccount, entry: OpenPrograms, index: int
@@ -281,5 +318,7 @@ class LeaseRunner:
         task = EstimateTask(str(entry.program.directory), entry.program.stream_key, index)
         subprocesses = self._resources.subprocesses
         with self._arbitrate(account):
-            run = await entry.directory.run_verified(subprocesses.run(task, EstimateRun, account))
+            run = await entry.directory.run_verified(
+                subprocesses.run(task, EstimateRun, account, entry.program.key)
+            )
         self._queue_report(reports.RunFinished(self.lease.lease_id, key, index, run.result))

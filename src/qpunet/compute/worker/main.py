@@ -22,7 +22,11 @@ from qpunet.compute.worker.executor import Executor
 from qpunet.compute.worker.known_batch import run_known_batch
 from qpunet.compute.worker.protocol import OpenSession
 from qpunet.compute.worker.runtime import ComputeRuntime
-from qpunet.compute.worker.work_directory import create_work_directory, has_been_emptied
+from qpunet.compute.worker.work_directory import (
+    WorkDirectory,
+    create_work_directory,
+    has_been_emptied,
+)
 from qpunet.compute.worker.worker_file import read_worker_file
 from qpunet.spec.plugin_copies import freeze_decoders
 from qpunet.support.errors import QpunetError, UnavailableError
@@ -33,7 +37,7 @@ from qpunet.support.paths import PLAN_CACHE_VARIABLE
 _logger = logging.getLogger(__name__)
 
 _MIN_SESSION_INTERVAL_S = 1.0
-_SOCKET_CHECK_INTERVAL_S = 1.0
+_SOCKET_CHECK_INTERVAL_S = 0.25
 _STOP_TIMEOUT_S = 3.5
 """After this long the process exits without cleaning up, and the kernel kills its descendants."""
 
@@ -61,21 +65,24 @@ def run_worker(
     while True:
         # `cache_directory` may be emptied, or be on a file system without Unix sockets.
         with (
-            create_work_directory(None) as sockets,
+            create_work_directory(None) as socket_directory,
             create_work_directory(cache_directory) as cache,
-            freeze_decoders(sockets),
+            freeze_decoders(socket_directory.path),
         ):
+            sockets = socket_directory.path
             options = NodeOptions(name, str(sockets), counts, memory_limit_bytes=memory_limit_bytes)
             try:
                 runtime = ComputeRuntime(
                     options,
                     NodePool(options),
-                    cache,
+                    cache.path,
                     machine=worker_id,
                     core_count=core_count,
                     start_directory=sockets,
+                    is_host=False,
                 )
-                uvloop.run(_serve_until_stopped(runtime, HostConnector(settings), idle_timeout_s))
+                connector = HostConnector(settings)
+                uvloop.run(_serve_until_stopped(runtime, cache, connector, idle_timeout_s))
                 return
             except (OSError, QpunetError):
                 if not has_been_emptied(sockets):
@@ -83,15 +90,16 @@ def run_worker(
                 _logger.warning("restarting the nodes, because %s was emptied", sockets)
 
 
-async def _raise_if_emptied(socket_directory: Path) -> NoReturn:
+async def _watch_directories(socket_directory: Path, cache: WorkDirectory) -> NoReturn:
     """Nodes cannot connect to each other once their sockets are deleted."""
     while not has_been_emptied(socket_directory):
+        cache.restore_lock()
         await asyncio.sleep(_SOCKET_CHECK_INTERVAL_S)
     raise FileNotFoundError(socket_directory)
 
 
 async def _serve_until_stopped(
-    runtime: ComputeRuntime, connector: HostConnector, idle_timeout_s: float
+    runtime: ComputeRuntime, cache: WorkDirectory, connector: HostConnector, idle_timeout_s: float
 ) -> None:
     stop_event = asyncio.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
@@ -102,7 +110,7 @@ async def _serve_until_stopped(
         await run_first(
             stop_event.wait(),
             _serve_until_idle(runtime, connector, idle_timeout_s),
-            _raise_if_emptied(runtime.start_directory),
+            _watch_directories(runtime.start_directory, cache),
         )
         if not processes.done():
             _logger.info("stopping")

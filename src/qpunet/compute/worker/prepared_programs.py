@@ -1,36 +1,86 @@
-"""The programs that an executor holds open for unfinished configurations."""
+"""The programs that an executor holds open for unfinished configurations, within its disk space.
+
+A build that does not fit waits, and closes programs of the user who holds the most. Each program
+first stays open for several times its build time, so a small disk slows work but cannot stop it.
+"""
 
 import asyncio
+import contextlib
+import errno
+import resource
 import time
 import weakref
-from collections import OrderedDict
-from collections.abc import Container
-from dataclasses import dataclass
+from collections import Counter, OrderedDict
+from collections.abc import Awaitable, Callable, Container, Hashable, Iterator
+from dataclasses import dataclass, field
 
 import msgspec
 
 from qpunet.compute.gangs.batch_program import BatchProgram
-from qpunet.compute.worker.program_cache import ProgramDirectory, list_directory_names
+from qpunet.compute.worker.program_cache import ProgramCache, ProgramDirectory, list_directory_names
+from qpunet.compute.worker.size_history import SizeHistory
 from qpunet.compute.worker.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
 from qpunet.spec.plans import ConfigurationKey, Phase, Plan
 from qpunet.support.leases.orders import Programs
+from qpunet.support.processes.failure_causes import LOCAL_ERRORS
+from qpunet.support.resource_limits import get_limit
 
 MAX_PREPARED_COUNT = 128
-"""Bounds an executor's descriptors and disk space, however many configurations are running."""
+"""Bounds an executor's descriptors, however many configurations are running."""
 
+_FILE_LIMIT_FRACTION = 1 / 8
 _RETENTION_S = 600.0
 """The longest time for which a new plan's directory stays open for its first batch or audit."""
+
+_MIN_OPEN_S, _OPEN_TIME_FACTOR = 10.0, 4
+_MAX_CHARGE_FRACTION, _SMALL_FRACTION = 3 / 4, 1 / 8
+"""Of the budget. No program counts for more than the former, so small ones fit beside any."""
+
+_PENDING_FRACTION = 1 / 2
+"""Bounds the space for unfinished builds, which may wait for memory."""
+
+_LEASED_FRACTION = 3 / 4
+"""The leader is offered this part of the budget. The rest is for audits and new users."""
+
+_MAX_UNKNOWN_BYTES = 160 << 20
+"""The size that is assumed for a new circuit, if that is small. The reference circuit's fits it."""
+
+_BUILD_ATTEMPT_COUNT, _RETRY_SIZE_FACTOR = 3, 4
+_POLL_INTERVAL_S = 0.2
+
+
+@dataclass(eq=False)
+class DiskClaim:
+    """The space of one configuration's programs, from the request to build them until they close.
+
+    Attributes:
+        size_key: equal for programs of about equal size.
+        is_for_audit: as in `Prepared`.
+        closable_at: from then on they may be closed for others.
+        use_count: the leases that run them. Released programs close after the last one.
+    """
+
+    key: ConfigurationKey
+    user: str
+    size_key: Hashable
+    is_for_audit: bool
+    size_bytes: int = 0
+    directory: ProgramDirectory | None = None
+    opened_at: float = 0.0
+    closable_at: float = 0.0
+    use_count: int = 0
+    is_released: bool = False
 
 
 @dataclass
 class OpenPrograms:
-    """The programs of `plan`, with what `phase` needs. See `Prepared` for `is_for_audit`."""
+    """The programs of `plan`, with what `phase` needs."""
 
     directory: ProgramDirectory
     program: BatchProgram
     plan: Plan
     phase: Phase
-    is_for_audit: bool = True
+    claim: DiskClaim = field(repr=False)
 
 
 def load_batch_program(
@@ -52,17 +102,28 @@ def load_batch_program(
 
 
 class PreparedPrograms:
-    """Owns the directories in `entries`, which has the least recently used first.
+    """Owns the open directories. Those of plans that have no entry yet are *retained*.
 
     Attributes:
         changed_keys: those whose entry was added or removed. The executor empties it.
     """
 
-    def __init__(self) -> None:
-        self.entries: OrderedDict[ConfigurationKey, OpenPrograms] = OrderedDict()
+    def __init__(self, cache: ProgramCache) -> None:
+        self.entries: dict[ConfigurationKey, OpenPrograms] = {}
         self.changed_keys: set[ConfigurationKey] = set()
-        self._retained: dict[ConfigurationKey, tuple[float, ProgramDirectory]] = {}
+        self._cache = cache
+        self._open_claims = OrderedDict[ConfigurationKey, DiskClaim]()
+        """The least recently used first."""
+        self._admitted: dict[DiskClaim, None] = {}
+        """Those that are being built, are open or are about to close."""
+        self._waiting: list[DiskClaim] = []
+        self._displaced_keys: set[ConfigurationKey] = set()
+        """Those that were released for the builds that wait, and must not pass them."""
+        self._sizes = SizeHistory()
+        self._latest_bytes = 0
         self._locks = weakref.WeakValueDictionary[ConfigurationKey, asyncio.Lock]()
+        file_count = _FILE_LIMIT_FRACTION * get_limit(resource.RLIMIT_NOFILE)
+        self._max_count = int(min(2 * MAX_PREPARED_COUNT, file_count))
 
     def get_lock(self, key: ConfigurationKey) -> asyncio.Lock:
         """Return the lock under which the programs of `key` are built."""
@@ -73,47 +134,165 @@ class PreparedPrograms:
         entry = self.entries.get(programs.source.key)
         if entry is None or (entry.plan, entry.phase) != (programs.plan, phase):
             return None
-        self.entries.move_to_end(programs.source.key)
-        return entry
-
-    def add_entry(
-        self, programs: Programs, phase: Phase, directory: ProgramDirectory
-    ) -> OpenPrograms:
-        """Take over the open `directory`."""
-        key, plan = programs.source.key, programs.plan
-        self.retain(key, directory)
-        program = load_batch_program(plan, directory, programs.decoder_shot_s)
-        entry = OpenPrograms(directory, program, plan, phase)
-        del self._retained[key]
-        self.entries[key] = entry
+        self._open_claims.move_to_end(programs.source.key)
         return entry
 
     def get_directory(self, key: ConfigurationKey) -> ProgramDirectory | None:
         """Return the open directory of `key`, if there is one."""
-        if entry := self.entries.get(key):
-            return entry.directory
-        return self._retained[key][1] if key in self._retained else None
+        return claim.directory if (claim := self._open_claims.get(key)) else None
 
-    def retain(self, key: ConfigurationKey, directory: ProgramDirectory) -> None:
-        """Take over the open `directory`, so that it is not evicted before `key` gets an entry."""
-        self.release(key)
-        self._retained[key] = time.monotonic() + _RETENTION_S, directory
+    async def open_directory(
+        self,
+        claim: DiskClaim,
+        build: Callable[[], Awaitable[ProgramDirectory]],
+        handle_wait: Callable[[], None] = lambda: None,
+        *,
+        is_cached: bool = False,
+    ) -> ProgramDirectory:
+        """Call `build` once there is space, and retain its result instead of any earlier one.
+
+        Args:
+            handle_wait: called if there is no space at first.
+            is_cached: the directory exists, as when another host of the machine has it open.
+        """
+        unknown_bytes = min(int(_SMALL_FRACTION * self._compute_budget()), _MAX_UNKNOWN_BYTES)
+        earlier, attempt_count = self._open_claims.get(claim.key), 0
+        needs_space = not is_cached or claim.key in self._displaced_keys
+        while claim.directory is None:
+            attempt_count += 1
+            expected_bytes = self._sizes.get_size(claim.size_key, unknown_bytes)
+            claim.size_bytes = max(expected_bytes, _RETRY_SIZE_FACTOR * claim.size_bytes)
+            try:
+                if needs_space or attempt_count > 1:
+                    await self._wait_for_space(claim, handle_wait)
+                started_at = time.monotonic()
+                claim.directory = await build()
+            except LOCAL_ERRORS as error:
+                is_full = getattr(error, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
+                if not is_full or attempt_count == _BUILD_ATTEMPT_COUNT:
+                    raise
+            finally:
+                self._admitted.pop(claim, None)
+            if claim.directory is None:
+                await asyncio.to_thread(self._cache.evict, keeps_recent=False)
+        self.release(claim.key)
+        claim.size_bytes = self._latest_bytes = claim.directory.size_bytes
+        claim.opened_at = now = time.monotonic()
+        claim.closable_at = now + max(_MIN_OPEN_S, _OPEN_TIME_FACTOR * (now - started_at))
+        claim.closable_at = max(claim.closable_at, earlier.closable_at if earlier else 0.0)
+        self._sizes.record_size(claim.size_key, claim.size_bytes)
+        self._open_claims[claim.key], self._admitted[claim] = claim, None
+        return claim.directory
+
+    def add_entry(self, programs: Programs, phase: Phase) -> OpenPrograms:
+        """Load the directory that `open_directory` has just returned for `programs`."""
+        claim, plan = self._open_claims[programs.source.key], programs.plan
+        assert claim.directory is not None
+        program = load_batch_program(plan, claim.directory, programs.decoder_shot_s)
+        entry = self.entries[claim.key] = OpenPrograms(claim.directory, program, plan, phase, claim)
+        return entry
+
+    @contextlib.contextmanager
+    def use_entry(self, entry: OpenPrograms) -> Iterator[None]:
+        """Keep the directory of `entry` open during the block, even if it is released."""
+        entry.claim.use_count += 1
+        try:
+            yield
+        finally:
+            entry.claim.use_count -= 1
+            self._close_if_unused(entry.claim)
 
     def release(self, key: ConfigurationKey) -> None:
-        """Close the directory of `key`, if there is one."""
+        """Close the directory of `key`, if there is one, once no lease uses it."""
         self.changed_keys.add(key)
-        if entry := self.entries.pop(key, None):
-            entry.directory.close()
-        if key in self._retained:
-            self._retained.pop(key)[1].close()
+        self.entries.pop(key, None)
+        if claim := self._open_claims.pop(key, None):
+            claim.is_released = True
+            self._close_if_unused(claim)
 
     def release_unused(self, leased_keys: Container[ConfigurationKey]) -> None:
-        """Release what exceeds `MAX_PREPARED_COUNT` or the retention, except for `leased_keys`."""
-        now = time.monotonic()
-        expired_keys = [key for key, (deadline, _) in self._retained.items() if deadline < now]
-        excess_keys = [
-            x for keys in (self.entries, self._retained) for x in list(keys)[:-MAX_PREPARED_COUNT]
+        """Release what exceeds a limit or the retention, except for `leased_keys`."""
+        min_time, claims = time.monotonic() - _RETENTION_S, self._open_claims.values()
+        entry_keys = [x.key for x in claims if x.key in self.entries]
+        expired_keys = [
+            x.key for x in claims if x.key not in self.entries and x.opened_at < min_time
         ]
+        excess_keys = entry_keys[:-MAX_PREPARED_COUNT] + [*self._open_claims][: -self._max_count]
         for key in excess_keys + expired_keys:
             if key not in leased_keys:
                 self.release(key)
+        if self._open_claims:  # Something else may have taken the space.
+            self._release_excess(self._compute_budget(), 0)
+
+    def count_fitting_programs(self) -> int:
+        """Return the `Availability.program_limit`, for programs like the current ones."""
+        budget = self._compute_budget()
+        sizes = [claim.size_bytes for claim in self._open_claims.values()] or [self._latest_bytes]
+        count = _LEASED_FRACTION * budget * len(sizes) / max(sum(sizes), 1)
+        return max(int(min(count, self._max_count)), 1)
+
+    def _close_if_unused(self, claim: DiskClaim) -> None:
+        if claim.is_released and not claim.use_count and claim.directory:
+            claim.directory.close()
+            self._admitted.pop(claim, None)
+
+    def _compute_budget(self) -> int:
+        return self._cache.compute_budget(sum(x.size_bytes for x in self._admitted if x.directory))
+
+    async def _wait_for_space(self, claim: DiskClaim, handle_wait: Callable[[], None]) -> None:
+        self._waiting.append(claim)
+        try:
+            while not self._has_space(claim, self._compute_budget()):
+                if claim is self._waiting[0]:
+                    await asyncio.to_thread(self._cache.evict, keeps_recent=False)
+                    if self._has_space(claim, budget := self._compute_budget()):
+                        break
+                    if self._may_build(claim, budget) and self._release_excess(
+                        budget, _get_charge(claim, budget)
+                    ):
+                        await asyncio.to_thread(self._cache.evict, keeps_recent=False)
+                        continue
+                handle_wait()
+                await asyncio.sleep(_POLL_INTERVAL_S)
+            self._admitted[claim] = None
+        finally:
+            self._waiting.remove(claim)
+            if not self._waiting:
+                self._displaced_keys.clear()
+
+    def _may_build(self, claim: DiskClaim, budget: int) -> bool:
+        pending_bytes = sum(x.size_bytes for x in self._admitted if x.directory is None)
+        is_small = claim.size_bytes <= _SMALL_FRACTION * budget
+        return is_small or pending_bytes <= _PENDING_FRACTION * budget
+
+    def _has_space(self, claim: DiskClaim, budget: int) -> bool:
+        """Only a small program may take space for which an earlier one waits."""
+        is_small = claim.size_bytes <= _SMALL_FRACTION * budget
+        earlier = [] if is_small else self._waiting[: self._waiting.index(claim)]
+        total_bytes = sum(_get_charge(x, budget) for x in (*self._admitted, *earlier, claim))
+        return total_bytes <= budget and self._may_build(claim, budget)
+
+    def _release_excess(self, budget: int, added_bytes: int) -> bool:
+        """Release one directory if `added_bytes` do not fit, and return whether that happened."""
+        claims = [claim for claim in self._admitted if not claim.is_released]
+        if added_bytes + sum(_get_charge(claim, budget) for claim in claims) <= budget:
+            return False
+        user_bytes, now = Counter[str](), time.monotonic()
+        for claim in claims:
+            user_bytes[claim.user] += claim.size_bytes
+        max_bytes = max(user_bytes.values(), default=0)
+        candidates = [
+            claim
+            for claim in self._open_claims.values()
+            if (claim.is_for_audit and not claim.use_count)
+            or (user_bytes[claim.user] == max_bytes and now >= claim.closable_at)
+        ]
+        if victim := min(candidates, key=lambda x: (x.use_count, not x.is_for_audit), default=None):
+            self.release(victim.key)
+            if self._waiting:
+                self._displaced_keys.add(victim.key)
+        return victim is not None
+
+
+def _get_charge(claim: DiskClaim, budget: int) -> int:
+    return min(claim.size_bytes, int(_MAX_CHARGE_FRACTION * budget))

@@ -23,9 +23,17 @@ from qpunet.support.paths import PLAN_CACHE_VARIABLE
 
 _Result = TypeVar("_Result")
 
-_RETAINED_DIRECTORY_COUNT = 16
-_LOW_SPACE_BYTES, _LOW_SPACE_DIRECTORY_COUNT = 4 << 30, 2
-"""A borrowed machine's temporary directory may be small, or in its memory."""
+_MAX_UNUSED_COUNT, _MAX_UNUSED_DISK_FRACTION = 16, 1 / 8
+"""Of the directories that are kept although nothing has them open, and of the free space."""
+
+_LEDGER_BYTES = 256 << 20
+"""With less free space, hosts refuse new sweeps."""
+
+_HOST_DISK_FRACTION, _WORKER_DISK_FRACTION = 0.5, 0.8
+"""Open programs leave the rest to the ledger, replays and the compiler's stages."""
+
+_MIN_BUDGET_BYTES = 16 << 20
+_NEW_PREFIX = "new-"
 
 _VERIFICATION_INTERVAL_S = 10.0
 """During long work, which a damaged program may keep from ever ending."""
@@ -49,11 +57,20 @@ def list_directory_names(plan: Plan) -> DirectoryNames:
     return DirectoryNames(with_decoder, digest, f"{digest}-replay", f"{with_decoder}-estimate")
 
 
+def _sum_file_sizes(path: Path) -> int:
+    return sum(file.stat().st_size for file in path.iterdir())
+
+
 class ProgramDirectory:
-    """A directory of programs. A shared lock keeps every host from evicting it until `close`."""
+    """A directory of programs. A shared lock keeps every host from evicting it until `close`.
+
+    Attributes:
+        size_bytes: of its files, from the first `verify` on.
+    """
 
     def __init__(self, path: Path, *, is_shared: bool = True) -> None:
         self.path = path
+        self.size_bytes = 0
         self._checksums: Checksums | None = None
         self._lock = FileLock(path, is_shared=is_shared, is_blocking=False)
         try:
@@ -81,11 +98,15 @@ class ProgramDirectory:
     async def verify(self) -> None:
         """Raise ProgramUnavailableError unless the files are those that the compiler wrote."""
         try:
-            self._checksums = await asyncio.get_running_loop().run_in_executor(
-                _verification_threads, verify_directory, self.path, self._checksums
+            await asyncio.get_running_loop().run_in_executor(
+                _verification_threads, self._verify_files
             )
         except OSError as error:
             raise ProgramUnavailableError(f"cannot use the compiled programs: {error}") from error
+
+    def _verify_files(self) -> None:
+        self._checksums = verify_directory(self.path, self._checksums)
+        self.size_bytes = self.size_bytes or _sum_file_sizes(self.path)
 
     async def run_verified(self, work: Coroutine[Any, Any, _Result]) -> _Result:
         """Return or raise as `work` does, if the files that it has read are intact afterwards.
@@ -124,12 +145,21 @@ class ProgramDirectory:
 
 
 class ProgramCache:
-    """Directories named by their contents. The least recently opened unused ones are evicted."""
+    """Directories named by their contents. The least recently opened unused ones are evicted.
 
-    def __init__(self, directory: Path) -> None:
+    Attributes:
+        host_count: how many hosts share it, and have their ledger on its disk; 0 for a worker.
+    """
+
+    def __init__(self, directory: Path, host_count: int = 0) -> None:
+        self.host_count = host_count
         self.stage_directory = Path(os.environ.get(PLAN_CACHE_VARIABLE) or directory / "stages")
         self.call_directory = directory / "calls"
         self._program_directory = directory / "programs"
+
+    def has_directory(self, name: str) -> bool:
+        """Return whether `name` is published."""
+        return os.path.isdir(self._program_directory / name)
 
     def open_directory(self, name: str) -> ProgramDirectory | None:
         """Return the published directory `name`, or None if there is none."""
@@ -142,23 +172,45 @@ class ProgramCache:
     def create_directory(self) -> ProgramDirectory:
         """Return a new empty directory, to fill and publish."""
         self._program_directory.mkdir(parents=True, exist_ok=True)
-        return ProgramDirectory(Path(tempfile.mkdtemp(prefix="new-", dir=self._program_directory)))
+        return ProgramDirectory(
+            Path(tempfile.mkdtemp(prefix=_NEW_PREFIX, dir=self._program_directory))
+        )
 
     def publish_directory(self, directory: ProgramDirectory, name: str) -> None:
         """Rename a filled directory to `name`. If that exists, the duplicate keeps its own path."""
         with contextlib.suppress(OSError):
             directory.path = directory.path.rename(self._program_directory / name)
 
-    def evict(self) -> None:
+    def compute_budget(self, open_bytes: int) -> int:
+        """Return the disk space for one executor's programs, of which it has `open_bytes` open."""
+        usable_bytes = self._get_free_bytes() + open_bytes
+        budget = _WORKER_DISK_FRACTION * usable_bytes
+        if self.host_count:
+            budget = _HOST_DISK_FRACTION * (usable_bytes - _LEDGER_BYTES) / self.host_count
+        return max(int(budget), _MIN_BUDGET_BYTES)
+
+    def evict(self, *, keeps_recent: bool = True) -> None:
         """Delete the directories that are neither open nor recent. This blocks."""
         entries = []
         for path in self._program_directory.glob("*"):
             with contextlib.suppress(FileNotFoundError):
                 entries.append((path.stat().st_mtime_ns, path))
-        retained_count = _RETAINED_DIRECTORY_COUNT
-        with contextlib.suppress(OSError):
-            if shutil.disk_usage(self._program_directory).free < _LOW_SPACE_BYTES:
-                retained_count = _LOW_SPACE_DIRECTORY_COUNT
-        for _, path in sorted(entries)[:-retained_count]:
-            with contextlib.suppress(OSError), ProgramDirectory(path, is_shared=False) as directory:
-                directory.delete()
+        spare_bytes = keeps_recent * _MAX_UNUSED_DISK_FRACTION * self._get_free_bytes()
+        for rank, (_, path) in enumerate(sorted(entries, reverse=True)):
+            with contextlib.suppress(OSError):
+                if (
+                    not any(path.iterdir()) and rank < _MAX_UNUSED_COUNT
+                ):  # It is about to be locked.
+                    continue
+                if rank < _MAX_UNUSED_COUNT and not path.name.startswith(_NEW_PREFIX):
+                    spare_bytes -= _sum_file_sizes(path)
+                    if spare_bytes >= 0:
+                        continue
+                with ProgramDirectory(path, is_shared=False) as directory:
+                    directory.delete()
+
+    def _get_free_bytes(self) -> int:
+        for path in (self._program_directory, *self._program_directory.parents):
+            with contextlib.suppress(OSError):  # A cleaner may have deleted it.
+                return shutil.disk_usage(path).free
+        return 0

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from qpunet.compute.gangs.batch_program import ProgramUnavailableError
 from qpunet.compute.worker.program_cache import ProgramCache, ProgramDirectory, list_directory_names
 from qpunet.compute.worker.program_checksums import create_damage_error
+from qpunet.compute.worker.size_history import get_size_key
 from qpunet.compute.worker.subprocess_tasks import (
     MODEL_FILE_NAME,
     SEARCH_FILE_NAME,
@@ -54,6 +55,11 @@ def require_plugin_inputs(directory: Path) -> None:
     """Raise `ModelMismatchError` if this machine has other inputs than the model. This blocks."""
     if change := PluginInputs.from_model(map_arrays(directory / "decoder.bin")).describe_change():
         raise ModelMismatchError(change)
+
+
+def _get_directory_name(plan: Plan, phase: Phase) -> str:
+    names = list_directory_names(plan)
+    return names.with_decoder if phase == "sample" else names.with_estimation_file
 
 
 async def _read_file(fetch_file: FileFetcher, digest: str | None) -> bytes | None:
@@ -124,14 +130,19 @@ class ProgramBuilder:
         """Run `task` in a new directory, and return its plan and that directory."""
         with contextlib.ExitStack() as cleanup:
             directory = cleanup.enter_context(self._cache.create_directory())
+            cleanup.callback(directory.delete)
             task = replace(task, output_directory=str(directory.path))
             with _watch_file(directory.path / SEARCH_FILE_NAME, share_search):
-                plan = (await self._subprocesses.run(task, Compilation, account)).plan
+                plan = (await self._run_compilation(task, account)).plan
             assert plan is not None
             await directory.verify()
             self._cache.publish_directory(directory, list_directory_names(plan).with_decoder)
             cleanup.pop_all()
         return plan, directory
+
+    def has_programs(self, plan: Plan, phase: Phase) -> bool:
+        """Return whether `open_programs` would find its directory in the cache."""
+        return self._cache.has_directory(_get_directory_name(plan, phase))
 
     async def open_programs(
         self,
@@ -142,8 +153,7 @@ class ProgramBuilder:
         thread_count: int,
     ) -> ProgramDirectory:
         """Return the files that `phase` of a committed plan needs, from the cache or rebuilt."""
-        plan, names = programs.plan, list_directory_names(programs.plan)
-        name = names.with_decoder if phase == "sample" else names.with_estimation_file
+        plan, name = programs.plan, _get_directory_name(programs.plan, phase)
         if directory := await self._open_intact_directory(name):
             return directory
         files: list[ExtraFile] = [] if phase == "sample" else ["estimation"]
@@ -203,6 +213,7 @@ class ProgramBuilder:
         )
         with contextlib.ExitStack() as cleanup:
             directory = cleanup.enter_context(self._cache.create_directory())
+            cleanup.callback(directory.delete)
             if model is not None:
                 await asyncio.to_thread((directory.path / MODEL_FILE_NAME).write_bytes, model)
             del model
@@ -215,7 +226,7 @@ class ProgramBuilder:
                 model_digest=model_digest,
                 thread_count=thread_count,
             )
-            rebuilt = await self._subprocesses.run(task, Compilation, account)
+            rebuilt = await self._run_compilation(task, account)
             for part, value, expected, error_type in (
                 (
                     "the programs with digest",
@@ -241,6 +252,10 @@ class ProgramBuilder:
             cleanup.pop_all()
         return directory
 
+    async def _run_compilation(self, task: CompileTask, account: CpuAccount) -> Compilation:
+        size_key = get_size_key(task.configuration_json, hash(task.circuit))
+        return await self._subprocesses.run(task, Compilation, account, size_key)
+
     async def _create_task(self, source: Source, fetch_file: FileFetcher) -> CompileTask:
         circuit, plan_file = await asyncio.gather(
             _read_file(fetch_file, source.circuit_digest),
@@ -254,4 +269,5 @@ class ProgramBuilder:
             stage_directory,
             plan_file=plan_file,
             call_cache_directory=str(self._cache.call_directory),
+            spares_disk=self._cache.host_count > 0,
         )

@@ -44,7 +44,7 @@ def _run_task(handle_task: TaskHandler, task: bytes) -> SubprocessReply[msgspec.
     except (RefusalError, InvalidInputError) as error:
         failure = Failure("refusal", str(error))
     except LOCAL_ERRORS as error:
-        failure = Failure("host", str(error))
+        failure = Failure("host", str(error), getattr(error, "errno", None))
     except QpunetError as error:
         failure = Failure("error", str(error))
     except MemoryError as error:

@@ -57,6 +57,7 @@ from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plans import Plan
 from qpunet.support.arrays import Array, map_arrays, write_arrays
+from qpunet.support.leases.reports import require_result_size
 from qpunet.support.network.compression import compute_digest
 from qpunet.support.threads import ThreadPool
 
@@ -170,6 +171,8 @@ class _ProgramWriter:
             should_verify=False,
             call_cache_directory=Path(call_directory) if call_directory else None,
         )
+        circuit = compiled.circuit
+        require_result_size(len(circuit.observables) or circuit.measurement_count)
         writers = [partial(self._write_programs, compiled)]
         if "decoder_model" in task.extra_files:
             writers.append(partial(self._write_new_model, compiled))
@@ -179,6 +182,10 @@ class _ProgramWriter:
             compiled.build_outputs(partial(verify_plan, compiled.plan.evaluation), *writers)
         return compiled
 
+    def _require_space(self, size_bytes: int) -> None:
+        if self._task.spares_disk:
+            _require_half_of_disk(self._directory, size_bytes, "programs")
+
     def _write_search_file(self, content: bytes) -> None:
         path = self._directory / f"{SEARCH_FILE_NAME}.partial"
         path.write_bytes(content)
@@ -186,6 +193,7 @@ class _ProgramWriter:
 
     def _write_programs(self, compiled: CompiledConfiguration) -> None:
         directory = self._directory
+        self._require_space(compiled.count_program_bytes())
         compiled.write_programs(directory)
         self.checksums.add_files(directory, list_program_files(compiled.qpu_count))
         if read_program_digest(directory, compiled.qpu_count) != compiled.program_digest:
@@ -198,6 +206,7 @@ class _ProgramWriter:
         model = compiled.build_decoder_model()
         model = add_plugin_inputs(compiled.decoder_model) or model
         self.decoder_digest = compute_digest(model)
+        self._require_space(len(model))
         (self._directory / MODEL_FILE_NAME).write_bytes(model)
         self._write_decoder_tables(model)
 
@@ -208,6 +217,7 @@ class _ProgramWriter:
         self._write_decoder_tables(model)
 
     def _write_decoder_tables(self, model: bytes) -> None:
+        self._require_space(len(model))
         write_decoder_file(model, self._directory, self._task.thread_count)
         self.checksums.add_files(self._directory, ["decoder.bin"])
 
@@ -234,11 +244,17 @@ def _run_local_batch(task: BatchTask) -> LocalBatch:
     return LocalBatch(BatchResult(task.shot_count, qpu_records, link_statistics, tally))
 
 
-def _reserve_space(file: BinaryIO, size_bytes: int) -> None:
+def _require_half_of_disk(path: Path, size_bytes: int, content_name: str) -> None:
     """Take at most half of the free space, since the ledger may be on the same disk."""
-    if size_bytes > (free_bytes := shutil.disk_usage(file.name).free) // 2:
-        message = f"{size_bytes:,} bytes of samples exceed half of the {free_bytes:,} free bytes"
-        raise OSError(errno.ENOSPC, message)
+    if size_bytes > (free_bytes := shutil.disk_usage(path).free) // 2:
+        raise OSError(
+            errno.ENOSPC,
+            f"{size_bytes:,} bytes of {content_name} exceed half of the {free_bytes:,} free bytes",
+        )
+
+
+def _reserve_space(file: BinaryIO, size_bytes: int) -> None:
+    _require_half_of_disk(Path(file.name), size_bytes, "samples")
     if size_bytes:
         os.posix_fallocate(file.fileno(), 0, size_bytes)
 

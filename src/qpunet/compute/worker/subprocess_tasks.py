@@ -43,6 +43,7 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
         is_committed: the ledger has the plan, so the result needs none.
         call_cache_directory: as in `compile_configuration`.
         model_digest: that of the decoder model that `output_directory` already holds, if any.
+        spares_disk: the ledger shares the disk, so no write takes more than half of its free space.
     """
 
     configuration_json: str
@@ -57,6 +58,7 @@ class CompileTask(msgspec.Struct, frozen=True, tag=True):
     is_committed: bool = False
     call_cache_directory: str | None = None
     model_digest: str | None = None
+    spares_disk: bool = False
 
 
 class SampleTask(msgspec.Struct, frozen=True, tag=True):
@@ -135,6 +137,7 @@ class Failure(msgspec.Struct, frozen=True, tag=True):
 
     kind: Literal["refusal", "host", "memory", "error"]
     message: str
+    error_number: int | None = None
 
 
 Task = CompileTask | SampleTask | BatchTask | EstimateTask | PlanExportTask

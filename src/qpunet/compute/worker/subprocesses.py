@@ -9,6 +9,7 @@ import os
 import signal
 import socket
 from collections import deque
+from collections.abc import Hashable
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import IO, Any
@@ -16,6 +17,8 @@ from typing import IO, Any
 import msgspec
 import psutil
 
+from qpunet.compute.worker.memory_admission import SMALL_TASK_BYTES, MemoryAdmission, MemoryClaim
+from qpunet.compute.worker.size_history import SizeHistory
 from qpunet.compute.worker.subprocess_tasks import (
     ESTIMATE_MARKER,
     URGENT_MARKER,
@@ -26,13 +29,12 @@ from qpunet.compute.worker.subprocess_tasks import (
 )
 from qpunet.support.errors import QpunetError, RefusalError, UnavailableError
 from qpunet.support.processes import failure_causes, supervisor
-from qpunet.support.processes.linux import create_memory_file
-from qpunet.support.processes.resources import get_available_memory_fraction
+from qpunet.support.processes.linux import create_memory_file, measure_anonymous_bytes
 from qpunet.support.processes.supervisor import ChildExit
 
 _logger = logging.getLogger(__name__)
 
-_CHECK_INTERVAL_S = 0.5
+_CHECK_INTERVAL_S, _MEMORY_CHECK_INTERVAL_S = 0.5, 0.1
 _MAX_PAUSED_CHECKS = 4
 _SHORT_TASK_SECONDS = 1.0
 _BACKGROUND_NICENESS = 3
@@ -42,11 +44,20 @@ _BACKGROUND_GROUP_NICENESS = 10
 _MAX_CRASH_COUNT = 3
 _MAX_KILL_COUNT = 10
 
-_MIN_AVAILABLE_MEMORY_FRACTION = 0.05
+_GROWTH_FACTOR = 1.5
+"""A task that was stopped for its memory is expected to need this multiple of it."""
 
 
 class SubprocessUnavailableError(UnavailableError):
     """This machine cannot run the task now. The task itself may be fine."""
+
+    def __init__(self, message: str, error_number: int | None = None) -> None:
+        super().__init__(message)
+        self.errno = error_number
+
+
+class _EvictedError(Exception):
+    """The subprocess was killed to make room for others."""
 
 
 class TaskFailedError(QpunetError):
@@ -83,6 +94,8 @@ class CpuAccount:
 class _Subprocess:
     exit: asyncio.Future[ChildExit]
     account: CpuAccount = field(default_factory=CpuAccount)
+    claim: MemoryClaim = field(default_factory=lambda: MemoryClaim(0, False))
+    peak_bytes: int = 0
     cpu_seconds: float = 0.0
     keeps_priority: bool | None = None
     has_priority_group: bool = False
@@ -91,7 +104,7 @@ class _Subprocess:
 
     def update_cpu_time(self, cpu_seconds: float) -> None:
         self.account.seconds += cpu_seconds - self.cpu_seconds
-        self.cpu_seconds = cpu_seconds
+        self.cpu_seconds = self.claim.cpu_seconds = cpu_seconds
 
     def lower_priority(self) -> None:
         self.keeps_priority = False
@@ -132,6 +145,7 @@ class SubprocessPool:
     """Supervises the fork server in the module `module_name` and the subprocesses that it forks.
 
     Args:
+        memory_limit_bytes: of one task. `admission` bounds all of them together.
         max_urgent_count: how many long tasks may run at the agent's priority.
     """
 
@@ -141,7 +155,10 @@ class SubprocessPool:
         cache_directory: Path,
         memory_limit_bytes: int,
         max_urgent_count: int,
+        admission: MemoryAdmission,
     ) -> None:
+        self._admission = admission
+        self._peak_sizes = SizeHistory()
         self._module_name = module_name
         self._max_urgent_count = max_urgent_count
         self._cache_directory = cache_directory
@@ -151,7 +168,7 @@ class SubprocessPool:
 
     @property
     def is_ready(self) -> bool:
-        """Whether a task would start at once."""
+        """Whether the fork server accepts tasks."""
         return self._server is not None
 
     async def serve(self) -> None:
@@ -161,9 +178,17 @@ class SubprocessPool:
         )
 
     async def run(
-        self, task: msgspec.Struct, result_type: type[AnyResult], account: CpuAccount | None = None
+        self,
+        task: msgspec.Struct,
+        result_type: type[AnyResult],
+        account: CpuAccount | None = None,
+        size_key: Hashable = None,
     ) -> AnyResult:
         """Return the result of `task`, and charge `account`. Cancellation kills the subprocess.
+
+        Args:
+            account: without one, a client waits for the task, which starts at once.
+            size_key: equal for tasks that need about equal memory.
 
         Raises:
             RefusalError: the task's input is invalid or cannot run as specified.
@@ -171,11 +196,11 @@ class SubprocessPool:
             UnsupportedTaskError: it exceeded the memory limit, or was always killed at one size.
             SubprocessUnavailableError: it may succeed later or on another host.
         """
-        match await self._run_until_reply(task, result_type, account or CpuAccount()):
+        match await self._run_until_reply(task, result_type, account, size_key):
             case SubprocessReply(Failure("refusal", message)):
                 raise RefusalError(message)
-            case SubprocessReply(Failure("host", message)):
-                raise SubprocessUnavailableError(message)
+            case SubprocessReply(Failure("host", message, error_number)):
+                raise SubprocessUnavailableError(message, error_number)
             case SubprocessReply(Failure("memory", message)):
                 raise UnsupportedTaskError(message, required_memory_bytes=1)
             case SubprocessReply(Failure(_, message)):
@@ -185,35 +210,59 @@ class SubprocessPool:
                 return reply.result
 
     async def _run_until_reply(
-        self, task: msgspec.Struct, result_type: Any, account: CpuAccount
+        self, task: msgspec.Struct, result_type: Any, account: CpuAccount | None, size_key: Hashable
     ) -> SubprocessReply[Any]:
-        crash_count, kills = 0, list[ChildExit]()
-        marker = ESTIMATE_MARKER if isinstance(task, EstimateTask) else b"."
-        for _ in range(_MAX_KILL_COUNT):
-            with open(create_memory_file("task"), "r+b") as file:
-                file.write(msgspec.msgpack.encode(task))
-                file.seek(0)
-                subprocess = _Subprocess(asyncio.get_running_loop().create_future(), account)
-                child_exit = await self._run_subprocess(subprocess, file, marker)
-                if (exit_code := child_exit.exit_code) == 0:
-                    size = os.fstat(file.fileno()).st_size
-                    content = mmap.mmap(file.fileno(), size, prot=mmap.PROT_READ)
-                    reply = msgspec.msgpack.decode(content, type=SubprocessReply[result_type])
-                    subprocess.update_cpu_time(reply.cpu_seconds)
-                    return reply
-            _logger.warning("a subprocess died", extra={"exit_code": exit_code})
-            if failure_causes.is_external_kill(exit_code):
-                kills.append(child_exit)
-            elif (crash_count := crash_count + 1) == _MAX_CRASH_COUNT:
-                break
-        else:
-            if size := failure_causes.find_memory_shortage(kills[len(kills) // 2 :]):
-                raise UnsupportedTaskError(failure_causes.describe_memory_shortage(size), size)
-        cause = signal.strsignal(-exit_code) if exit_code < 0 else f"exit status {exit_code}"
-        error_type = (
-            TaskFailedError if crash_count == _MAX_CRASH_COUNT else SubprocessUnavailableError
+        crash_count, kills, may_wait = 0, list[ChildExit](), account is not None
+        account = account or CpuAccount()
+        claim = MemoryClaim(
+            self._peak_sizes.get_size(size_key, SMALL_TASK_BYTES), account.is_urgent
         )
-        raise error_type(f"its subprocess died repeatedly ({cause})")
+        while crash_count < _MAX_CRASH_COUNT and len(kills) < _MAX_KILL_COUNT:
+            subprocess = _Subprocess(asyncio.get_running_loop().create_future(), account, claim)
+            try:
+                async with self._admission.admit(claim, may_wait=may_wait):
+                    outcome = await self._run_attempt(subprocess, task, result_type)
+            except _EvictedError:
+                size = int(_GROWTH_FACTOR * subprocess.peak_bytes)
+                claim.expected_bytes, may_wait = max(claim.expected_bytes, size), True
+                self._record_peak(size_key, size)
+                continue
+            if not isinstance(outcome, ChildExit):
+                self._record_peak(size_key, subprocess.peak_bytes)
+                return outcome
+            _logger.warning("a subprocess died", extra={"exit_code": outcome.exit_code})
+            if not failure_causes.is_external_kill(outcome.exit_code):
+                crash_count += 1
+                continue
+            kills.append(outcome)
+            if failure_causes.find_memory_shortage(kills):  # Other tasks may be the cause.
+                claim.expected_bytes = max(self._admission.budget_bytes, 2 * SMALL_TASK_BYTES)
+        assert isinstance(outcome, ChildExit)
+        code = outcome.exit_code
+        cause = signal.strsignal(-code) if code < 0 else f"exit status {code}"
+        if crash_count == _MAX_CRASH_COUNT:
+            raise TaskFailedError(f"its subprocess died repeatedly ({cause})")
+        if size := failure_causes.find_memory_shortage(kills[len(kills) // 2 :]):
+            raise UnsupportedTaskError(failure_causes.describe_memory_shortage(size), size)
+        raise SubprocessUnavailableError(f"its subprocess died repeatedly ({cause})")
+
+    def _record_peak(self, size_key: Hashable, size_bytes: int) -> None:
+        if size_key is not None:
+            self._peak_sizes.record_size(size_key, size_bytes)
+
+    async def _run_attempt(
+        self, subprocess: _Subprocess, task: msgspec.Struct, result_type: Any
+    ) -> SubprocessReply[Any] | ChildExit:
+        marker = ESTIMATE_MARKER if isinstance(task, EstimateTask) else b"."
+        with open(create_memory_file("task"), "r+b") as file:
+            file.write(msgspec.msgpack.encode(task))
+            file.seek(0)
+            if (child_exit := await self._run_subprocess(subprocess, file, marker)).exit_code:
+                return child_exit
+            content = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+        reply = msgspec.msgpack.decode(content, type=SubprocessReply[result_type])
+        subprocess.update_cpu_time(reply.cpu_seconds)
+        return reply
 
     async def _run_subprocess(
         self, subprocess: _Subprocess, task_file: IO[bytes], marker: bytes
@@ -268,7 +317,10 @@ class SubprocessPool:
 
     async def _monitor_subprocesses(self, server: _ForkServer) -> None:
         while True:
-            await asyncio.sleep(_CHECK_INTERVAL_S)
+            for _ in range(round(_CHECK_INTERVAL_S / _MEMORY_CHECK_INTERVAL_S)):
+                await asyncio.sleep(_MEMORY_CHECK_INTERVAL_S)
+                if server.running:
+                    self._check_memory(server)
             subprocesses = list(server.running.values())
             if server.starting or subprocesses:
                 with contextlib.suppress(psutil.Error):
@@ -276,11 +328,18 @@ class SubprocessPool:
                     for subprocess in subprocesses:
                         subprocess.kill_if_paused()
                         self._enforce_limits(subprocess, subprocesses)
-            if (
-                len(subprocesses) > 1
-                and get_available_memory_fraction() < _MIN_AVAILABLE_MEMORY_FRACTION
-            ):
-                subprocesses[-1].kill(SubprocessUnavailableError("the machine is out of memory"))
+
+    def _check_memory(self, server: _ForkServer) -> None:
+        inherited_bytes = measure_anonymous_bytes(server.process.pid)
+        for pid, subprocess in server.running.items():
+            subprocess.claim.used_bytes = max(measure_anonymous_bytes(pid) - inherited_bytes, 0)
+            subprocess.peak_bytes = max(subprocess.peak_bytes, subprocess.claim.used_bytes)
+        if victim := self._admission.choose_victim():
+            _logger.info("stopping a subprocess until there is memory for it")
+            for subprocess in server.running.values():
+                if subprocess.claim is victim:
+                    subprocess.kill(_EvictedError())
+        self._admission.admit_waiting()
 
     def _enforce_limits(self, subprocess: _Subprocess, subprocesses: list[_Subprocess]) -> None:
         """Most long tasks lose priority, so that agents and short tasks get a core at once."""

@@ -21,8 +21,35 @@ def has_been_emptied(work_directory: Path) -> bool:
     return not all((work_directory / x).exists() for x in (_LOCK_FILE_NAME, _MARKER_FILE_NAME))
 
 
+class WorkDirectory:
+    """A directory whose locked file tells other workers that it is in use."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self._lock = self._create_lock()
+
+    def restore_lock(self) -> None:
+        """After a cleaner, let a successor again find the directory if this worker is killed."""
+        with contextlib.suppress(OSError):
+            if not (self.path / _LOCK_FILE_NAME).exists():
+                self.close()
+                self._lock = self._create_lock()
+
+    def close(self) -> None:
+        self._lock.close()
+
+    def _create_lock(self) -> FileLock:
+        lock = FileLock(self.path / "new-lock", create_mode=0o600)
+        try:
+            os.rename(self.path / "new-lock", self.path / _LOCK_FILE_NAME)
+        except OSError:
+            lock.close()
+            raise
+        return lock
+
+
 @contextlib.contextmanager
-def create_work_directory(parent: Path | None) -> Iterator[Path]:
+def create_work_directory(parent: Path | None) -> Iterator[WorkDirectory]:
     """Yield a new directory in `parent`, and delete those that this machine's killed workers left.
 
     Any number of workers and machines may share `parent`. The default is the temporary directory.
@@ -35,8 +62,7 @@ def create_work_directory(parent: Path | None) -> Iterator[Path]:
             parent.mkdir(0o700, parents=True, exist_ok=True)
             path = Path(tempfile.mkdtemp(prefix=prefix, dir=parent))
             cleanup.callback(shutil.rmtree, path, ignore_errors=True)
-            cleanup.enter_context(FileLock(path / "new-lock", create_mode=0o600))
-            os.rename(path / "new-lock", path / _LOCK_FILE_NAME)
+            directory = cleanup.enter_context(contextlib.closing(WorkDirectory(path)))
             (path / _MARKER_FILE_NAME).touch()
         except OSError as error:
             reason = error.strerror or error
@@ -47,4 +73,4 @@ def create_work_directory(parent: Path | None) -> Iterator[Path]:
             with contextlib.suppress(OSError):
                 FileLock(other_path, is_blocking=False).close()  # NFS deletes no open file.
                 shutil.rmtree(other_path.parent)
-        yield path
+        yield directory

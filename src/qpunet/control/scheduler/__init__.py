@@ -6,7 +6,7 @@ Shares. CPU time is charged while a lease runs, and a shared timeline is charged
 for idle cores is about 10 s of the cluster, or 30 CPU seconds if that is more. Several machines
 allow 90 to 530 CPU seconds, as moving a user to another machine costs compilations. If memory is
 short, the long lease that has done the least is revoked, but never a user's only one. A user who is
-5 CPU seconds behind compiles beside long compilations, while a quarter of the memory is free.
+5 CPU seconds behind compiles beside long compilations. Users share the programs that fit on a disk.
 Audits come first: a worker runs one for each compile slot, and a full host one for every 4. A host
 commits its users' results in turn. A user whose results wait for the ledger gets no new lease, but
 other users do.

@@ -58,6 +58,7 @@ class Executor:
     machine: Machine
     accepts_compilations: bool = False
     accepts_runs: bool = False
+    program_limit: float = math.inf
     leases: dict[int, ActiveLease] = field(default_factory=dict)
     prepared: dict[Work, Prepared] = field(default_factory=dict)
     compile_count: float = 0
@@ -160,6 +161,7 @@ class Machine:
         held: the works whose programs it has open for their remaining batches.
         families: those of which it holds or compiles any work, the oldest first.
         program_counts: the number of those works.
+        program_limit: how many fit on its disk. Each of its executors opens them all.
         compilations: its plan and prepare leases.
         compile_count: the part of `compilations` that uses cores, each with its `slot_fraction`.
         urgent_count: its leases for sweeps that await a first result.
@@ -183,6 +185,7 @@ class Machine:
     held: dict[Work, Prepared] = field(default_factory=dict)
     families: dict[UserQueue, dict[Family, None]] = field(default_factory=dict)
     program_counts: dict[UserQueue, int] = field(default_factory=dict)
+    program_limit: float = math.inf
     compilations: dict[ActiveLease, None] = field(default_factory=dict)
     compile_count: float = 0
     urgent_count: int = 0
@@ -221,6 +224,10 @@ class Machine:
         """Return whether any of its active executors can run `work`."""
         return any(executor.can_run(work, now) for executor in self.list_active_executors())
 
+    def has_disk_share(self, user: UserQueue) -> bool:
+        """Return whether `user` holds less than a share of the programs that fit on its disk."""
+        return self.program_counts.get(user, 0) * len(self.families) < self.program_limit
+
     def can_sample(self, work: Work) -> bool:
         """Return whether it holds `work`, and not too many of its results await audits."""
         held_count = work.held_counts.get(self.worker_id or "", 0)
@@ -247,6 +254,7 @@ class Machine:
         """Recompute what depends on `executors`, and on the leases that they accept."""
         compilers = (executor for executor in self.executors if executor.accepts_compilations)
         self.slot_count = sum(executor.info.compile_slot_count for executor in compilers)
+        self.program_limit = min((x.program_limit for x in self.executors), default=math.inf)
         self.runner_count = sum(executor.accepts_runs for executor in self.executors)
         for work in [*self.held, *(w for executor in self.executors for w in executor.prepared)]:
             self.update_held(work)

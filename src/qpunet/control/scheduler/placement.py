@@ -73,6 +73,9 @@ _LONG_COMPILE_SECONDS = 5.0
 _JOINABLE_AGE_S, _JOINABLE_AGE_S_PER_MACHINE = 0.5, 0.002
 """Listing a sweep's joinable families visits all its active ones, so the list is kept this long."""
 
+_WAITING_COMPILATION_S = 5.0
+"""A compilation without CPU time for this long waits for memory or disk space."""
+
 _START_RETRY_S = 0.1
 _OVERLOAD_AGE_S = 1.0
 
@@ -280,7 +283,8 @@ class Placement:
         for work in [work for work in machine.held if work in lost_works]:
             if work.has_lost_batch() and (task := self.choose_batches(machine, [work])):
                 return task
-        if not machine.has_free_slot or sum(machine.program_counts.values()) >= _MAX_PROGRAM_COUNT:
+        max_count = min(_MAX_PROGRAM_COUNT, machine.program_limit)
+        if not machine.has_free_slot or sum(machine.program_counts.values()) >= max_count:
             return None
         works = [work for executor in machine.executors for work in executor.prepared]
         works += [w for x in machine.families.values() for family in x for w in family.works]
@@ -305,7 +309,8 @@ class Placement:
     def _can_compile(self, machine: Machine, user: UserQueue) -> bool:
         """Whether `machine` has a free slot, and `user` holds less than a share of its programs."""
         count = machine.program_counts.get(user, 0) * len(machine.families)
-        return count < _MAX_PROGRAM_COUNT * len(machine.executors) and self._has_slot(machine, user)
+        has_share = count < _MAX_PROGRAM_COUNT * len(machine.executors)
+        return has_share and machine.has_disk_share(user) and self._has_slot(machine, user)
 
     def _has_slot(self, machine: Machine, user: UserQueue) -> bool:
         """Long compilations of users who are ahead do not keep `user` from a share of the slots."""
@@ -353,7 +358,7 @@ class Placement:
         return None
 
     def _start_user(self, machine: Machine, user: UserQueue, copy_ratio: float) -> Task | None:
-        if not machine.accepts_leases(user):
+        if not (machine.accepts_leases(user) and machine.has_disk_share(user)):
             return None
         sweeps = user.list_foreground()
         for sweep in sweeps:
@@ -439,6 +444,7 @@ class Placement:
         if any(
             lease.is_claiming and lease.works[0].family is family and not lease.is_long
             for lease in machine.compilations
+            if not lease.running_count or self.now < lease.progressed_at + _WAITING_COMPILATION_S
         ):
             return None
         return self.choose_batches(machine, family.works, allows_long)

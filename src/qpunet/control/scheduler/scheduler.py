@@ -205,9 +205,12 @@ class Scheduler:
                 if isinstance(event, Prepared) and event.phase == work.phase and is_usable:
                     executor.prepared[work] = event
                 machine.update_held(work)
+                if isinstance(event, Released) and not machine.has_disk_share(work.sweep.user):
+                    machine.forget_programs(work)  # Its other hosts would have it opened again.
         elif isinstance(event, Availability):
             executor.accepts_runs = event.accepts_runs and executor.info.is_computing
             executor.accepts_compilations = event.accepts_compilations and executor.accepts_runs
+            executor.program_limit = event.program_limit
             machine.update_capacity()
         elif isinstance(event, Verified):
             self.audits.restore_trust(executor.identity, event.capabilities)

@@ -153,6 +153,11 @@ class CompiledConfiguration:
         ]
         ThreadPool(self.thread_count).map_items(operator.call, steps)
 
+    def count_program_bytes(self) -> int:
+        """Return the size of the files of `write_programs`."""
+        contents = [*self._sampling_files.contents, self._readout_file]
+        return sum(memoryview(content).nbytes for content in contents)
+
     def write_programs(self, directory: Path) -> None:
         """Write `link.bin`, `readout.bin` and each QPU's `qpu-<index>.bin`."""
         directory.mkdir(parents=True, exist_ok=True)

@@ -8,10 +8,25 @@ from qpunet.spec.batch_sums import PackedResult
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.plans import ConfigurationKey, Phase, Plan
+from qpunet.support.errors import RefusalError
+
+MAX_REPORT_BYTES = 48_000_000
+"""In Base64, this much still fits an entry of the ledger, whose limit is that of a message."""
+
+_COUNTER_BYTES = 8
 
 _Count = Annotated[int, msgspec.Meta(ge=0, le=1 << 60)]
 _PositiveCount = Annotated[int, msgspec.Meta(ge=1, le=1 << 16)]
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
+
+
+def require_result_size(counter_count: int) -> None:
+    """Raise `RefusalError` if a batch with this many counters could not be committed."""
+    if counter_count > (max_count := MAX_REPORT_BYTES // _COUNTER_BYTES):
+        raise RefusalError(
+            f"a batch would have {counter_count:,} counts, and the limit is {max_count:,}; there "
+            "is one for each observable, or without observables for each measurement result"
+        )
 
 
 class ExecutorInfo(msgspec.Struct, frozen=True):
@@ -47,10 +62,15 @@ class _Report(msgspec.Struct, frozen=True, tag=True, array_like=True):
 
 
 class Availability(_Report, frozen=True):
-    """Which new leases the executor accepts. A session starts with neither kind."""
+    """Which new leases the executor accepts. A session starts with neither kind.
+
+    Attributes:
+        program_limit: about how many configurations' programs its disk space can hold open.
+    """
 
     accepts_compilations: bool
     accepts_runs: bool
+    program_limit: _PositiveCount = 1 << 16
 
 
 class Prepared(_Report, frozen=True):
