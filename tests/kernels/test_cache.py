@@ -109,3 +109,30 @@ print(len(halve.dispatcher.signatures), halve(7), halve(7.0))
     assert run_script(MODULE) == "0 3 3.0"
     assert run_script(MODULE) == "2 3 3.0"
     assert run_script(MODULE.replace("// 2", "// 3")) == "0 2 2.0"
+
+
+# Root ignores permissions, so the script refuses every access below its argument.
+PRIVATE_SCRIPT = """
+import errno, os, sys
+
+def stat_unless_private(path, *arguments, stat=os.stat, **keywords):
+    if str(path).startswith(sys.argv[1]):
+        raise PermissionError(errno.EACCES, os.strerror(errno.EACCES))
+    return stat(path, *arguments, **keywords)
+
+os.stat = stat_unless_private
+os.access = lambda path, mode: not str(path).startswith(sys.argv[1])
+from qpunet.simulation.kernels.jit import load_cached_kernels
+from shared_kernel import halve
+
+load_cached_kernels()
+print(halve(7))
+"""
+
+
+def test_a_cache_of_another_account_is_passed_over(tmp_path):
+    (tmp_path / "shared_kernel.py").write_text(MODULE)
+    environment = {name: text for name, text in os.environ.items() if name != "NUMBA_CACHE_DIR"}
+    environment |= {"TMPDIR": str(tmp_path), "XDG_CACHE_HOME": str(tmp_path / "private")}
+    command = [sys.executable, "-c", PRIVATE_SCRIPT, tmp_path / "private"]
+    assert subprocess.check_output(command, cwd=tmp_path, env=environment, text=True) == "3\n"

@@ -51,6 +51,13 @@ def hash_target() -> str:
     return xxhash.xxh3_64_hexdigest(f"{versions} {target} {numba.config.BOUNDSCHECK}".encode())
 
 
+def _list_entries(directory: Path) -> list[Path]:
+    """Return none if `directory` is missing, or private to another account."""
+    with contextlib.suppress(OSError):
+        return list(directory.glob("*.nbc"))
+    return []
+
+
 def _read_entry(path: Path) -> Any:
     """Return None if the file is missing, damaged as by a power loss, or names a removed class."""
     with contextlib.suppress(OSError, ImportError, AttributeError), path.open("rb") as file:
@@ -89,7 +96,7 @@ class MachineCodeCache(NullCache):  # type: ignore[misc]
         return [
             entry[0]
             for directory in self._directories
-            for path in directory.glob("*.nbc")
+            for path in _list_entries(directory)
             if (entry := _read_entry(path)) and path in self._list_paths(entry[0])
         ]
 
