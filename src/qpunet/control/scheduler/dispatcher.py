@@ -155,6 +155,7 @@ class Dispatcher:
         if now < term.reviewed_at + _REVIEW_INTERVAL_S:
             return
         term.reviewed_at = now
+        term.feed.retry_postponed()
         for key, reason in term.feed.failures.items():
             if phase := state.get_phase(key):
                 end_key = partial(self._end_key, key, phase, Verdict("failed", reason))
@@ -164,8 +165,10 @@ class Dispatcher:
         term.scheduler.decay_recent_usage(now)
         lacks_hosts = not all(map(term.scheduler.has_executor, state.members))
         has_lost_hosts = len(state.certificates.rows) > len(state.members)
+        # An expired worker file can be renewed, and this host's clock may be wrong.
+        has_worker_file = not all(x.is_revoked for x in state.worker_credentials.rows.values())
         term.scheduler.review_restrictions(
-            lacks_hosts or state.accepts_workers(time.time()),
+            lacks_hosts or has_worker_file,
             self._host.membership_index if has_lost_hosts else -1,
         )
 

@@ -16,6 +16,7 @@ from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.reuse_keys import format_runs_key
 from qpunet.spec.estimates import EstimateInputs, decide_estimate, needs_estimate
 from qpunet.support.errors import UnavailableError
+from qpunet.support.processes.failure_causes import AGENT_ERRORS
 
 _logger = logging.getLogger(__name__)
 
@@ -83,7 +84,7 @@ def build_judgement(
     """Return an estimate's next entry. An error fails this estimate, and not each leader."""
     try:
         return build_publication(state, key)
-    except UnavailableError:
+    except (UnavailableError, *AGENT_ERRORS):
         raise
     except Exception as error:
         _logger.exception("cannot judge an estimate", extra={"configuration": key})
@@ -128,6 +129,6 @@ class EstimatePublisher:
         try:
             if self._host.is_leader and (entry := build_judgement(self._host.state, key)):
                 await self._host.append(entry)
-        except UnavailableError:
+        except (UnavailableError, *AGENT_ERRORS):
             await asyncio.sleep(_RETRY_DELAY_S)
             self._handle_ledger_change({key})

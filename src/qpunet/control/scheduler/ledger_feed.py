@@ -14,6 +14,7 @@ from qpunet.control.scheduler.traits import derive_traits, predict_shot_seconds
 from qpunet.control.scheduler.work import Work
 from qpunet.spec.estimates import MIN_RUN_COUNT
 from qpunet.support.errors import UnavailableError
+from qpunet.support.processes.failure_causes import AGENT_ERRORS
 
 _logger = logging.getLogger(__name__)
 
@@ -39,10 +40,12 @@ class LedgerFeed:
 
     Attributes:
         failures: why the rows of some configurations cannot be scheduled. The caller ends them.
+        postponed_keys: those that this host lacked a resource for. See `retry_postponed`.
     """
 
     def __init__(self, scheduler: Scheduler, state: LedgerState) -> None:
         self.failures: dict[ConfigurationKey, str] = {}
+        self.postponed_keys: set[ConfigurationKey] = set()
         self._scheduler = scheduler
         self._queue = scheduler.queue
         self._state = state
@@ -60,6 +63,12 @@ class LedgerFeed:
             works = filter(None, map(self._queue.works.get, remaining_keys))
             for key in [work.key for work in works if work.batch_size]:
                 self.update_key(key)
+
+    def retry_postponed(self) -> None:
+        """Let `update_next` try `postponed_keys` again."""
+        if self.postponed_keys:
+            self._backlogs.append(iter(sorted(self.postponed_keys)))
+            self.postponed_keys.clear()
 
     def update_next(self) -> bool:
         """Update one deferred configuration, and return False if none is left."""
@@ -80,7 +89,10 @@ class LedgerFeed:
             raise
         except Exception as error:  # It would stop every leader, since all have the same rows.
             _logger.exception("cannot schedule a configuration", extra={"configuration": key})
-            self.failures[key] = f"cannot schedule: {type(error).__name__}: {error}"
+            if isinstance(error, AGENT_ERRORS):
+                self.postponed_keys.add(key)
+            else:
+                self.failures[key] = f"cannot schedule: {type(error).__name__}: {error}"
             if work := self._queue.works.get(key):
                 self._scheduler.remove_work(work)
 

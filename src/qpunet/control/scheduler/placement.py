@@ -306,11 +306,15 @@ class Placement:
                 return Task("prepare", (work,))
         return None
 
-    def _can_compile(self, machine: Machine, user: UserQueue) -> bool:
-        """Whether `machine` has a free slot, and `user` holds less than a share of its programs."""
-        count = machine.program_counts.get(user, 0) * len(machine.families)
-        has_share = count < _MAX_PROGRAM_COUNT * len(machine.executors)
-        return has_share and machine.has_disk_share(user) and self._has_slot(machine, user)
+    def _can_compile(self, machine: Machine, user: UserQueue, count: int | None = None) -> bool:
+        """Whether `machine` has a free slot, and `user` holds less than a share of its programs.
+
+        Args:
+            count: how many of the user's programs count, if not all.
+        """
+        count = machine.program_counts.get(user, 0) if count is None else count
+        max_count = min(_MAX_PROGRAM_COUNT * len(machine.executors), machine.program_limit)
+        return count * len(machine.families) < max_count and self._has_slot(machine, user)
 
     def _has_slot(self, machine: Machine, user: UserQueue) -> bool:
         """Long compilations of users who are ahead do not keep `user` from a share of the slots."""
@@ -393,21 +397,27 @@ class Placement:
         families: Iterable[Family] = machine.families.get(user, ())
         if user.sweep_count > 1:
             families = sorted(families, key=lambda family: user.get_rank(family.sweep))
-        can_compile = self._can_compile(machine, user)
+        can_compile = can_compile_first = self._can_compile(machine, user)
+        if user.sweep_count > 1 and not can_compile:  # Later sweeps' programs yield their space.
+            count = sum(x.machines[machine] for x in families if not user.get_rank(x.sweep)[0])
+            can_compile_first = self._can_compile(machine, user, count)
         for family in families:
-            if task := self._continue_family(machine, family, can_compile, allows_long):
-                if can_compile and user.sweep_count > 1 and not self._is_short_lived(machine):
-                    return self._start_due_sweep(machine, family.sweep) or task
+            is_first = can_compile_first and not can_compile and not user.get_rank(family.sweep)[0]
+            if task := self._continue_family(machine, family, can_compile or is_first, allows_long):
+                if can_compile_first and user.sweep_count > 1 and not self._is_short_lived(machine):
+                    return self._start_due_sweep(machine, family.sweep, can_compile) or task
                 return task
         return None
 
-    def _start_due_sweep(self, machine: Machine, held_sweep: SweepQueue) -> Task | None:
+    def _start_due_sweep(
+        self, machine: Machine, held_sweep: SweepQueue, allows_background: bool
+    ) -> Task | None:
         """A sweep that is out of turn yields even to a costly copy of an earlier one."""
         user = held_sweep.user
         is_background, _ = max_rank = user.get_rank(held_sweep)
         sweeps = [
             *user.list_foreground(),
-            *user.list_first(_MAX_SKIPPED_FAMILY_COUNT * is_background),
+            *user.list_first(_MAX_SKIPPED_FAMILY_COUNT * (is_background and allows_background)),
         ]
         copy_ratio = _MIN_COPY_RATIO if is_background else _CHEAP_COPY_RATIO
         for sweep in dict.fromkeys(sweeps):

@@ -13,6 +13,9 @@ from qpunet.support.processes.supervisor import ChildExit
 LOCAL_ERRORS = (OSError, UnavailableError)
 """No configuration can cause these in qpunet's own code. For other code see `is_resource_error`."""
 
+AGENT_ERRORS = (OSError, MemoryError, ImportError)
+"""An agent's own trouble while it handles the ledger's rows. Another leader would not have it."""
+
 _RESOURCE_ERROR_NUMBERS = frozenset(
     getattr(errno, name)
     for name in (
