@@ -11,8 +11,8 @@ _DECAY_FACTOR = 0.9
 
 class _CircuitSize(msgspec.Struct, frozen=True):
     generator: str = ""
-    distance: int = 0
-    rounds: int = 0
+    distance: object = None
+    rounds: object = None
 
 
 class _Settings(msgspec.Struct):
