@@ -34,10 +34,13 @@ class _Contexts(threading.local):
 _CONTEXTS = _Contexts()
 
 
-@translate_allocation_errors()
 def encode_value(value: object) -> bytes:
     """Return `value` as compressed JSON, which, unlike MessagePack, holds integers of any size."""
-    return _CONTEXTS.compressor.compress(msgspec.json.encode(value))
+    try:
+        return _CONTEXTS.compressor.compress(msgspec.json.encode(value))
+    except zstandard.ZstdError:
+        with translate_allocation_errors():  # Entering it for every row would take 2 us.
+            raise
 
 
 class Checkpoint:
@@ -108,8 +111,11 @@ class Table(Generic[Value]):
             self._cache.clear()
 
     def _decode(self, data: bytes) -> tuple[Value, int]:
-        with translate_allocation_errors():
+        try:
             text = _CONTEXTS.decompressor.decompress(data)
+        except zstandard.ZstdError:
+            with translate_allocation_errors():
+                raise
         return self._decoder.decode(text), len(text) * self._expansion
 
     def get(self, key: str) -> Value | None:
