@@ -20,7 +20,9 @@ def replace_host_under_its_name(run: Run) -> None:
     deployment, injector = run.deployment, run.injector
     first, lagging, former, *_ = deployment.hosts
     run.wait_for_recovery()
-    with contextlib.ExitStack() as pause:
+    # A watchdog would restart its paused agent, which then counts only in a cold start.
+    watchdogs = [*lagging.machine.list_watchdogs(), *former.machine.list_watchdogs()]
+    with injector.suspend_processes(watchdogs), contextlib.ExitStack() as pause:
         pause.enter_context(create_fault(run, "pause", "host", [lagging, former]))
         run.workload.wait_for_new_sweep()
         with injector.record_fault("replace host", former.name):

@@ -29,6 +29,16 @@ A recovery under 0.5 left no gap. Between histories without a gap, and only ther
 Without that rule, the bug `position-beats-majority` loses a record at seed 23. It fails if the abandoned history has removed hosts, since the majority is then another one:
 the simulation showed that in 6 of 500 schedules, so its schedules of 0.5 recoveries remove no host.
 
+## On real clusters
+
+| Scenario | With the fixes | With `--defect` |
+|---|---|---|
+| `recoveries` | 0 violations (seed 1) | 368 with `unordered-recoveries` (seed 2) |
+| `replacement` | 0 (seed 4) | 100 with `member-is-a-name` (seed 5) |
+
+The first two runs of `replacement` with a defect found nothing. In one, a watchdog restarted the paused former host, which then did not count. In the other, the minority did start
+an epoch, but the rule for 0.5's recoveries let the majority's history win. So the scenario also pauses the watchdogs, and the defect removes both rules.
+
 ## The schedules
 
 `faults/simulation/operator_schedules.py` has its own seeds, so the earlier schedules are unchanged. Its checker starts a new history at each forced recovery, from the longest log among the recovering machines.

@@ -46,10 +46,11 @@ def _plant_lost_acknowledgement() -> None:
 
 
 def _plant_member_is_a_name() -> None:
-    """Any host with a member's name counts as that member."""
-    from qpunet.control.replication.protocol.messages import ReplicaReport
+    """Any host with a member's name counts as that member, and the highest position always wins."""
+    from qpunet.control.replication.protocol import messages, poll
 
-    _wrap_function(ReplicaReport, "is_from_member", lambda *_: True)
+    _wrap_function(messages.ReplicaReport, "is_from_member", lambda *_: True)
+    _wrap_function(poll, "_is_outvoted", lambda *_: False)
 
 
 def _plant_unordered_recoveries() -> None:

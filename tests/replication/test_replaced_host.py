@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from qpunet.control.replication.high_water_mark import get_mark_path
+from qpunet.control.replication.protocol import messages
 from qpunet.operations.administration import change_member
 from qpunet.operations.hosts import write_identity
 from qpunet.operations.join_files import issue_join_file
@@ -24,6 +25,9 @@ async def test_former_member_completes_no_quorum(tmp_path, port_offset):
 
         await wait_until(are_registered)
 
+    async def get_promised_epoch(index):
+        return (await wait_until(lambda: cluster.call(index, messages.REPORT))).promised_epoch
+
     async with LedgerCluster(tmp_path, 5) as cluster:
         key = await cluster.start_configuration()
         await wait_for_certificates(5)
@@ -43,12 +47,13 @@ async def test_former_member_completes_no_quorum(tmp_path, port_offset):
         cluster.kill(2, 3, REPLACEMENT)
 
         get_mark_path(former).write_bytes(former_mark)  # Its own machine has kept running.
-        cluster.start(0, 1, FORMER)
-        for index in cluster.processes:
-            await wait_until(lambda index=index: cluster.get_status(index))
+        cluster.start(0, 1)
+        epochs = [await get_promised_epoch(index) for index in (0, 1)]
+        cluster.start(FORMER)
+        await get_promised_epoch(FORMER)
         with pytest.raises(UnavailableError, match="the ledger is unavailable"):
             await cluster.append(1, create_batch(key, 1), timeout=8)
-        assert not (await cluster.get_status(1)).leader_name
+        assert [await get_promised_epoch(index) for index in (0, 1)] == epochs
         cluster.kill(FORMER)
         cluster.start(2, 3, REPLACEMENT)
         assert [await cluster.count_batches(index) for index in cluster.processes] == [1] * 5

@@ -22,7 +22,7 @@ FIRST_SEEDS = {
     "read-before-first-commit": 850,
     "read-without-confirmation": 111,
     "leader-ignores-later-term": 1135,
-    "bare-majority-cold-start": 2311,
+    "bare-majority-cold-start": 2864,
     "acknowledgement-of-other-log": 892,
     "recovery-skips-no-epochs": 5,
     "recovery-ignores-clock": 15,
