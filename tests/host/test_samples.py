@@ -91,3 +91,18 @@ def test_a_replay_with_other_shots_disputes_the_result(tmp_path, monkeypatch):
         assert "completed, 1 disputed" in run_qpunet("list", config=config).stdout
         [repeated] = client.wait_for_results(client.submit_or_resume(sweep)).configurations
         assert (repeated["disputed"], repeated["reused_shots"]) == (False, 0)
+
+
+def test_one_hosts_wrong_replay_disputes_nothing(tmp_path, monkeypatch):
+    faulty_replay = WRONG_REPLAY.replace(
+        "sys.orig_argv", 'sys.orig_argv and "IS_FAULTY" in os.environ'
+    )
+    agent_fault = 'import os, sys\nif "host-0" in sys.orig_argv: os.environ["IS_FAULTY"] = "1"\n'
+    (tmp_path / "sitecustomize.py").write_text(agent_fault + faulty_replay)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    with RunningCluster(tmp_path / "cluster", replace(SMALL_SIZE, hosts=3)) as cluster:
+        path = get_samples_path(sweep_id := cluster.client.run(create_sweep(shots=100)).sweep_id)
+        replies = [cluster.open_session(index).get(path) for index in range(2)]
+        assert [reply.status_code for reply in replies] == [503, 200]
+        assert "only other hosts reproduce" in replies[0].json()["detail"]
+        assert not cluster.client.get_results(sweep_id).configurations[0]["disputed"]

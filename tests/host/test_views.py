@@ -8,7 +8,14 @@ import msgspec
 import pytest
 
 from qpunet.control.forecasts.forecaster import GET_FORECASTS
-from qpunet.control.ledger.entries import DiscardPlan, DisputeBatch, SupersedePlan
+from qpunet.control.ledger.entries import (
+    DiscardPlan,
+    DisputeBatch,
+    EndRepetition,
+    SupersedePlan,
+    SuspectWorker,
+)
+from qpunet.control.ledger.model import UnauditedResults
 from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.scheduler.status import SchedulerStatus
 from qpunet.host.server import encoded_results, models, snapshots, sweep_routes, views
@@ -89,6 +96,17 @@ def test_a_disputed_result_keeps_its_state_and_counts(ledger):
     assert (result["disputed"], result["values"]) == (True, ["completed", 1, 7])
     progress = read_progress(ledger, key.sweep_id)
     assert (progress["disputed_count"], progress["configurations"][0]["disputed"]) == (1, True)
+
+
+def test_a_suspect_workers_result_is_flagged_until_its_repetition(ledger):
+    key = ledger.start_configuration(shots=100)
+    results = UnauditedResults("a", key, 0, {0: ("digest", "")})
+    ledger.apply(msgspec.structs.replace(create_batch(key, 0), unaudited=results))
+    for entry, is_flagged in ((SuspectWorker("a"), True), (EndRepetition("a", 0, ()), False)):
+        ledger.apply(entry)
+        for read_sweep in (read_results, read_progress):
+            [row] = read_sweep(ledger, key.sweep_id)["configurations"]
+            assert row.get("unconfirmed", False) == bool(row["reason"]) == is_flagged
 
 
 def test_a_superseded_sweep_and_its_successor_name_each_other(ledger):

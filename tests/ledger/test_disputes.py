@@ -201,3 +201,58 @@ def test_a_repetition_disputes_the_copies_of_a_discarded_plan(
     assert get_disputes(ledger, source, copy) == [source_cause, cause]
     later = ledger.start_configuration("later", b"model", "shared", shots=200)
     assert not ledger.state.get_status(later).reused_shots
+
+
+@pytest.mark.parametrize("max_errors", [None, 1000])
+@pytest.mark.parametrize("is_reproducible", [False, True])
+@pytest.mark.parametrize("errors", [1, 2])
+def test_a_duplicate_with_other_errors_disputes_its_batch(
+    ledger, errors, is_reproducible, max_errors
+):
+    ledger.apply(sweep := create_sweep("sweep", shots=300, max_errors=max_errors))
+    ledger.apply(create_plan(key := get_key(sweep)))
+    for count in (1, errors):
+        ledger.apply(replace(create_batch(key, 1, errors=count), is_reproducible=is_reproducible))
+        ledger.reload()
+    is_disputed = is_reproducible and errors != 1
+    assert get_disputes(ledger, key) == [DisputeCause.DUPLICATE_MISMATCH if is_disputed else None]
+
+
+def test_a_batch_with_other_errors_than_a_shared_one_disputes_its_source(ledger):
+    ledger.apply(sweep := create_sweep("sweep", shots=300, configuration_count=2))
+    keys = get_key(sweep), get_key(sweep, 1)
+    for key in keys:
+        ledger.apply(create_plan(key, reuse_key="shared"))
+    for errors, key in enumerate(keys):
+        ledger.apply(replace(create_shared_batch(key, 1, errors=errors), is_reproducible=True))
+    assert get_disputes(ledger, *keys) == [DisputeCause.DUPLICATE_MISMATCH, None]
+
+
+@pytest.mark.parametrize("is_reproducible", [False, True])
+def test_a_random_decoders_second_run_disputes_no_estimate(ledger, is_reproducible):
+    ledger.apply(sweep := create_sweep("sweep", shots=100, estimate_precision=1.3))
+    ledger.apply(create_plan(key := get_key(sweep)))
+    ledger.apply(create_batch(key, 0))
+    ledger.apply(PublishEstimate(key, 1.3, "runs", "running", None, 0, 12, "{}"))
+    for rate in (0.1, 0.2):
+        run = RunResult(rate, 0, 0, 1)
+        ledger.apply(CommitEstimateRun(key, "runs", 0, run, is_reproducible=is_reproducible))
+    assert bool(ledger.state.get_estimate(key).dispute) == is_reproducible
+    if not is_reproducible:
+        assert ledger.state.get_estimate_runs("runs")[0].rate == 0.1
+
+
+def test_a_faulty_worker_disputes_no_configuration_that_computed_that_batch_itself(ledger):
+    """The second configuration reuses batch 0. Its batch 1 is right, and the first one's wrong."""
+    ledger.apply(sweep := create_sweep("sweep", shots=200, configuration_count=2))
+    source, copy = get_key(sweep), get_key(sweep, 1)
+    ledger.apply(create_plan(source, reuse_key="shared"))
+    ledger.apply(create_shared_batch(source, 0))
+    ledger.apply(create_plan(copy, reuse_key="shared"))
+    results = UnauditedResults("a", source, 0, {1: ("wrong", "")})
+    wrong = create_shared_batch(source, 1, errors=2)
+    ledger.apply(replace(wrong, is_shared=False, unaudited=results))
+    ledger.apply(replace(create_shared_batch(copy, 1), is_shared=False, is_reproducible=True))
+    ledger.apply(SuspectWorker("a"))
+    ledger.apply(EndRepetition("a", 0, (1,)))
+    assert get_disputes(ledger, source, copy) == [DisputeCause.FAULTY_WORKER, None]

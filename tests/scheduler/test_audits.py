@@ -126,7 +126,7 @@ def test_a_faulty_host_excludes_no_correct_worker(ledger):
     cluster.machines["host-0"].fault, cluster.machines["host-0"].plan = 1, OTHER_PLAN
     key = cluster.submit_sweep(shots=1000)
     cluster.run_until_idle()
-    assert "host-0" in cluster.list_auditors() and not cluster.exclusions
+    assert list(cluster.exclusions) == ["host-0"]
     assert cluster.get_counts(key) == ("completed", 1000, 0)
 
 

@@ -17,7 +17,7 @@ async def test_a_host_without_a_quorum_excludes_no_worker(ledger):
 
     async with open_gateway(ledger) as host:
         host.gateway.committer.append_entry = append_entry
-        worker_id = host.session.worker_id
+        worker_id = host.session.identity
         host.send_grant(exclusions={worker_id: "two hosts agree against it"})
         await asyncio.sleep(0)
         assert not host.session.is_closed and not host.gateway.exclusions

@@ -1,8 +1,15 @@
 """What a host does with workers' results and with audits."""
 
 import pytest
+from msgspec.structs import replace
 
-from qpunet.control.ledger.entries import CancelSweep
+from qpunet.control.ledger.entries import (
+    AddWorkerCredential,
+    CancelSweep,
+    RenewWorkerCredential,
+    RevokeWorkerCredential,
+)
+from qpunet.control.ledger.worker_credentials import WorkerCredential
 from qpunet.control.scheduler import gateway
 from qpunet.control.scheduler.ledger_feed import LedgerFeed
 from qpunet.control.scheduler.protocol import AuditFinished, HoldEnded, Release, ResultsHeld
@@ -135,3 +142,49 @@ async def test_a_windows_latest_batch_is_the_last_one_reported(ledger):
     scheduler.grant_leases(now=0)
     [window] = scheduler.queue.works[key].windows
     assert 32 in window.rounds[0]
+
+
+@pytest.mark.parametrize("event", ["none", "revocation", "expiry", "late revocation"])
+@run_async
+async def test_no_held_batch_of_a_revoked_or_expired_file_counts(ledger, event):
+    """A late revocation precedes the commit in the ledger, but reaches this host after it."""
+    key, credential = start_configuration(ledger), WorkerCredential("hash", "admin", 0, 1e12)
+    ledger.apply(AddWorkerCredential(credential))
+    async with open_gateway(ledger, credential=credential) as host:
+        host.finish_lease(await host.start_lease(key))
+        if event == "revocation":
+            ledger.apply(RevokeWorkerCredential("hash"))
+        elif event == "expiry":
+            ledger.apply(RenewWorkerCredential("hash", 1))
+        host.release_holds()
+        if event == "late revocation":
+            ledger.apply(RevokeWorkerCredential("hash"))
+        for entry in host.list_commits():
+            ledger.apply(entry)
+    assert ledger.state.get_status(key).committed_shots == (100 if event == "none" else 0)
+
+
+@pytest.mark.parametrize(
+    ("decoder", "audits_host", "is_held", "is_reproducible"),
+    [
+        ("matching", False, False, True),
+        ("plugin:random", True, False, False),
+        ("plugin:undeclared", False, False, False),
+        ("plugin:undeclared", True, True, True),
+    ],
+)
+@run_async
+async def test_a_plugins_counts_are_compared_only_after_an_audit(
+    ledger, decoder, audits_host, is_held, is_reproducible
+):
+    sweep = create_sweep("sweep", shots=300)
+    spec = replace(sweep.configurations[0], configuration_json=f'{{"decoder":"{decoder}"}}')
+    ledger.apply(replace(sweep, configurations=[spec]))
+    commit_plan(ledger, key := get_key(sweep), "1")
+    decoders = frozenset(["plugin:random"])
+    async with open_gateway(ledger, is_worker=False, nondeterministic_decoders=decoders) as host:
+        host.send_grant(audits_host=audits_host)
+        host.finish_lease(await host.start_lease(key))
+        assert bool(host.list_commits()) != is_held
+        host.release_holds()
+        assert [entry.is_reproducible for entry in host.list_commits()] == [is_reproducible]

@@ -7,6 +7,8 @@ import pytest
 from qpunet.control.ledger.entries import DeleteSweep, PurgeSweeps
 from qpunet.control.scheduler import repetitions, windows
 from qpunet.control.scheduler.estimate_publisher import build_publication
+from qpunet.host.server.snapshots import read_row
+from qpunet.host.server.unconfirmed_results import UnconfirmedResults
 from qpunet.spec.states import DisputeCause
 from tests.scheduler.test_auditors import DECODER, run_without_hosts
 from tests.support.audited_cluster import AuditedCluster
@@ -148,8 +150,9 @@ def test_results_of_another_engine_are_disputed(ledger, monkeypatch):
     assert get_dispute(cluster, key) == DisputeCause.UNREPEATABLE
 
 
-@pytest.mark.parametrize("fault", [0, 1])
+@pytest.mark.parametrize("fault", [0, -1])
 def test_a_wrong_run_disputes_its_estimate(ledger, fault):
+    """The wrong run is too small, since an audit would repeat the largest one."""
     cluster = AuditedCluster(ledger, ["a:1"])
     key = commit_batches(cluster, shots=100, estimate_precision=1.3)
     machine = cluster.machines["a:1"]
@@ -165,3 +168,35 @@ def test_a_wrong_run_disputes_its_estimate(ledger, fault):
     estimate = cluster.state.get_estimate(key)
     assert (bool(estimate.dispute), estimate.document_json) == (bool(fault), figures)
     assert not get_dispute(cluster, key)
+
+
+def test_results_are_unconfirmed_from_the_exclusion_until_their_repetition(ledger):
+    cluster, index = AuditedCluster(ledger, ["a:1"]), UnconfirmedResults()
+
+    def list_flags():
+        index.update_index(state := cluster.state)
+        return [index.has_results(state, read_row(state, key)) for key in keys]
+
+    keys = [commit_batches(cluster, shots=100)]  # An audit has repeated its only batch.
+    cluster.get_reuse_key = lambda key: "shared"
+    keys += [commit_batches(cluster), commit_batches(cluster)]
+    cluster.get_reuse_key = str
+    assert list_flags() == [False] * 3
+    exclude_worker(cluster)
+    assert list_flags() == [False, True, True]
+    cluster.run_until_idle()
+    assert list_flags() == [False] * 3 and not any(get_dispute(cluster, key) for key in keys)
+
+
+def test_unrepeatable_results_delay_no_other_repetition(ledger):
+    cluster = AuditedCluster(ledger, ["a:1"], decoder=DECODER)
+    for _ in range(20):
+        commit_batches(cluster)
+    cluster.decoder = None
+    key = commit_batches(cluster, 1)
+    cluster.remove_decoder_from_hosts()
+    exclude_worker(cluster)
+    for _ in range(12):
+        cluster.advance_time(5)
+        cluster.run_until_idle()
+    assert get_dispute(cluster, key) == DisputeCause.FAULTY_WORKER

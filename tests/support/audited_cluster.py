@@ -22,11 +22,14 @@ from qpunet.control.scheduler.protocol import (
     Fingerprint,
     HoldEnded,
     LeaseUsage,
+    ResultCounts,
     ResultsHeld,
     SessionClosed,
     SessionOpened,
     ShotCost,
     Verified,
+    format_executor_name,
+    format_host_id,
 )
 from qpunet.control.scheduler.repetitions import Repetitions
 from qpunet.control.scheduler.scheduler import Scheduler
@@ -72,16 +75,21 @@ class Machine:
     def is_worker(self):
         return self.name != self.host
 
+    @property
+    def identity(self):
+        return self.name if self.is_worker else format_host_id(self.name, self.host, "")
+
 
 class AuditedCluster:
-    """Hosts without cores, named `host-N`, and workers. A correct batch has `error_count` errors.
+    """Hosts named `host-N`, and workers. A correct batch has `get_error_count` errors.
 
     Attributes:
         audits: the auditor's name and the assignment of each finished audit.
-        exclusions: by worker, the reason. An excluded worker disconnects.
+        exclusions: by name, the reason. An excluded machine disconnects.
     """
 
-    def __init__(self, ledger, worker_ids, host_count=2, decoder=None):
+    def __init__(self, ledger, worker_ids, host_count=2, decoder=None, has_host_cores=False):
+        self.has_host_cores, self.get_error_count = has_host_cores, lambda *_: self.error_count
         self.ledger, self.now, self.error_count, self.decoder = ledger, 0.0, 0, decoder
         self.machines, self.holds, self.audits, self.exclusions = {}, {}, [], {}
         self.get_reuse_key, self.timeline, self.batch_seconds = str, None, 0.01
@@ -251,7 +259,8 @@ class AuditedCluster:
 
     def _describe_session(self, machine):
         name, is_worker = machine.name, machine.is_worker
-        info = ExecutorInfo(name, name, 1, 1, 1 << 30, machine.decoders, is_computing=is_worker)
+        is_computing = is_worker or self.has_host_cores
+        info = ExecutorInfo(name, name, 1, 1, 1 << 30, machine.decoders, is_computing=is_computing)
         events = *machine.prepared.values(), Availability(True, True), *machine.leases
         events = Verified(frozenset(machine.capabilities)), *events
         self._send(machine, SessionOpened(info, is_worker), *events)
@@ -263,13 +272,15 @@ class AuditedCluster:
         machine.leases[:] = [lease for lease in machine.leases if lease.lease_id != lease_id]
         self._send(machine, LeaseEnded(lease_id))
 
-    def _report_results(self, machine, lease, key, fingerprints, entries):
+    def _report_results(self, machine, lease, key, fingerprints, entries, counts=None):
         count = self.state.get_status(key).discard_count
         if lease.is_audit:
             self._send(machine, AuditFinished(lease.lease_id, key, count, fingerprints))
-        elif machine.is_worker:
+        elif machine.is_worker or self.scheduler.audits.is_host_audited(machine.host, self.now):
             hold_id, options = (lease.lease_id, key), (count, fingerprints, machine.audits_all)
-            event = ResultsHeld(hold_id, machine.name, lease.phase, *options)
+            event = ResultsHeld(
+                hold_id, machine.identity, lease.phase, *options, counts=counts or {}
+            )
             self.holds[hold_id] = machine.host, event, entries
             self._send(machine, event)
         else:
@@ -303,14 +314,21 @@ class AuditedCluster:
             else CommitEstimateRun(key, self.state.get_estimate(key).runs_key, index, result)
             for index, result in results.items()
         ]
-        self._report_results(machine, lease, key, fingerprints, entries)
+        counts = {
+            i: ResultCounts(x.shot_count, x.tally.errors)
+            if lease.phase == "sample"
+            else ResultCounts(rate=x.rate)
+            for i, x in results.items()
+        }
+        self._report_results(machine, lease, key, fingerprints, entries, counts)
 
     def _compute_result(self, machine, lease, key, index):
         fault = machine.fault * machine.is_affected(index)
         if lease.phase == "estimate":
             return RunResult(RATE * 2.0**fault, 0, 0, 1)
         shot_count = self.state.get_status(key).get_shot_count(index)
-        return create_result(None, index, shot_count=shot_count, errors=self.error_count + fault)
+        errors = self.get_error_count(key, index) + fault
+        return create_result(None, index, shot_count=shot_count, errors=errors)
 
     def _apply_grant(self, host, grant):
         sessions = {x.session_id: x for x in self.machines.values() if x.host == host}
@@ -335,8 +353,12 @@ class AuditedCluster:
                     self._release_hold(event, entries, releases[hold_id])
                 self.feed.handle_change(self.state.changed_keys)
                 self.scheduler.handle_event(host, 0, HoldEnded(hold_id), self.now)
-                if event.is_plan and event.worker_id in self.machines:
-                    self._end_lease(self.machines[event.worker_id], hold_id[0])
-        self.exclusions |= grant.exclusions
-        for name in grant.exclusions.keys() & {machine.name for machine in sessions.values()}:
+                if (
+                    event.is_plan
+                    and (name := format_executor_name(event.worker_id)) in self.machines
+                ):
+                    self._end_lease(self.machines[name], hold_id[0])
+        exclusions = {format_executor_name(x): reason for x, reason in grant.exclusions.items()}
+        self.exclusions |= exclusions
+        for name in exclusions.keys() & {machine.name for machine in sessions.values()}:
             self.disconnect_machine(name)

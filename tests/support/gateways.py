@@ -32,13 +32,13 @@ def start_configuration(ledger, name="sweep", **options):
 class GatewayHost:
     """`handle_change` is the gateway's listener to the ledger."""
 
-    def __init__(self, ledger, is_worker, is_computing):
+    def __init__(self, ledger, is_worker, is_computing, credential, **fields):
         self.gateway = Gateway(Mock(state=ledger.state))
         [self.handle_change] = self.gateway.host.subscribe.call_args.args
         self.handle_change(None)
         self.gateway.committer = Mock(take_shared_bytes=lambda size: False)
-        info = ExecutorInfo("name", "machine", 1, 1, 1, is_computing=is_computing)
-        self.session = self.gateway.open_session(info, is_worker=is_worker)
+        info = ExecutorInfo("name", "machine", 1, 1, 1, is_computing=is_computing, **fields)
+        self.session = self.gateway.open_session(info, is_worker=is_worker, credential=credential)
         self._lease_ids = itertools.count()
 
     def assign_lease(self, *keys, kind="run", indices=(0,), **options):
@@ -81,8 +81,8 @@ class GatewayHost:
 
 
 @contextlib.asynccontextmanager
-async def open_gateway(ledger, is_worker=True, is_computing=True):
-    host = GatewayHost(ledger, is_worker, is_computing)
+async def open_gateway(ledger, is_worker=True, is_computing=True, credential=None, **fields):
+    host = GatewayHost(ledger, is_worker, is_computing, credential, **fields)
     try:
         async with asyncio.timeout(60):
             yield host

@@ -145,7 +145,7 @@ class Agent:
 
     async def _run_executor(self) -> None:
         executor = self.runtime.executor
-        while True:
+        while not self._gateway.exclusion_reason:
             with contextlib.suppress(UnavailableError):
                 session = self._gateway.open_session(executor.info, is_worker=False)
                 await executor.serve_session(session)
@@ -166,6 +166,12 @@ class Agent:
         if self._new_token_hash and not self.host.state.users.get(self._new_token_hash):
             reason = "the administrator's new token is not in the ledger yet"
             return ReadinessIssue(ReadinessCause.STARTING, reason)
+        if cause := self._gateway.exclusion_reason:
+            reason = (
+                f"it has stopped computing, because {cause}; check its hardware and installation, "
+                "and restart it"
+            )
+            return ReadinessIssue(ReadinessCause.DEGRADED, reason)
         return status.issue
 
     def get_status(self) -> AgentStatus:

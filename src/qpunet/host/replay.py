@@ -3,7 +3,10 @@
 import asyncio
 import contextlib
 from collections.abc import Iterator
+from functools import partial
 from typing import BinaryIO
+
+import msgspec
 
 from qpunet.compute.worker.subprocess_tasks import PlanExport, PlanExportTask, Samples, SampleTask
 from qpunet.compute.worker.subprocesses import CpuAccount, UnsupportedTaskError
@@ -17,9 +20,46 @@ from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plans import ConfigurationKey, Plan
 from qpunet.support.errors import QpunetError, UnavailableError
 from qpunet.support.network.compression import compress_blob
+from qpunet.support.network.methods import Method
 
 _FIRST_RAW_PAIR_ENGINE = 8
 """Earlier engines ignored the tag `bell_pair`."""
+
+_PEER_TIMEOUT_S = 600.0
+
+
+class _BatchId(msgspec.Struct, frozen=True):
+    key: ConfigurationKey
+    batch_index: int
+
+
+class _ShotDigest(msgspec.Struct, frozen=True):
+    digest: str
+
+
+_REPLAY_DIGEST = Method("replay_digest", _BatchId, _ShotDigest)
+
+
+def register_replays(agent: Agent) -> None:
+    """Let other hosts check a replay that contradicts the ledger."""
+    agent.host.register(_REPLAY_DIGEST, partial(_replay_digest, agent))
+
+
+async def _replay_digest(agent: Agent, batch: _BatchId) -> _ShotDigest:
+    await agent.host.synchronize()
+    if agent.host.state.get_batch_digest(batch.key, batch.batch_index) is None:
+        raise UnavailableError(f"batch {batch.batch_index} has been deleted")
+    file, samples = await _compute_samples(agent, batch.key, batch.batch_index, "observables")
+    await asyncio.to_thread(file.close)
+    return _ShotDigest(samples.shot_digest)
+
+
+async def _list_peer_digests(agent: Agent, batch: _BatchId) -> list[str]:
+    """Return the shot digest of `batch` from each other host that can replay it."""
+    peers = agent.host.state.members.keys() - {agent.host.name}
+    calls = (agent.host.call(name, _REPLAY_DIGEST, batch, _PEER_TIMEOUT_S) for name in peers)
+    replies = await asyncio.gather(*calls, return_exceptions=True)
+    return [reply.digest for reply in replies if isinstance(reply, _ShotDigest)]
 
 
 @contextlib.contextmanager
@@ -40,13 +80,20 @@ async def replay_batch(
 ) -> tuple[BinaryIO, int]:
     """Return an unlinked file with a committed batch's shots, and the bits of each shot.
 
-    The caller closes the file. If the shots have another digest, dispute the result and raise.
+    The caller closes the file. If the shots have another digest, this raises. It first disputes
+    the result, unless at least as many hosts reproduce the committed digest.
     """
     digest = agent.host.state.get_batch_digest(key, batch_index)
     file, samples = await _compute_samples(agent, key, batch_index, kind)
     if samples.shot_digest == digest:
         return file, samples.bit_count
     await asyncio.to_thread(file.close)
+    digests = [samples.shot_digest, *await _list_peer_digests(agent, _BatchId(key, batch_index))]
+    if digests.count(digest or "") >= digests.count(samples.shot_digest):
+        raise UnavailableError(
+            f"host {agent.host.name} cannot replay: only other hosts reproduce the digest of batch "
+            f"{batch_index}; check its hardware and installation"
+        )
     await agent.host.append(DisputeBatch(key, batch_index, samples.shot_digest))
     raise QpunetError(
         f"the replay of batch {batch_index} has digest {samples.shot_digest}, but {digest} was "

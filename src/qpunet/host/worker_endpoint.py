@@ -289,7 +289,7 @@ class WorkerEndpoint:
             decoder_versions={x: versions.get(x, "unknown")[:_MAX_NAME_LENGTH] for x in decoders},
         )
         secret = secrets.token_hex(16)
-        session = self._gateway.open_session(info, is_worker=True, audits_all=credential.audits_all)
+        session = self._gateway.open_session(info, is_worker=True, credential=credential)
         worker = self._workers[secret] = _Worker(info, credential, session, stream)
         fields = {"worker": info.name, "worker_file": credential.id}
         self.event_counts["connected"] += 1

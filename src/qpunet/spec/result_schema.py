@@ -105,6 +105,7 @@ class _Run(Accuracy, SecondRates, Communication, Outcomes, BatchSizes):
     reason: str | None
     queue_position: NotRequired[Count | None]
     disputed: NotRequired[bool]
+    unconfirmed: NotRequired[bool]
     successor: NotRequired[ConfigurationReference | None]
     source: NotRequired[ConfigurationReference | None]
     requested_shots: Count

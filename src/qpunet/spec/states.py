@@ -9,6 +9,9 @@ FINAL_STATES = frozenset({"completed", "refused", "failed", "cancelled", "supers
 SELF_AUDIT_REASON = (
     "no other machine could audit some of its results, so the worker's own machine repeated them"
 )
+CONTESTED_REASON = (
+    "a worker computed other results than the host did, and no third machine could decide"
+)
 
 
 class DisputeCause(StrEnum):

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from qpunet.control.ledger import estimates, reuse, sampling, unaudited
+from qpunet.control.ledger import batch_errors, estimates, reuse, sampling, unaudited
 from qpunet.control.ledger.entries import (
     APPLIED,
     DUPLICATE,
@@ -19,19 +19,27 @@ from qpunet.control.ledger.errors import MismatchError
 from qpunet.control.ledger.holders import list_holders
 from qpunet.control.ledger.model import ConfigurationKey, ConfigurationStatus, UnauditedResults
 from qpunet.control.ledger.state import LedgerState, format_row_key
-from qpunet.control.ledger.statuses import require_current_plan, require_status, update_status
-from qpunet.spec.states import DisputeCause
+from qpunet.control.ledger.statuses import (
+    require_current_plan,
+    require_status,
+    require_unrevoked_credential,
+    update_status,
+)
+from qpunet.spec.states import CONTESTED_REASON, DisputeCause
 
 
 def commit_result(state: LedgerState, entry: ResultEntry) -> Outcome:
     """Apply `entry`. If it contradicts a recorded result, dispute that and raise MismatchError."""
     require_current_plan(state, entry.key, entry.discard_count)
+    require_unrevoked_credential(state, entry.credential_hash)
     if isinstance(entry, CommitBatches):
         outcome = _commit_batches(state, entry)
     else:
         outcome = _commit_run(state, entry)
     if entry.is_self_audited and outcome == APPLIED:
         sampling.mark_self_audited(state, entry.key)
+    if entry.is_contested and outcome == APPLIED:
+        sampling.mark_self_audited(state, entry.key, CONTESTED_REASON)
     if entry.unaudited and outcome == APPLIED:
         unaudited.record_results(state, entry.unaudited)
     return outcome
@@ -43,10 +51,12 @@ def _commit_batches(state: LedgerState, entry: CommitBatches) -> Outcome:
         return sampling.commit_batches(state, entry)
     for batch in mismatches:
         repetition = DisputeBatch(entry.key, batch.batch_index, batch.shot_digest)
-        _dispute_batch(state, repetition, DisputeCause.DUPLICATE_MISMATCH)
+        errors = batch.errors if entry.is_reproducible else None
+        _dispute_batch(state, repetition, DisputeCause.DUPLICATE_MISMATCH, errors)
+    counts = f" with {batch.errors} errors" * entry.is_reproducible
     raise MismatchError(
         f"batch {batch.batch_index} is not reproducible: a repetition gave the shot digest "
-        f"{batch.shot_digest}, which is not the recorded one"
+        f"{batch.shot_digest}{counts}, which is not the recorded one"
     )
 
 
@@ -105,7 +115,10 @@ def list_equal_batches(
     holder: ConfigurationStatus,
     indices: Iterable[int],
 ) -> list[int]:
-    """Return those of `indices` at which `holder` has a batch of the length that `source` ran."""
+    """Return those of `indices` at which `holder` may have the batch that `source` ran.
+
+    It has the same length, and another holder is not known to have computed it itself.
+    """
     # Equal reuse keys imply equal batch sizes, and the source may have another plan by now.
     get_shot_count = replace(source, batch_size=holder.batch_size).get_shot_count
     return [
@@ -113,18 +126,27 @@ def list_equal_batches(
         for i in indices
         if state.get_recorded_digest(holder.key, i)
         and holder.get_shot_count(i) == get_shot_count(i)
+        and (holder.key == source.key or batch_errors.get_errors(state, holder, i) is None)
     ]
 
 
-def _dispute_batch(state: LedgerState, repetition: DisputeBatch, cause: DisputeCause) -> None:
-    """A batch of another length has other shots, so `repetition` does not contradict it."""
+def _dispute_batch(
+    state: LedgerState, repetition: DisputeBatch, cause: DisputeCause, errors: int | None = None
+) -> None:
+    """A batch of another length has other shots, so `repetition` does not contradict it.
+
+    With `errors`, so does any batch that is not known to have that many, such as a reused one.
+    """
     index, reuse_key = repetition.batch_index, state.get_reuse_key(repetition.key)
     shot_count = require_status(state, repetition.key).get_shot_count(index)
     reuse.mark_disputed(state, reuse_key)
     for key in [repetition.key, *list_holders(state, reuse_key)]:
+        digest, status = state.get_recorded_digest(key, index), require_status(state, key)
+        has_errors = errors in (None, batch_errors.get_errors(state, status, index))
         if (
-            state.get_recorded_digest(key, index) not in (None, repetition.shot_digest)
-            and require_status(state, key).get_shot_count(index) == shot_count
+            digest is not None
+            and (digest != repetition.shot_digest or not has_errors)
+            and status.get_shot_count(index) == shot_count
             and state.get_reuse_key(key) == reuse_key
         ):
             dispute_configuration(state, key, cause)

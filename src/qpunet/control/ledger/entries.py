@@ -142,12 +142,14 @@ class CommitPlan(_Entry, frozen=True):
 
     Attributes:
         is_self_audited: no other machine could repeat it, so its worker's own machine did.
+        credential_hash: that of its worker's file. The entry is rejected if that is revoked.
     """
 
     is_bulk = True
     key: ConfigurationKey
     plan: Plan
     is_self_audited: bool = False
+    credential_hash: str | None = None
 
     @property
     def blob_digests(self) -> set[str]:
@@ -235,9 +237,11 @@ class CommitBatches(_Entry, frozen=True, gc=False):
     Attributes:
         program_digest: names the programs that ran them.
         discard_count: that of the configuration when they were leased, which identifies the plan.
-        is_self_audited: as in `CommitPlan`.
+        is_self_audited, credential_hash: as in `CommitPlan`.
         is_shared: other configurations may reuse them. A short batch is shared in any case.
-        unaudited: those that a worker has computed, and no other machine.
+        unaudited: those that awaited an audit, and that no other machine has computed.
+        is_contested: a host has computed them, a worker differs, and no third machine can decide.
+        is_reproducible: a repetition must have the same errors, and not only the same shots.
     """
 
     is_bulk = True
@@ -248,6 +252,9 @@ class CommitBatches(_Entry, frozen=True, gc=False):
     is_self_audited: bool = False
     is_shared: bool = True
     unaudited: UnauditedResults | None = None
+    credential_hash: str | None = None
+    is_contested: bool = False
+    is_reproducible: bool = False
 
 
 class EndConfiguration(_Entry, frozen=True):
@@ -279,7 +286,9 @@ class CommitEstimateRun(_Entry, frozen=True):
     """Commits one run of an estimate. It shows in no result until a `PublishEstimate` covers it.
 
     Attributes:
-        discard_count, is_self_audited, unaudited: as in `CommitBatches`.
+        discard_count, is_self_audited, unaudited, credential_hash, is_contested: as in
+            `CommitBatches`.
+        is_reproducible: if false, it contradicts no earlier result of the run.
     """
 
     is_bulk = True
@@ -290,6 +299,9 @@ class CommitEstimateRun(_Entry, frozen=True):
     discard_count: int | None = None
     is_self_audited: bool = False
     unaudited: UnauditedResults | None = None
+    credential_hash: str | None = None
+    is_contested: bool = False
+    is_reproducible: bool = True
 
 
 ResultEntry = CommitBatches | CommitEstimateRun

@@ -131,7 +131,7 @@ def commit_run(state: LedgerState, entry: CommitEstimateRun) -> Outcome:
     if estimate.runs_key != entry.runs_key:
         raise RejectionError("the committed runs are from another version of the estimator")
     if recorded := runs.get(entry.run_index):
-        if recorded == entry.result:
+        if recorded == entry.result or not entry.is_reproducible:
             return DUPLICATE
         raise MismatchError(
             f"run {entry.run_index} is not reproducible: it gave {recorded} and {entry.result}"

@@ -25,7 +25,7 @@ from qpunet.control.ledger.model import (
     Totals,
 )
 from qpunet.control.ledger.state import DIGEST_PAGE_SIZE, LedgerState, format_row_key
-from qpunet.spec.batch_sums import BatchSums
+from qpunet.spec.batch_sums import BatchOutcome, BatchSums
 
 # These limits are part of the state machine: changing one needs a new ledger format.
 MAX_SHARED_BYTES = 128 << 20
@@ -206,14 +206,14 @@ def find_batch(state: LedgerState, key: ConfigurationKey, batch_index: int) -> B
     return None if sums is None or any(map(status.has_batch, sums.indices)) else sums
 
 
-def find_shared_digests(
+def find_shared_outcomes(
     state: LedgerState, key: ConfigurationKey, batch_indices: list[int]
-) -> dict[int, str]:
-    """Return by index the digests in the shared sums that start with one of `batch_indices`."""
+) -> dict[int, BatchOutcome]:
+    """Return by index the batches in the shared sums that start with one of `batch_indices`."""
     if (reuse_key := get_shared_key(state, key)) is None:
         return {}
     found = (_find_sums(state, state.active_statuses[key], reuse_key, i) for i in batch_indices)
-    return {x.batch_index: x.shot_digest for sums in filter(None, found) for x in sums.batches}
+    return {x.batch_index: x for sums in filter(None, found) for x in sums.batches}
 
 
 def iterate_next_batches(

@@ -5,7 +5,7 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
-from qpunet.control.ledger import estimates, holders, reuse
+from qpunet.control.ledger import batch_errors, estimates, holders, reuse
 from qpunet.control.ledger.batch_groups import find_defect
 from qpunet.control.ledger.entries import (
     APPLIED,
@@ -28,6 +28,7 @@ from qpunet.control.ledger.statuses import (
     add_blob_references,
     require_active,
     require_status,
+    require_unrevoked_credential,
     update_status,
 )
 from qpunet.spec.batch_sums import BatchOutcome, BatchSums
@@ -51,11 +52,12 @@ def finish_configuration(
     end_sampling(state, key, final_state, reason or require_status(state, key).reason)
 
 
-def mark_self_audited(state: LedgerState, key: ConfigurationKey) -> None:
+def mark_self_audited(
+    state: LedgerState, key: ConfigurationKey, reason: str = SELF_AUDIT_REASON
+) -> None:
     """Flag `key` and whatever reuses its results. Its `reason` says so, unless it has another."""
     if not (status := require_status(state, key)).is_self_audited:
-        reason = status.reason or SELF_AUDIT_REASON
-        update_status(state, replace(status, reason=reason, is_self_audited=True))
+        update_status(state, replace(status, reason=status.reason or reason, is_self_audited=True))
         reuse.mark_self_audited(state, state.get_reuse_key(key))
 
 
@@ -86,6 +88,7 @@ def end_sampling(
 
 def commit_plan(state: LedgerState, entry: CommitPlan) -> Outcome:
     """Apply `entry`."""
+    require_unrevoked_credential(state, entry.credential_hash)
     plan, details = extract_details(entry.plan)
     if (status := store_plan(state, replace(entry, plan=plan))) is None:
         return DUPLICATE
@@ -181,14 +184,21 @@ def require_valid_batches(state: LedgerState, entry: CommitBatches) -> None:
 
 
 def list_mismatches(state: LedgerState, entry: CommitBatches) -> list[BatchOutcome]:
-    """Return the batches of `entry` for which the ledger has other shots."""
-    key, status = entry.key, require_status(state, entry.key)
-    digests = reuse.find_shared_digests(state, key, entry.sums.indices)
-    for index in filter(status.has_batch, entry.sums.indices):
-        digests[index] = state.get_recorded_digest(key, index) or ""
-    return [
-        x for x in entry.sums.batches if digests.get(x.batch_index) not in (None, x.shot_digest)
-    ]
+    """Return the batches of `entry` for which the ledger has other shots or errors."""
+    key, status, mismatches = entry.key, require_status(state, entry.key), []
+    shared = reuse.find_shared_outcomes(state, key, entry.sums.indices)
+    for batch in entry.sums.batches:
+        if status.has_batch(index := batch.batch_index):
+            digest = state.get_recorded_digest(key, index)
+            errors = batch_errors.get_errors(state, status, index)
+        elif index in shared:
+            digest, errors = shared[index].shot_digest, shared[index].errors
+        else:
+            continue
+        has_other_errors = entry.is_reproducible and errors not in (None, batch.errors)
+        if digest != batch.shot_digest or has_other_errors:
+            mismatches.append(batch)
+    return mismatches
 
 
 def commit_batches(state: LedgerState, entry: CommitBatches) -> Outcome:
@@ -199,6 +209,8 @@ def commit_batches(state: LedgerState, entry: CommitBatches) -> Outcome:
             return DUPLICATE
         raise RejectionError(f"the batches {recorded_indices} are committed already")
     require_active(status)
+    if entry.is_reproducible:
+        batch_errors.record_errors(state, status, sums.batches)
     if entry.is_shared or sums.totals.shot_count < status.batch_size:
         reuse.share_batches(state, status, sums)
     _store_progress(state, _add_batches(state, status, sums))

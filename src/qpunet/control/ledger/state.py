@@ -64,6 +64,7 @@ class LedgerState:
         active_estimates: the queued and running estimates.
         estimate_groups: their keys, by `runs_key`.
         plan_sources, reuse_sources, prefix_totals, shared_*: see `qpunet.control.ledger.reuse`.
+        error_pages: see `qpunet.control.ledger.batch_errors`.
         held_results: by first index, the `later_batches` of a configuration with `max_errors`.
         plan_details: by sweep ID, `/` and digest. See `qpunet.control.ledger.plan_details`.
         source: the rows of the last checkpoint.
@@ -109,6 +110,7 @@ class LedgerState:
         self.plan_details = Table("plan_details", str, source, cache, expansion=1)
         self.totals = Table("totals", Totals, source, cache)
         self.digest_pages = DigestPageTable(source, cache)
+        self.error_pages = Table("error_pages", dict[int, int], source, cache)
         self.held_results = Table("held_results", BatchSums, source, cache)
         self.estimates = Table("estimates", EstimateStatus, source, cache, expansion=2)
         self.estimate_runs = Table("estimate_runs", dict[int, RunResult], source, cache)
@@ -137,6 +139,7 @@ class LedgerState:
         self.sweep_tables = [
             *self.configuration_tables,
             self.digest_pages,
+            self.error_pages,
             self.held_results,
             self.plan_details,
             self.shared_values,

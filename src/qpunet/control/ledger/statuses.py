@@ -29,6 +29,13 @@ def require_current_plan(
         raise RejectionError(f"configuration {format_row_key(key)} has a later plan")
 
 
+def require_unrevoked_credential(state: LedgerState, credential_hash: str | None) -> None:
+    """Reject a result of a revoked worker file, of which its host may not have known."""
+    credential = state.worker_credentials.get(credential_hash or "")
+    if credential and credential.is_revoked:
+        raise RejectionError(f"the worker file {credential.id} is revoked")
+
+
 def store_status(state: LedgerState, status: ConfigurationStatus) -> None:
     """Write `status`, without changing its sweep."""
     state.statuses[format_row_key(status.key)] = status

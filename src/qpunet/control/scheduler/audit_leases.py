@@ -26,7 +26,7 @@ class AuditLeases:
         if executor := self._auditors.choose_auditor(window, candidates, now):
             windows = [window]
             # A host that only checks on the workers needs no whole family for that.
-            if executor.machine.is_worker or not workers:
+            if executor.machine.is_worker or window.is_from_host or not workers:
                 windows += self._list_siblings(window, executor, now)
             self._add_leases(executor, windows)
             return True

@@ -71,14 +71,15 @@ def can_audit(executor: Executor, work: Work, now: float) -> bool:
     )
 
 
-def _has_capacity(machine: Machine, work: Work, allows_extra: bool) -> bool:
+def _has_capacity(machine: Machine, window: Window, allows_extra: bool) -> bool:
+    work = window.work
     leases = [
         lease
         for lease in machine.list_leases()
         if lease.assignment.is_audit and lease.running_count and not lease.has_timed_out
     ]
     max_count: float = sum(executor.info.compile_slot_count for executor in machine.executors)
-    if machine.is_full and not machine.is_worker:
+    if machine.is_full and not (machine.is_worker or window.is_from_host):
         max_count /= _SLOTS_PER_AUDIT
     own_leases = (lease for lease in leases if lease.sweep.user is work.sweep.user)
     if allows_extra and all(lease.is_long and not work.is_long for lease in own_leases):
@@ -113,7 +114,7 @@ class Auditors:
     one family audit each other instead, since they need its programs in any case.
 
     Attributes:
-        exclusions: by worker ID, why that worker may not compute any more.
+        exclusions: by the ID of a worker or a host, why it may not compute any more.
     """
 
     def __init__(self, machines: MachineTable, trust: Trust) -> None:
@@ -146,17 +147,31 @@ class Auditors:
         for executor in candidates:
             machine = executor.machine
             allows_extra = machine.is_worker or needs_host
-            if can_audit(executor, work, now) and _has_capacity(machine, work, allows_extra):
-                if not machine.is_worker:
+            if can_audit(executor, work, now) and _has_capacity(machine, window, allows_extra):
+                if not (machine.is_worker or window.is_from_host):
                     executor.next_audit_time = now + _HOST_AUDIT_INTERVAL_S
                     work.sweep.audits.host_capabilities.add(window.capability)
                 return executor
         return None
 
     def list_hosts(self, window: Window, now: float) -> list[Executor]:
-        """Return the hosts that can give `window` a further vote, now or later."""
+        """Return the hosts that can give `window` a further vote, now or later.
+
+        The hosts of one machine share their nodes, so a second one is a worker's last resort.
+        """
+        table, used_machines = self._machines, set(map(get_hostname, window.votes))
+        hosts = self._filter_usable(window, (*table.hosts, *table.standby_hosts), now)
+        if window.is_from_host:
+            used_machines.add(get_hostname(window.worker_id))
+        others = [x for x in hosts if get_hostname(x.identity) not in used_machines]
+        return others if others or window.is_from_host else hosts
+
+    def has_other_machine(self, host: Executor) -> bool:
+        """Return whether any connected machine is not that of `host`."""
         table = self._machines
-        return self._filter_usable(window, (*table.hosts, *table.standby_hosts), now)
+        return any(x.info.machine != host.info.machine for x in table.by_host_id.values()) or any(
+            get_hostname(worker_id) != host.hostname for worker_id in table.by_worker_id
+        )
 
     def list_candidates(self, window: Window, now: float) -> list[Executor] | None:
         """Return the auditors in the order of preference, or None if no connected one can audit.
@@ -167,6 +182,8 @@ class Auditors:
         hosts, capability = self.list_hosts(window, now), window.capability
         if hosts and window.votes and not window.is_unanimous:
             return hosts
+        if window.is_from_host:
+            return self._list_host_auditors(window, hosts, now)
         workers = self._list_near_workers(window, now)
         is_verified = self._trust.is_verified(window.worker_id, capability)
         trusted = [
@@ -189,6 +206,24 @@ class Auditors:
         elif now < window.started_at + _PREFERENCE_TIMEOUT_S:
             workers[1:] = [x for x in workers[1:] if _is_prepared(x, window)]
         return first_hosts + workers + computing_hosts or self._list_last_candidates(window, now)
+
+    def _list_host_auditors(
+        self, window: Window, hosts: list[Executor], now: float
+    ) -> list[Executor] | None:
+        """Any other machine may repeat a host's results. Those that need not compile come first."""
+        owner = self._machines.by_host_id.get(window.worker_id)
+
+        def filter_remote(workers: list[Executor]) -> list[Executor]:
+            return [x for x in workers if not owner or get_hostname(x.identity) != owner.hostname]
+
+        workers = filter_remote(self._list_near_workers(window, now))
+        candidates = workers + [x for x in hosts if x.accepts_runs]
+        return (
+            sorted(candidates, key=lambda x: (x.machine.is_hung, not _is_prepared(x, window)))
+            or hosts
+            or filter_remote(self._filter_usable(window, self._machines.by_worker_id.values(), now))
+            or None
+        )
 
     def _list_last_candidates(self, window: Window, now: float) -> list[Executor] | None:
         """This visits every machine, since a sample may miss the only independent one."""

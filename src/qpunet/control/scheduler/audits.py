@@ -5,7 +5,8 @@ configurations that share it. It compares the programs, random streams, decoder 
 `alternatives` included. A model that Stim builds goes to the hosts once its plan has passed. Of a
 window, it repeats the latest full batch and a short last batch, or the latest run. One of a
 worker's windows at a time also has one chosen at random: always above 32 batches, and in proportion
-below. That batch has a lease of its own on the same auditor, whose vote needs both.
+below. That batch has a lease of its own on the same auditor, whose vote needs both. It also repeats
+each batch whose errors or discards are outliers in its configuration, and a new largest run.
 
 A window closes at 64 batches, when the configuration has no batch left to start, or after 5
 minutes. Three kinds close earlier:
@@ -53,7 +54,8 @@ agree on it, and one of them must be a host if any host took part. Two workers o
 outvote no other machine.
 
 - Two others agree against a worker or its auditor: That worker is *excluded*: its windows are
-  discarded, and it prints the reason and exits with code 3.
+  discarded, and it prints the reason and exits with code 3. So is a host that two machines outvote,
+  of which one is a host or a verified worker. It stops computing and auditing until it restarts.
 - One host differs, and no second machine agrees with it: The window is discarded, and the worker
   gets no more of that configuration. All of its batches and runs are repeated from then on, and so
   are its committed ones. With an optional decoder, that covers only new results of that decoder,
@@ -68,6 +70,11 @@ outvote no other machine.
   decides, and without one the plan counts.
 - A released batch differs from a committed one: It is audited itself. If it is right, the committed
   one is disputed.
+
+While another machine is connected, a host's own results have windows too, except for the batches
+and runs of a nondeterministic plug-in. Their auditor is a worker with another hostname or a host of
+another data directory, and any two machines decide. A window that no such machine can repeat is
+released. So is one on which only unverified workers or a single one differ, with a `reason`.
 """
 
 import math
@@ -90,6 +97,8 @@ from qpunet.control.scheduler.protocol import (
     HoldId,
     Release,
     ResultsHeld,
+    format_executor_name,
+    is_host_id,
 )
 from qpunet.control.scheduler.trust import Trust
 from qpunet.control.scheduler.votes import (
@@ -115,6 +124,13 @@ _MIN_BATCHES_AHEAD = 8
 _MAX_WAIT_S = 600.0
 """For a machine that can decide a disagreement, or repeat committed results."""
 
+_RECONNECTION_TIMEOUT_S, _MAX_RECONNECTION_S = 5.0, 30.0
+"""After an election or the loss of a host, no host's result is released for lack of an auditor.
+
+Repeated losses extend that time for one window up to the maximum.
+"""
+
+_HOST_DISAGREEMENT_REASON = "waiting for a third machine: two hosts differ on a result"
 _WAIT_REASON = "waiting for a machine that can repeat a worker's result"
 _BLOCKED_REASON = f"{_WAIT_REASON}: an audit is blocked, so start a worker with another hostname"
 _DISAGREEMENT_REASON = (
@@ -129,6 +145,19 @@ def _describe_results(window: Window) -> str:
     kind = "run" if window.work.phase == "estimate" else "batch"
     subject = "plan" if window.plan_lease else f"{kind} {' or '.join(map(str, window.rounds[0]))}"
     return f"{subject} of configuration {'/'.join(map(str, window.work.key))}"
+
+
+def _has_equal_plan(window: Window) -> bool:
+    """Return whether an auditor differs at most in its predictions."""
+    return not all(
+        differ_exactly(x.fingerprints, window.get_claim()) for x in window.votes.values()
+    )
+
+
+def _outranks_votes(window: Window) -> bool:
+    """Return whether `window` has a host's held results, on which only workers have voted."""
+    has_host_vote = any(vote.is_from_host for vote in window.votes.values())
+    return window.is_from_host and window.host is not None and not has_host_vote
 
 
 class AuditTable:
@@ -155,6 +184,14 @@ class AuditTable:
         self._leases = AuditLeases(windows, self.auditors, granter)
         self._next_review_time = -math.inf
         self._now = 0.0
+        self._reconnection_deadline = math.inf
+
+    def is_host_audited(self, host: str, now: float) -> bool | None:
+        """Return `Grant.audits_host` for `host`."""
+        executors = (x for x in self._machines.by_host_id.values() if x.host == host)
+        if any(map(self.auditors.has_other_machine, executors)):
+            return True
+        return None if now < self._reconnection_deadline else False
 
     def add_executor(self, executor: Executor) -> None:
         """Record a new session."""
@@ -176,22 +213,22 @@ class AuditTable:
 
     def add_hold(self, host: str, event: ResultsHeld, work: Work | None, now: float) -> None:
         """Record results that `host` holds for `work`, or discard them if they are of no use."""
-        machine, window = self._machines.by_worker_id.get(event.worker_id), None
-        lease = machine.executors[0].leases.get(event.hold_id[0]) if machine else None
+        executor, window = self._machines.find_executor(event.worker_id), None
+        lease = executor.leases.get(event.hold_id[0]) if executor else None
         is_usable = work and work.phase == event.phase and bool(work.batch_size) != event.is_plan
         if work is None or not is_usable or event.worker_id in self.auditors.exclusions:
             self._granter.grants[host].discards.append(event.hold_id)
         elif not event.is_plan and event.discard_count == work.discard_count:
             window = self.windows.add_hold(host, event, work, now)
-            if window and machine and self._needs_verification(window):
+            if window and executor and self._needs_verification(window):
                 self.windows.close_window(window, now)
         elif event.is_plan and lease and lease.works[0] is work:
             window = self.windows.open_plan_window(lease, now)
             window.holds, window.fingerprints = [event], event.fingerprints
         else:
             self._granter.grants[host].discards.append(event.hold_id)
-        if window and machine and lease:
-            seconds = (now - lease.started_at) * machine.core_count
+        if window and lease:
+            seconds = (now - lease.started_at) * lease.executor.machine.core_count
             window.worker_seconds = max(window.worker_seconds, seconds)
         if window and window.votes:
             self._count_votes(window)
@@ -200,7 +237,7 @@ class AuditTable:
         """A worker with much work ahead is verified now, or its last audits would run twice."""
         work, worker_id = window.work, window.worker_id
         return (
-            not self.trust.has_agreement(worker_id, window.capability)
+            not (window.is_from_host or self.trust.has_agreement(worker_id, window.capability))
             and worker_id not in self.windows.closed_by_worker
             and work.count_pending_batches() > _MIN_BATCHES_AHEAD * len(work.machines)
         )
@@ -213,11 +250,13 @@ class AuditTable:
 
     def remove_work(self, work: Work) -> None:
         """Discard the windows of `work`."""
+        self.windows.histories.pop(work, None)
         for window in list(work.windows):
             self._discard_window(window)
 
     def remove_host(self, host: str) -> None:
         """Forget what `host` holds."""
+        self._reconnection_deadline = math.inf
         for window in self.windows.list_windows():
             if window.host == host:
                 self._discard_window(window)
@@ -238,6 +277,9 @@ class AuditTable:
     def lease_audits(self, now: float) -> None:
         """Lease the audits of the changed windows, and of a few others in turn."""
         self._now = now
+        self._reconnection_deadline = min(
+            self._reconnection_deadline, now + _RECONNECTION_TIMEOUT_S
+        )
         self.windows.close_due_windows(now)
         closed, changed = self.windows.closed, self.windows.changed
         if now >= self._next_review_time or len(closed) <= _REVIEW_COUNT:
@@ -300,7 +342,11 @@ class AuditTable:
         candidates = self.auditors.list_candidates(window, now)
         if candidates is None and window.fingerprints:
             window.deadline = min(window.deadline, now + _MAX_WAIT_S)
-        if candidates is None and now > window.deadline:
+        if candidates is None and _outranks_votes(window):
+            deadline = min(self._reconnection_deadline, window.started_at + _MAX_RECONNECTION_S)
+            if window.fingerprints and now >= deadline:
+                self._release_window(window, is_contested=bool(window.votes))
+        elif candidates is None and now > window.deadline:
             self._reject_window(window)
         elif candidates is None and not window.audit_leases:
             self._settle_without_auditor(window)
@@ -339,7 +385,12 @@ class AuditTable:
     def _count_votes(self, window: Window) -> bool:
         """Return whether that ends the round."""
         if (agreement := find_agreement(window)) is None:
-            if has_failed := is_undecidable(window):
+            if window.is_from_host and window.plan_lease and _has_equal_plan(window):
+                self._end_round(window)
+                return True
+            if (has_failed := is_undecidable(window)) and _outranks_votes(window):
+                self._release_window(window, is_contested=True)
+            elif has_failed:
                 self._reject_window(window)
             return has_failed
         is_trusted = agreement.has_host or any(
@@ -349,6 +400,12 @@ class AuditTable:
             if window.is_unanimous:
                 self.trust.record_agreement(agreement.worker_ids, window.capability)
             return False
+        if not is_trusted and _outranks_votes(window):  # The workers may share a fault.
+            self._release_window(window, is_contested=True)
+            return True
+        if not is_trusted:
+            wrong_ids = {x for x in agreement.wrong_ids if not is_host_id(x)}
+            agreement = agreement._replace(wrong_ids=wrong_ids)
         self._apply_agreement(window, agreement)
         if is_trusted and not window.is_self_audited:
             self._verify_workers(agreement.worker_ids, window.capability)
@@ -362,9 +419,8 @@ class AuditTable:
 
     def _apply_agreement(self, window: Window, agreement: Agreement) -> None:
         window.is_self_audited |= agreement.is_local
-        reason = (
-            f"{' and '.join(agreement.voter_ids)} agree against its {_describe_results(window)}"
-        )
+        voters = " and ".join(map(format_executor_name, agreement.voter_ids))
+        reason = f"{voters} agree against its {_describe_results(window)}"
         if agreement.result == window.get_claim():
             self._end_round(window)
         elif window.host is None:
@@ -396,7 +452,9 @@ class AuditTable:
             return
         is_connected = window.worker_id in self._machines.by_worker_id
         votes, claim = window.votes.values(), window.get_claim()
-        if not votes or not is_connected or any(vote.is_from_host for vote in votes):
+        if window.is_from_host and window.host:
+            self._wait_reasons[window] = _HOST_DISAGREEMENT_REASON
+        elif not votes or not is_connected or any(vote.is_from_host for vote in votes):
             self._reject_window(window)
         elif window.plan_lease and not any(differ_exactly(x.fingerprints, claim) for x in votes):
             window.is_self_audited |= not spans_machines([window.worker_id, *window.votes])
@@ -415,12 +473,19 @@ class AuditTable:
         if window.rounds:
             self.windows.changed[window] = None
         else:
-            window.work.sweep.audits.has_release |= not window.plan_lease
-            self._remove_window(window)
-            for event in window.holds:
-                audited = tuple(i for i in window.audited_indices if i in event.fingerprints)
-                release = Release(event.hold_id, window.is_self_audited, audited)
-                self._granter.grants[window.host].releases.append(release)
+            self._release_window(window)
+
+    def _release_window(self, window: Window, is_contested: bool = False) -> None:
+        assert window.host is not None
+        self._leases.revoke_audits(window)
+        self._remove_window(window)
+        if not window.plan_lease:
+            window.work.sweep.audits.has_release = True
+            self.windows.record_release(window)
+        for event in window.holds:
+            audited = tuple(i for i in window.audited_indices if i in event.fingerprints)
+            release = Release(event.hold_id, window.is_self_audited, audited, is_contested)
+            self._granter.grants[window.host].releases.append(release)
 
     def _end_repetition(self, window: Window, results: list[tuple[Fingerprint, ...]]) -> None:
         """Decide against the committed results that any of `results` contradicts."""
@@ -451,8 +516,9 @@ class AuditTable:
             self.windows.audit_all_results(window.worker_id, work.traits.decoder)
             if not work.traits.decoder:  # That may be random, or faulty on every worker.
                 self._suspect_worker(window.worker_id)
-        if machine := self._machines.by_worker_id.get(window.worker_id):
-            reason = f"worker {window.worker_id}: {reason}"
+        if machine := self.windows.find_machine(window.worker_id):
+            kind = "host" if window.is_from_host else "worker"
+            reason = f"{kind} {format_executor_name(window.worker_id)}: {reason}"
             self._reject_result(machine, work, reason, window.plan_lease is not None)
 
     def _exclude_worker(self, worker_id: str, reason: str) -> None:

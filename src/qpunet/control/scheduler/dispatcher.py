@@ -285,6 +285,7 @@ class Dispatcher:
             raise UnavailableError(f"the stream of {host} has ended during its update")
         grant = scheduler.grants.pop(host, None) or Grant()
         grant.position = self._host.state.position
+        grant.audits_host = scheduler.audits.is_host_audited(host, now)
         session_count = sum(map(scheduler.count_sessions, term.streams))
         is_leader = host == self._host.name
         grant.worker_limit = compute_worker_limit(session_count, len(term.streams), is_leader)

@@ -10,6 +10,7 @@ from collections import deque
 
 from qpunet.control.ledger.entries import SuspectWorker
 from qpunet.control.ledger.state import LedgerState
+from qpunet.control.ledger.worker_credentials import WorkerCredential
 from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.committer import Committer
 from qpunet.control.scheduler.protocol import (
@@ -21,6 +22,7 @@ from qpunet.control.scheduler.protocol import (
     Grant,
     HostUpdate,
     SessionClosed,
+    is_host_id,
 )
 from qpunet.control.scheduler.session import Session
 from qpunet.control.scheduler.session_lease import SessionLease
@@ -47,13 +49,15 @@ class Gateway(SessionServices):
     """Every host has one, whether it computes or not.
 
     Attributes:
-        exclusions: by worker ID, why that worker may not compute any more.
+        exclusions: by the ID of a worker or a host, why it may not compute any more.
+        exclusion_reason: why this host may not. It then opens no session of its own.
         worker_limit: that of the last `Grant`.
     """
 
     def __init__(self, host: LedgerHost) -> None:
         super().__init__(host)
         self.exclusions: dict[str, str] = {}
+        self.exclusion_reason: str | None = None
         self.worker_limit = Grant().worker_limit
         self._sessions: dict[int, Session] = {}
         self._session_ids = itertools.count(secrets.randbits(24))
@@ -64,11 +68,11 @@ class Gateway(SessionServices):
         host.subscribe(self._handle_ledger_change)
 
     def open_session(
-        self, info: ExecutorInfo, *, is_worker: bool, audits_all: bool = False
+        self, info: ExecutorInfo, *, is_worker: bool, credential: WorkerCredential | None = None
     ) -> Session:
-        """Return a new session. The caller has authenticated its executor."""
+        """Return a new session. The caller has authenticated a worker with `credential`."""
         session_id = next(self._session_ids)
-        session = Session(self, session_id, info, is_worker, audits_all, self._remove_session)
+        session = Session(self, session_id, info, is_worker, credential, self._remove_session)
         self._sessions[session_id] = session
         self._update_usage_interval()
         session.queue_opening()
@@ -148,6 +152,8 @@ class Gateway(SessionServices):
     def _handle_grant(self, grant: Grant) -> None:
         self.search_results.update(grant.search_results)
         self.worker_limit = grant.worker_limit
+        if grant.audits_host is not None:
+            self.audits_host = grant.audits_host
         for session_id, assignment in grant.assignments:
             if session := self._sessions.get(session_id):
                 lease = session.leases[assignment.lease_id] = SessionLease(
@@ -174,9 +180,12 @@ class Gateway(SessionServices):
     async def _exclude_worker(self, worker_id: str, reason: str) -> None:
         """The worker exits only once no loss of a host can cancel the repetition of its results."""
         await self.committer.append_entry(SuspectWorker(worker_id))
-        _logger.warning("a worker is excluded", extra={"worker": worker_id, "reason": reason})
+        kind = "host" if is_host_id(worker_id) else "worker"
+        _logger.warning("a %s is excluded", kind, extra={"worker": worker_id, "reason": reason})
         self.exclusions[worker_id] = reason
-        for session in [x for x in self._sessions.values() if x.worker_id == worker_id]:
+        if kind == "host" and worker_id.endswith(self.process_token):
+            self.exclusion_reason = reason
+        for session in [x for x in self._sessions.values() if x.identity == worker_id]:
             session.close()
 
     async def _handle_wake(self, _: Empty) -> Empty:

@@ -1,5 +1,6 @@
-"""The workers' results that wait on their host, uncommitted, for the leader's decision."""
+"""The results that wait on their host, uncommitted, for the leader's decision."""
 
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -43,8 +44,16 @@ def mark_entry(entry: ResultEntry, event: ResultsHeld, release: Release) -> Resu
         event.worker_id, event.key, event.discard_count, fingerprints, runs_key
     )
     return replace(
-        entry, is_self_audited=release.is_self_audited, unaudited=results if indices else None
+        entry,
+        is_self_audited=release.is_self_audited,
+        is_contested=release.is_contested,
+        unaudited=results if indices else None,
     )
+
+
+def _has_valid_credential(state: LedgerState, entry: ResultEntry) -> bool:
+    credential = state.worker_credentials.get(entry.credential_hash or "")
+    return credential is None or credential.get_state(time.time()) == "valid"
 
 
 class HeldResults:
@@ -90,6 +99,9 @@ class HeldResults:
             hold.handle_decision(release)
             return
         state = self._host.state
+        if not all(_has_valid_credential(state, entry) for entry in hold.entries):
+            self._remove_hold(hold)
+            return
         indices = tuple(index for entry in hold.entries for index in _list_conflicts(state, entry))
         if not set(indices) <= set(hold.event.conflicting_indices):
             self._remove_hold(hold)

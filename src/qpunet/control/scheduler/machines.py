@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import TYPE_CHECKING, NamedTuple
 
-from qpunet.control.scheduler.protocol import Assignment, LeaseKind, SessionOpened
+from qpunet.control.scheduler.protocol import Assignment, LeaseKind, SessionOpened, format_host_id
 from qpunet.control.scheduler.user_queue import SweepQueue, UserQueue
 from qpunet.control.scheduler.work import LONG_BATCH_SECONDS, Family, Work, add_count
 from qpunet.spec.plans import ConfigurationKey
@@ -45,6 +45,8 @@ class Executor:
     """An open session.
 
     Attributes:
+        identity: the ID of its worker or of its host's agent, which outlives a session.
+        hostname: that of its host.
         prepared: its open programs. Its machine holds them only while it `accepts_runs`, and
             unless they are only for audits.
         next_audit_time: when a host next takes an audit that a worker could run.
@@ -56,6 +58,8 @@ class Executor:
     session_id: int
     info: ExecutorInfo
     machine: Machine
+    identity: str
+    hostname: str
     accepts_compilations: bool = False
     accepts_runs: bool = False
     program_limit: float = math.inf
@@ -65,11 +69,6 @@ class Executor:
     next_audit_time: float = -math.inf
     failure_counts: dict[str, int] = field(default_factory=dict)
     suspended_until: dict[str, float] = field(default_factory=dict)
-
-    @property
-    def identity(self) -> str:
-        """The ID of its worker or the name of its host, which outlives a session."""
-        return self.machine.worker_id or self.host
 
     def end_suspensions(self) -> None:
         """Forget its failures, because it has been shown to work."""
@@ -230,7 +229,8 @@ class Machine:
 
     def can_sample(self, work: Work) -> bool:
         """Return whether it holds `work`, and not too many of its results await audits."""
-        held_count = work.held_counts.get(self.worker_id or "", 0)
+        counts = work.held_counts
+        held_count = sum(counts.get(x.identity, 0) for x in self.executors) if counts else 0
         return work in self.held and held_count < _MAX_HELD_BATCH_COUNT
 
     def has_programs(self, work: Work) -> bool:
@@ -301,6 +301,7 @@ class MachineTable:
     Attributes:
         sessions: by host name and session ID.
         by_worker_id: the last reported of each worker's open sessions.
+        by_host_id: the hosts' own executors, by `Executor.identity`.
         hosts: the machines that are no workers.
         standby_hosts: the hosts that do no computing. They are in no other index.
         changed: those that may get a lease because of a change of their own.
@@ -311,6 +312,7 @@ class MachineTable:
         self.sessions: dict[str, dict[int, Executor]] = defaultdict(dict)
         self.by_name: OrderedDict[str, Machine] = OrderedDict()
         self.by_worker_id: dict[str, Machine] = {}
+        self.by_host_id: dict[str, Executor] = {}
         self.hosts: dict[Machine, None] = {}
         self.standby_hosts: dict[Machine, None] = {}
         self.core_count = 0
@@ -340,13 +342,24 @@ class MachineTable:
                 self._worker_sessions[info.machine].append(machine)
             else:
                 (self.hosts if info.is_computing else self.standby_hosts)[machine] = None
-        machine.executors.append(Executor(host, session_id, info, machine))
-        return machine.executors[-1]
+        identity = machine.worker_id or format_host_id(info.machine, host, event.process_token)
+        executor = Executor(host, session_id, info, machine, identity, event.hostname)
+        machine.executors.append(executor)
+        if not machine.is_worker:
+            self.by_host_id[identity] = executor
+        return executor
+
+    def find_executor(self, identity: str) -> Executor | None:
+        """Return the open session of a worker or a host."""
+        machine = self.by_worker_id.get(identity)
+        return machine.executors[0] if machine else self.by_host_id.get(identity)
 
     def remove_executor(self, executor: Executor) -> None:
         """Remove a session that has no lease, and its machine if that has no other."""
         machine = executor.machine
         machine.executors.remove(executor)
+        if self.by_host_id.get(executor.identity) is executor:
+            del self.by_host_id[executor.identity]
         machine.update_capacity()
         if machine.executors:  # Its hosts may restart in turn, with another limit.
             machine.memory_bytes = machine.executors[0].info.memory_bytes

@@ -34,7 +34,10 @@ PLAN_INDEX = -1
 """Stands for a plan among the indices of batches."""
 
 HoldId = tuple[int, ConfigurationKey]
-"""The ID of a worker's lease, and the member whose results its host holds."""
+"""The ID of a lease, and the member whose results its host holds."""
+
+_HOST_ID_PREFIX = "host/"
+"""No hostname has a slash."""
 
 
 Capability = tuple[str, str | None]
@@ -52,6 +55,30 @@ class Fingerprint(NamedTuple):
 
     exact_digest: str
     prediction_digest: str = ""
+
+
+class ResultCounts(NamedTuple):
+    """What makes a result an outlier: the counts of a batch, or the `rate` of a run."""
+
+    shot_count: int = 0
+    errors: int = 0
+    discards: int = 0
+    rate: float = 0.0
+
+
+def format_host_id(machine: str, host: str, process_token: str) -> str:
+    """Return the ID of a host's agent. Like a worker's, it starts with its machine and a colon."""
+    return f"{_HOST_ID_PREFIX}{machine}:{host}:{process_token}"
+
+
+def is_host_id(executor_id: str) -> bool:
+    """Return whether `executor_id` is from `format_host_id`, and not a worker's."""
+    return executor_id.startswith(_HOST_ID_PREFIX)
+
+
+def format_executor_name(executor_id: str) -> str:
+    """Return a host's name or a worker's ID, for a reason."""
+    return executor_id.split(":")[-2] if is_host_id(executor_id) else executor_id
 
 
 class Empty(msgspec.Struct):
@@ -89,10 +116,17 @@ class Assignment(_Event, frozen=True):
 
 
 class SessionOpened(_Event, frozen=True):
-    """The first event of a session."""
+    """The first event of a session.
+
+    Attributes:
+        process_token: of the host's agent. See `format_host_id`.
+        hostname: that of the host.
+    """
 
     info: ExecutorInfo
     is_worker: bool
+    process_token: str = ""
+    hostname: str = ""
 
 
 class SessionClosed(_Event, frozen=True):
@@ -129,7 +163,7 @@ class LeaseUsage(_Event, frozen=True):
 
 
 class PlanStarted(_Event, frozen=True):
-    """A worker has begun a plan lease, which an audit can repeat at the same time."""
+    """An executor has begun a plan lease, which an audit can repeat at the same time."""
 
     lease_id: int
 
@@ -150,15 +184,17 @@ class AuditFinished(_Event, frozen=True):
 
 
 class ResultsHeld(_Event, frozen=True):
-    """The host holds a worker's results. It belongs to no session, and a new stream repeats it.
+    """The host holds results. It belongs to no session, and a new stream repeats it.
 
     Attributes:
+        worker_id: the ID of the worker or of the host that has computed them.
         discard_count: identifies the plan of batches or runs.
         fingerprints: by index, in the order of their computation.
         audits_all: the worker's file asks for an audit of every result.
         reported_at: the host's monotonic time of the last of them. Leases end in another order.
         conflicting_indices: the results that differ from committed ones.
         is_released: the host is committing them.
+        counts: by index.
     """
 
     hold_id: HoldId
@@ -170,6 +206,7 @@ class ResultsHeld(_Event, frozen=True):
     reported_at: float = 0.0
     conflicting_indices: tuple[int, ...] = ()
     is_released: bool = False
+    counts: dict[int, ResultCounts] = {}
 
     @property
     def key(self) -> ConfigurationKey:
@@ -192,11 +229,13 @@ class Release(NamedTuple):
     Attributes:
         is_self_audited: only the worker's machine repeated some of its window.
         audited_indices: those of its window that another machine has reproduced.
+        is_contested: a worker differs from the host that computed it, and no machine can decide.
     """
 
     hold_id: HoldId
     is_self_audited: bool = False
     audited_indices: tuple[int, ...] = ()
+    is_contested: bool = False
 
 
 LeaseEvent = LeaseUsage | MemberFailed | PlanStarted | SearchFinished | AuditFinished | LeaseEnded
@@ -247,6 +286,7 @@ class Grant(msgspec.Struct, array_like=True):
         withdraws_trust: every earlier item of `verifications` is void.
         verifications: the IDs of sessions, each with what its worker is now verified for.
         worker_limit: beyond this many workers, the host leaves others to the other hosts.
+        audits_host: whether the host holds its own results too. None keeps the last value.
     """
 
     assignments: list[tuple[int, Assignment]] = []
@@ -260,6 +300,7 @@ class Grant(msgspec.Struct, array_like=True):
     withdraws_trust: bool = False
     verifications: list[tuple[int, Capability]] = []
     worker_limit: int = sys.maxsize
+    audits_host: bool | None = None
 
 
 UPDATE = Method("update_sessions", HostUpdate, Grant)

@@ -7,6 +7,8 @@ machine does not agree with the worker either. It is also disputed if for 10 min
 worker with another hostname can run it, or if the engine or the estimator has changed.
 """
 
+import math
+
 from qpunet.control.ledger import unaudited
 from qpunet.control.ledger.entries import EndRepetition
 from qpunet.control.ledger.model import UnauditedResults
@@ -22,7 +24,10 @@ from qpunet.control.scheduler.work import Family, Work
 from qpunet.spec.engine_version import ENGINE_VERSION
 
 _MAX_WINDOW_COUNT = 16
-"""The repetitions that run at once, so that they leave most machines to new work."""
+"""The repetitions that run at once, so that they leave most machines to new work.
+
+Those that wait for a machine do not count, or they would delay all others until their deadlines.
+"""
 
 _RecordId = tuple[str, int]
 """A worker's ID, and the sequence number of its `UnauditedResults`."""
@@ -48,6 +53,7 @@ class Repetitions:
         for record_id in [x for x in self._windows if not unaudited.get_results(state, *x)]:
             if window := self._windows.pop(record_id):  # It is open if its sweep was deleted.
                 self._audits.remove_work(window.work)
+        waiting_count = sum(x.deadline < math.inf for x in self._windows.values() if x)
         for worker_id in state.suspect_workers.rows:
             if worker_id not in self._next_numbers:
                 self._audits.windows.audit_all_results(worker_id, None)
@@ -55,7 +61,7 @@ class Repetitions:
                 self._next_numbers.setdefault(worker_id, state.suspect_workers[worker_id]),
                 unaudited.list_due_numbers(state, worker_id).stop,
             ):
-                if len(self._windows) >= _MAX_WINDOW_COUNT:
+                if len(self._windows) - waiting_count >= _MAX_WINDOW_COUNT:
                     break
                 self._next_numbers[worker_id] = number + 1
                 if results := unaudited.get_results(state, worker_id, number):

@@ -1,10 +1,19 @@
 """A host's end of one executor's session. It trusts nothing that the executor sends."""
 
 import asyncio
+import socket
 import time
 from collections.abc import Callable, Sequence
 
-from qpunet.control.scheduler.protocol import Assignment, Capability, Event, SessionOpened, Verified
+from qpunet.control.ledger.worker_credentials import WorkerCredential
+from qpunet.control.scheduler.protocol import (
+    Assignment,
+    Capability,
+    Event,
+    SessionOpened,
+    Verified,
+    format_host_id,
+)
 from qpunet.control.scheduler.session_lease import SessionLease
 from qpunet.control.scheduler.session_services import SessionServices
 from qpunet.spec.plans import ConfigurationKey, Phase
@@ -32,8 +41,8 @@ class Session:
 
     Attributes:
         leases: those that run, or whose results await their commits.
-        worker_id: None for the host's own executor.
-        audits_all: its worker file asks for an audit of every result.
+        identity: the ID of its worker, or of the host's agent.
+        credential: that of its worker file.
         capabilities: those for which leaders have verified its worker.
         reported_at: the monotonic time of the last `send_reports`.
     """
@@ -44,14 +53,15 @@ class Session:
         session_id: int,
         info: ExecutorInfo,
         is_worker: bool,
-        audits_all: bool,
+        credential: WorkerCredential | None,
         handle_close: Callable[[int], None],
     ):
         self.session_id = session_id
         self.info = info
         self.is_worker = is_worker
-        self.worker_id = info.machine if is_worker else None
-        self.audits_all = audits_all
+        host_id = format_host_id(info.machine, services.host.name, services.process_token)
+        self.identity = info.machine if is_worker else host_id
+        self.credential = credential
         self.capabilities: set[Capability] = set()
         self.is_closed = False
         self.leases: dict[int, SessionLease] = {}
@@ -145,7 +155,8 @@ class Session:
 
     def queue_opening(self) -> None:
         """Describe the executor to a leader that knows nothing of it."""
-        self.queue_event(SessionOpened(self.info, self.is_worker))
+        token = self._services.process_token
+        self.queue_event(SessionOpened(self.info, self.is_worker, token, socket.gethostname()))
         if self.capabilities:
             self.queue_event(Verified(frozenset(self.capabilities)))
         self.queue_availability()

@@ -26,6 +26,7 @@ from qpunet.control.ledger.errors import RejectionError
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.reuse import can_complete, renew_reuse_key
 from qpunet.control.ledger.sampling import require_valid_batches
+from qpunet.control.ledger.worker_credentials import WorkerCredential
 from qpunet.control.scheduler.committer import estimate_result_bytes, merge_entries
 from qpunet.control.scheduler.fingerprints import (
     compute_plan_fingerprint,
@@ -43,6 +44,7 @@ from qpunet.control.scheduler.protocol import (
     LeaseUsage,
     PlanStarted,
     Release,
+    ResultCounts,
     ResultsHeld,
     ShotCost,
 )
@@ -57,8 +59,9 @@ from qpunet.control.scheduler.reuse_keys import add_reuse_keys, format_runs_key
 from qpunet.control.scheduler.searches import MAX_SEARCH_RESULT_BYTES
 from qpunet.control.scheduler.session_services import SessionServices
 from qpunet.control.scheduler.traits import find_plan_source, get_decoder_name, is_plan_shareable
-from qpunet.spec.batch_sums import BatchSums
+from qpunet.spec.batch_sums import BatchSums, PackedResult
 from qpunet.spec.engine_version import ENGINE_VERSION
+from qpunet.spec.estimates import RunResult
 from qpunet.spec.optional_decoders import PLUGIN_PREFIX
 from qpunet.spec.plans import ConfigurationKey, Plan
 from qpunet.spec.states import SupersessionCause
@@ -100,7 +103,8 @@ class LeaseSession(Protocol):
     session_id: int
     info: reports.ExecutorInfo
     is_worker: bool
-    audits_all: bool
+    identity: str
+    credential: WorkerCredential | None
     reported_at: float
     leases: dict[int, SessionLease]
 
@@ -119,8 +123,8 @@ class _Member:
 
     Attributes:
         indices: those that lack a result so far.
-        entries: a worker's results, summed as they arrive.
-        fingerprints: by index, what an audit compares.
+        entries: the results to hold, summed as they arrive.
+        fingerprints, counts: by index, what an audit compares, and what selects it.
         reported_at: the monotonic time of the last of them.
     """
 
@@ -130,21 +134,33 @@ class _Member:
     discard_count: int = 0
     entries: list[ResultEntry] = field(default_factory=list)
     fingerprints: dict[int, Fingerprint] = field(default_factory=dict)
+    counts: dict[int, ResultCounts] = field(default_factory=dict)
     reported_at: float = 0.0
     shot_count: int = 0
     link_ns: int = 0
     other_ns: int = 0
     is_shared: bool | None = None
-    has_plugin: bool = field(init=False)
+    decoder: str = field(init=False)
 
     def __post_init__(self) -> None:
-        self.has_plugin = get_decoder_name(self.source.configuration_json).startswith(PLUGIN_PREFIX)
+        self.decoder = get_decoder_name(self.source.configuration_json)
+
+    @property
+    def has_plugin(self) -> bool:
+        return self.decoder.startswith(PLUGIN_PREFIX)
+
+
+def _get_counts(result: PackedResult | RunResult) -> ResultCounts:
+    if isinstance(result, RunResult):
+        return ResultCounts(rate=result.rate)
+    totals = result.totals
+    return ResultCounts(totals.shot_count, totals.tally.errors, totals.tally.discards)
 
 
 class SessionLease:
     """It ends for the leader once the executor has ended it, and its results are committed.
 
-    A worker's batches and runs move to `HeldResults` instead, and its plan waits here for an audit.
+    Batches and runs that need an audit move to `HeldResults` instead, and such a plan waits here.
     """
 
     def __init__(
@@ -156,7 +172,9 @@ class SessionLease:
         self._members: dict[ConfigurationKey, _Member] = {}
         """Those that still use cores."""
         self._unaudited_members: dict[ConfigurationKey, _Member] = {}
-        """Those with results of a worker that are not in `HeldResults` yet."""
+        """Those with results for `HeldResults` that are not there yet."""
+        self._needs_audit = session.is_worker or services.audits_host
+        self._credential_hash = session.credential.token_hash if session.credential else None
         self._progress: dict[ConfigurationKey, reports.Progress] = {}
         self._costs: list[ShotCost] = []
         self._is_starting, self._is_running = True, False
@@ -338,7 +356,7 @@ class SessionLease:
             self._load_plan_source(assignment.plan_source)
         member = self._members[key] = _Member(build_source(state, key))
         search_result = self._services.search_results.get(assignment.search_key or "")
-        if self.session.is_worker and not assignment.is_audit:
+        if self._needs_audit and not assignment.is_audit:
             self.session.queue_event(PlanStarted(assignment.lease_id))
         self._send_order(
             PlanLease(
@@ -411,7 +429,7 @@ class SessionLease:
                 return
         elif isinstance(report, reports.SearchFinished):
             if self._search_key and len(report.content) <= MAX_SEARCH_RESULT_BYTES:
-                if self.session.is_worker:  # The leader shares it once an audit has the same.
+                if self._needs_audit:  # The leader shares it once an audit has the same.
                     self.session.queue_event(report)
                 else:
                     self._services.share_search_result(self._search_key, report.content)
@@ -443,8 +461,16 @@ class SessionLease:
         else:
             entry = self._build_batch_entry(member, plan, report)
             self._measure_batch(member, entry)
-        entry = replace(entry, discard_count=member.discard_count)
-        if not (self.session.is_worker or self.assignment.is_audit):
+        is_random = member.decoder in self.session.info.nondeterministic_decoders
+        is_held = self.session.is_worker or (self._needs_audit and not is_random)
+        entry = replace(
+            entry,
+            discard_count=member.discard_count,
+            credential_hash=self._credential_hash,
+            # Only an audit shows that a plug-in is not random without declaring it.
+            is_reproducible=is_held or not member.has_plugin,
+        )
+        if not (is_held or self.assignment.is_audit):
             self._pending_count += 1
             self._services.committer.add_result(entry, self._handle_commit)
             return
@@ -457,6 +483,7 @@ class SessionLease:
                 entries[-1] = merged
             else:
                 entries.append(entry)
+            member.counts[report.index] = _get_counts(report.result)
             self._unaudited_members[key] = member
         elif not member.indices:
             lease_id, count = self.assignment.lease_id, member.discard_count
@@ -484,7 +511,7 @@ class SessionLease:
         members, self._unaudited_members = self._unaudited_members, {}
         for key, member in members.items():
             event = self._describe_hold(key, member.fingerprints, member.discard_count)
-            event = replace(event, reported_at=member.reported_at)
+            event = replace(event, reported_at=member.reported_at, counts=member.counts)
             self._services.held_results.add_hold(event, member.entries)
 
     def _describe_hold(
@@ -493,11 +520,11 @@ class SessionLease:
         session, assignment = self.session, self.assignment
         return ResultsHeld(
             (assignment.lease_id, key),
-            session.info.machine,
+            session.identity,
             assignment.phase,
             discard_count,
             fingerprints,
-            session.audits_all,
+            bool(session.credential and session.credential.audits_all),
         )
 
     def _handle_commit(self, key: ConfigurationKey, rejection: str | None) -> None:
@@ -527,7 +554,7 @@ class SessionLease:
             await self._inspect_plan(check_worker_plan, plan)
         if self._plan_source:
             plan = _copy_alternatives(plan, self._plan_source)
-        if not (self.session.is_worker or self.assignment.is_audit):
+        if not (self._needs_audit or self.assignment.is_audit):
             await self._commit_plan(source, plan, is_self_audited=False)
             return
         fingerprints = {PLAN_INDEX: await self._inspect_plan(compute_plan_fingerprint, plan)}
@@ -555,7 +582,7 @@ class SessionLease:
         plan = replace(plan, is_model_portable=has_portable_model(plan))
         plan = add_reuse_keys(plan, source.configuration_json)
         plan = renew_reuse_key(self._services.host.state, plan)
-        entry = CommitPlan(source.key, plan, is_self_audited=is_self_audited)
+        entry = CommitPlan(source.key, plan, is_self_audited, self._credential_hash)
         fetch_model = partial(self._fetch_model, source.key, plan.decoder_digest or "")
         outcome = await self._services.committer.commit_plan(
             entry, fetch_model, self.assignment.is_urgent

@@ -1,6 +1,7 @@
 """What a host offers to its sessions and their leases."""
 
 import asyncio
+import secrets
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Protocol
@@ -52,6 +53,8 @@ class SessionServices:
         tasks, committer: they belong to one replica's history, and are replaced with it.
         slices: for the work that workers' messages cause.
         is_in_service: whether the host is a member and is not draining.
+        audits_host: whether another machine may repeat the host's own results, which then wait.
+        process_token: differs after a restart, which ends an exclusion of the host.
         usage_interval_s: the least time between two events on the progress of one lease.
     """
 
@@ -62,7 +65,8 @@ class SessionServices:
         self.slices = TimeSlices()
         self.search_results = create_search_cache()
         self.changed_leases: set[ChangedLease] = set()
-        self.is_in_service = False
+        self.is_in_service = self.audits_host = False
+        self.process_token = secrets.token_hex(4)
         self.usage_interval_s = 0.0
         self._tracked: dict[ConfigurationKey, _TrackedKey] = {}
         self._events: list[tuple[int, Event]] = []

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from qpunet.control.scheduler.auditors import get_hostname
 from qpunet.control.scheduler.fingerprints import REFUSAL
-from qpunet.control.scheduler.protocol import Fingerprint
+from qpunet.control.scheduler.protocol import Fingerprint, is_host_id
 from qpunet.control.scheduler.windows import Window
 
 _MAX_VOTE_COUNT = 3
@@ -17,7 +17,7 @@ class Agreement(NamedTuple):
 
     Attributes:
         voter_ids, worker_ids: all that agree on it, and the workers among them.
-        wrong_ids: the workers that differ in values which every correct machine reproduces.
+        wrong_ids: those that differ in values which every correct machine reproduces.
         is_local: all votes are of one machine.
     """
 
@@ -46,7 +46,8 @@ def find_agreement(window: Window) -> Agreement | None:
     """Return a result on which two agree, of whom one is a host if any host has voted.
 
     Two workers of one machine may share a fault, so they outvote no other machine. A worker that
-    has audited itself has two votes, its claim and its repetition.
+    has audited itself has two votes, its claim and its repetition. Only two different machines
+    confirm a host's result, or outvote a host.
     """
     voter_ids = defaultdict[tuple[Fingerprint, ...], list[str]](list)
     voter_ids[window.get_claim()].append(window.worker_id)
@@ -54,12 +55,15 @@ def find_agreement(window: Window) -> Agreement | None:
         voter_ids[vote.fingerprints].append(voter_id)
     host_results = {x: vote.fingerprints for x, vote in window.votes.items() if vote.is_from_host}
     is_local = not (host_results or spans_machines([window.worker_id, *window.votes]))
-    for result in host_results.values() or voter_ids:
+    accepts_one_machine = (host_results or is_local) and not window.is_from_host
+    for result in voter_ids if window.is_from_host else host_results.values() or voter_ids:
         agreeing_ids = voter_ids[result]
-        if len(agreeing_ids) > 1 and (host_results or is_local or spans_machines(agreeing_ids)):
+        is_independent = spans_machines(agreeing_ids)
+        if is_independent or (accepts_one_machine and len(agreeing_ids) > 1):
             others = (x for x in voter_ids if x != (REFUSAL,) and differ_exactly(x, result))
-            wrong_ids = {x for other in others for x in voter_ids[other]} - host_results.keys()
-            worker_ids = set(agreeing_ids) - host_results.keys()
+            differing_ids = (x for other in others for x in voter_ids[other])
+            wrong_ids = {x for x in differing_ids if is_independent or not is_host_id(x)}
+            worker_ids = {x for x in agreeing_ids if not is_host_id(x)}
             return Agreement(result, agreeing_ids, worker_ids, wrong_ids, is_local)
     return None
 
@@ -68,7 +72,7 @@ def is_undecidable(window: Window) -> bool:
     """Return whether a window without an agreement is worth no further vote.
 
     Without a host's vote, the workers of one hostname count once for each of their results. If only
-    a host's predictions differ, that host's own result is best.
+    the predictions of a host's plan differ, that host's own plan is best.
     """
     claim, votes = window.get_claim(), window.votes
     host_results = [vote.fingerprints for vote in votes.values() if vote.is_from_host]
@@ -77,5 +81,5 @@ def is_undecidable(window: Window) -> bool:
     return (
         count >= _MAX_VOTE_COUNT
         or window.worker_id in votes
-        or not all(differ_exactly(claim, result) for result in host_results)
+        or bool(window.plan_lease and not all(differ_exactly(claim, x) for x in host_results))
     )

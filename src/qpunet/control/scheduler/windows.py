@@ -9,13 +9,16 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import NamedTuple
 
-from qpunet.control.scheduler.machines import ActiveLease, Executor, MachineTable
+from qpunet.control.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
+from qpunet.control.scheduler.outliers import ResultHistory
 from qpunet.control.scheduler.protocol import (
     PLAN_INDEX,
     Capability,
     Fingerprint,
     HoldId,
+    ResultCounts,
     ResultsHeld,
+    is_host_id,
 )
 from qpunet.control.scheduler.sweep_audits import SweepAudits
 from qpunet.control.scheduler.user_queue import SweepQueue
@@ -52,9 +55,10 @@ class Vote(NamedTuple):
 
 @dataclass(eq=False, slots=True)
 class Window:
-    """Results of one worker process for one configuration, or its plan, which `host` holds.
+    """Results of one process for one configuration, or its plan, which `host` holds.
 
-    Without a `host`, they are committed results of a suspect worker.
+    The *worker* of a window may be a host's own executor. Without a `host`, they are committed
+    results of a suspect worker.
 
     Attributes:
         started_at: when it opened, or once it is closed, when that happened.
@@ -98,6 +102,10 @@ class Window:
         return "plan" if self.plan_lease else self.work.phase, self.work.traits.decoder
 
     @property
+    def is_from_host(self) -> bool:
+        return is_host_id(self.worker_id)
+
+    @property
     def is_unanimous(self) -> bool:
         """Whether there are votes, and all are for the worker's own results."""
         results = {vote.fingerprints for vote in self.votes.values()}
@@ -106,6 +114,10 @@ class Window:
     def list_unsampled_indices(self) -> tuple[int, ...]:
         """Return the first of `rounds` without `sampled_index`. Siblings have the same ones."""
         return tuple(x for x in self.rounds[0] if x != self.sampled_index) or self.rounds[0]
+
+    def get_counts(self) -> dict[int, ResultCounts]:
+        """Return those of all of its holds, by index."""
+        return {index: x for event in self.holds for index, x in event.counts.items()}
 
     def get_claim(self) -> tuple[Fingerprint, ...]:
         """Return the worker's own results for the first of `rounds`."""
@@ -138,6 +150,7 @@ class WindowTable:
         closed_by_worker: the same, by worker ID.
         changed: those of them that may need another lease or a decision now.
         held_shots: by configuration, in windows.
+        histories: of the results that this leader has released. The owner removes a work's.
     """
 
     def __init__(self, queue: WorkQueue, machines: MachineTable, seed: int) -> None:
@@ -145,6 +158,7 @@ class WindowTable:
         self.closed_by_worker: dict[str, dict[Window, None]] = {}
         self.changed: dict[Window, None] = {}
         self.held_shots: dict[ConfigurationKey, int] = {}
+        self.histories: dict[Work, ResultHistory] = {}
         self._queue = queue
         self._machines = machines
         self._seed = seed
@@ -194,9 +208,7 @@ class WindowTable:
             window.holds.append(event)
             window.fingerprints |= event.fingerprints
             self._changed_works[work] = None
-            if (
-                machine := self._machines.by_worker_id.get(event.worker_id)
-            ) and not machine.has_window:
+            if (machine := self.find_machine(event.worker_id)) and not machine.has_window:
                 machine.has_window = True
                 if machine.is_returning or work.sweep.audits.is_resumed:  # That ends an outage.
                     self.close_window(window, now)
@@ -239,6 +251,16 @@ class WindowTable:
                 ):
                     window.rounds[1:] = self._choose_rounds(window)
 
+    def find_machine(self, worker_id: str) -> Machine | None:
+        """Return the machine of a window's worker, if that is connected."""
+        executor = self._machines.find_executor(worker_id)
+        return executor.machine if executor else None
+
+    def record_release(self, window: Window) -> None:
+        """Add the results of `window` to those among which later ones may be outliers."""
+        history = self.histories.get(window.work) or ResultHistory()
+        self.histories[window.work] = history.add_counts(window.get_counts())
+
     def remove_window(self, window: Window) -> None:
         """Forget a decided window. Its batches stay withheld until `remove_hold`."""
         work = window.work
@@ -275,7 +297,7 @@ class WindowTable:
             for pending_work in work.release_batches(indices):
                 self._machines.wake_holders(pending_work)
             self._queue.record_loss(work, indices)
-            if machine := self._machines.by_worker_id.get(hold.event.worker_id):
+            if machine := self.find_machine(hold.event.worker_id):
                 self._machines.changed[machine] = None
 
     def remove_host(self, host: str) -> None:
@@ -289,7 +311,7 @@ class WindowTable:
             add_count(self.held_shots, work.key, sign * shot_count)
 
     def _is_due(self, window: Window, now: float) -> bool:
-        work, machine = window.work, self._machines.by_worker_id.get(window.worker_id)
+        work, machine = window.work, self.find_machine(window.worker_id)
         is_full = len(window.fingerprints) >= MAX_WINDOW_SIZE
         if is_full or machine is None or now > window.started_at + _MAX_OPEN_S:
             return True
@@ -322,6 +344,7 @@ class WindowTable:
 
         A short last batch may have too few shots to show a fault, so it stands only for itself.
         The random one looks for a fault of the machine, so one for a whole family is enough.
+        Outliers are repeated too. That bounds how far the other results can move a rate.
         """
         work, holds = window.work, sorted(window.holds, key=lambda event: event.reported_at)
         indices = (index for event in holds for index in event.fingerprints)
@@ -337,4 +360,5 @@ class WindowTable:
                 full += sample_indices(self._seed, earlier)
                 window.sampled_index = full[1] if len(full) > 1 else None
             full += [index for event in window.holds for index in event.conflicting_indices]
+            full += (self.histories.get(work) or ResultHistory()).list_outliers(window.get_counts())
         return [tuple(sorted(indices)) for indices in (set(full) - short, short) if indices]

@@ -10,6 +10,7 @@ from pydantic.json_schema import models_json_schema
 from starlette.requests import ClientDisconnect
 
 from qpunet.host.agent import Agent
+from qpunet.host.replay import register_replays
 from qpunet.host.server import (
     analysis_routes,
     cluster_routes,
@@ -109,6 +110,7 @@ def create_app(agent: Agent) -> FastAPI:
     app.state.metrics = Metrics(agent)
     app.state.submission_locks = {}
     app.state.replay_slots = ReplaySlots()
+    register_replays(agent)
     app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)
     for error_type in _STATUS_CODES:
         app.add_exception_handler(error_type, _reply_with_error)

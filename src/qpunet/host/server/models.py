@@ -126,6 +126,7 @@ class ConfigurationProgress(BaseModel):
     reason: str | None
     queue_position: int | None
     disputed: bool
+    unconfirmed: bool
     successor: ConfigurationReference | None
     requested_shots: int
     committed_shots: int

@@ -30,6 +30,7 @@ from qpunet.host.server.snapshots import (
     has_plan_changed,
 )
 from qpunet.host.server.sweep_forecasts import SweepForecasts
+from qpunet.host.server.unconfirmed_results import UNCONFIRMED_REASON, UnconfirmedResults
 from qpunet.spec.aliases import Document
 from qpunet.spec.results import build_sweep_results
 from qpunet.support.errors import UnavailableError
@@ -40,7 +41,7 @@ _SCHEDULER_STATUS_AGE_S_PER_KEY = 1e-4
 
 _SCHEDULER_STATUS_WAIT_S = 0.025
 _ExplainedSweep = tuple[StoredSweep, list[ConfigurationRow], list[Document]]
-"""A sweep, its rows, and the `reason` and `queue_position` of each."""
+"""A sweep, its rows, and the `reason`, `queue_position` and flag of each."""
 
 _UNCOMMITTED_SHOTS_AGE_S = 2.0
 _MIN_POLL_S = 0.05
@@ -73,6 +74,7 @@ class SweepViews:
         self._host = host
         self._snapshots = SnapshotReader(host)
         self._results = ResultCache(host)
+        self._unconfirmed = UnconfirmedResults()
         self._forecasts = SweepForecasts(host)
         self.refresh_forecasts = self._forecasts.refresh
         self._changes = weakref.WeakValueDictionary[str, asyncio.Event]()
@@ -197,7 +199,13 @@ class SweepViews:
                 index = status.key.configuration_index
                 queue[index] = queue.get(index, (None,))[0], reason
         pairs = (queue.get(i, (None, status.reason)) for i, status in enumerate(statuses))
-        return sweep, rows, [{"reason": r, "queue_position": p} for p, r in pairs]
+        explanations: list[Document] = [{"reason": r, "queue_position": p} for p, r in pairs]
+        self._unconfirmed.update_index(state := self._host.state)
+        for row, explanation in zip(rows, explanations, strict=True):
+            if self._unconfirmed.has_results(state, row):
+                reason = "; ".join(filter(None, [explanation["reason"], UNCONFIRMED_REASON]))
+                explanation.update(reason=reason, unconfirmed=True)
+        return sweep, rows, explanations
 
     async def build_progress(self, sweep_id: str) -> Document:
         """Return the fields of a `SweepProgress`."""
@@ -209,6 +217,7 @@ class SweepViews:
             {
                 "index": index,
                 "state": status.state,
+                "unconfirmed": False,
                 **explanations[index],
                 **describe_validity(status),
                 "requested_shots": status.requested_shots,

@@ -25,7 +25,7 @@ class ReadinessCause(StrEnum):
     """The host was removed before it had a ledger."""
     JOIN_REFUSED = "join_refused"
     DEGRADED = "degraded"
-    """The host serves, but its etcd member cannot run."""
+    """The host serves, but its etcd member cannot run, or audits have excluded it."""
     NO_ANSWER = "no_answer"
     """Only the caller of `/health` can observe this."""
 
