@@ -1,4 +1,4 @@
-"""Open bugs of shares, priorities and placement. Each test also runs without its trigger."""
+"""Shares, priorities and placement. The test of an open bug also runs without its trigger."""
 
 from collections import Counter
 
@@ -102,13 +102,12 @@ def test_a_users_first_sweep_finishes_before_the_later_one(has_competitor):
     assert first.finished_at
 
 
-@parametrize_trigger("has_many_programs", "a later sweep's open programs forbid a compilation")
-def test_a_higher_priority_applies_whatever_programs_are_open(has_many_programs):
+def test_a_higher_priority_applies_whatever_programs_are_open():
     simulation = Simulation(hosts_per_machine=1, core_count=11)
     for index in range(10):
         submit_endless_sweep(simulation, f"user-{index}")
     family = {"traits": WorkTraits("family"), "timeline": "timeline"}
-    submit_endless_sweep(simulation, "ada", 12 if has_many_programs else 2, **family)
+    submit_endless_sweep(simulation, "ada", 12, **family)
     simulation.run(60)
     jobs = simulation.submit("ada", 6, 5, 1, 1, priority=10)
     simulation.run(200)
