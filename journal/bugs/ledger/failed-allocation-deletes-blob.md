@@ -14,3 +14,6 @@ SQLite's check of the schema and the reader of a downloaded snapshot no longer t
 **Cost.** A damaged file keeps its space until its repair.
 
 **Tests.** `test_failed_allocation_is_not_corruption` and `test_file_that_fails_verification_is_kept_until_nothing_references_it`.
+
+Repeating the case showed that a failure to start a thread also ended the loop of the reserve, and would end the disk's probe and the scrub.
+They now try again: see `tests/replication/test_disk_reserve.py`.

@@ -5,6 +5,9 @@ import functools
 from collections.abc import Iterator
 from typing import Any
 
+THREAD_ERRORS = (MemoryError, RuntimeError)
+"""What `asyncio.to_thread` raises if the process has no memory, or cannot start a thread."""
+
 
 class QpunetError(Exception):
     """A failure with a message that is meant for the user."""

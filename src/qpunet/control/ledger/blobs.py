@@ -15,7 +15,7 @@ import cachetools
 import xxhash
 
 from qpunet.support.durable_files import create_private_directory, sync_path, write_durably
-from qpunet.support.errors import UnavailableError
+from qpunet.support.errors import THREAD_ERRORS, UnavailableError
 from qpunet.support.network.compression import compress_blob, compute_digest, decompress_blob
 
 BLOB_DIRECTORY_NAME = "blobs"
@@ -173,7 +173,7 @@ class BlobStore:
         try:
             with suppress(FileNotFoundError):
                 data = await asyncio.to_thread(lambda: decode_file(path.read_bytes()))
-        except (OSError, MemoryError) as error:
+        except (OSError, *THREAD_ERRORS) as error:
             if not isinstance(error, OSError) or error.errno in _RESOURCE_ERRORS:
                 raise UnavailableError(f"cannot read blob {digest}: {error!r}") from error
             fault = f"unreadable: {error}"

@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from qpunet.control.replication.storage import DiskMonitor
+from qpunet.support.errors import THREAD_ERRORS
 
 RESERVE_NAME = "reserve"
 RESERVE_BYTES = 32 << 20
@@ -59,7 +60,7 @@ class DiskReserve:
     async def release_slice(self, *, has_failed: bool = False) -> None:
         """Free a slice if the disk is full, or if a write `has_failed`, as it does at a quota."""
         async with self._lock:
-            with suppress(OSError):
+            with suppress(OSError, *THREAD_ERRORS):
                 await asyncio.to_thread(self._free_slice, has_failed or not self._disk.is_writable)
 
     def _allocate_file(self) -> None:
@@ -81,7 +82,8 @@ class DiskReserve:
         while True:
             async with self._lock:
                 try:
-                    await asyncio.to_thread(self._allocate_file)
+                    with suppress(*THREAD_ERRORS):
+                        await asyncio.to_thread(self._allocate_file)
                 except OSError as error:
                     self.is_complete = error.errno not in (errno.ENOSPC, errno.EDQUOT)
             await asyncio.sleep(_INTERVAL_S)

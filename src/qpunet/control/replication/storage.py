@@ -7,11 +7,12 @@ import shutil
 import tempfile
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from qpunet.control.replication.protocol.messages import DiskState
+from qpunet.support.errors import THREAD_ERRORS
 
 _WRITE_FAILURE_MEMORY_S = 2.0
 _PROBE_BYTES = 4096
@@ -136,7 +137,7 @@ class DiskMonitor:
         """Measure the free space, and try a write: a quota or a faulty disk shows only in that."""
         start_time = time.monotonic()
         try:
-            with self.track_write():
+            with self.track_write(), suppress(*THREAD_ERRORS):
                 await asyncio.to_thread(self._try_write)
         except OSError:
             self.record_write_failure()
