@@ -27,5 +27,14 @@ A build that meets a full disk runs again with a larger claim, within its lease.
 - The user who holds the most was first chosen among open programs only. Beside one user's unfinished builds, that was the user with one small program.
 
 **Cost.** A small machine runs fewer compilations at once, and repeats the start of those that it stops.
+With ample memory and space, three hosts on 4 cores of a heavily loaded machine took these seconds, in alternating runs:
+
+| Sweep | Before | After |
+|---|---|---|
+| 30 configurations of distance 5, 20,000 shots each | 16.8, 16.8, 18.5 | 17.6, 18.2, 17.7 |
+| 4 reference configurations, 65,536 shots each | 27.5, 27.5, 36.2 | 28.4, 33.6, 36.3 |
+
+The scatter exceeds the differences, so a cost of a few percent is not ruled out. With 40 users, the worker of 4 GiB peaked at 2,335 MiB, in one run on shared cores.
+The rate under an enforced limit was not measured.
 
 **Tests.** `tests/worker/test_subprocesses.py`, `test_prepared_programs.py`, `test_program_cache.py` and `test_compile_limits.py`, and `tests/scheduler/test_program_limit.py`.
