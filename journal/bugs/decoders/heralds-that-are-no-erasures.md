@@ -9,3 +9,13 @@
 **Cost.** Two more error models when `auto` judges a circuit with heralds.
 
 **Test.** `tests/decoding/test_heralded_faults.py`, against maximum likelihood, and `test_auto_corrects_a_herald_of_x_or_z`
+
+## What a second tester found
+
+A model that compared the fix with maximum likelihood found three more cases, and proposed the fixes.
+
+- **A regression.** With `(0.2, 0, 0.2, 0.002)`, Z is in 50.5% of the cases, so the majority was the rarest case, and the ensemble had 2,956 errors for 69 in 0.5.0. The likeliest case now replaces a majority with under half of its probability: 50 errors, for an optimum of 51.
+- The exact search of `matching-correlated` still had independent cases: 2,159 errors for 1,120. It uses the same scaling.
+- `auto` did not count heralded Y errors as a bias: 3,130 errors for 21. It does.
+
+**Still open.** `auto` keeps the matcher for heralds of "X or Z" on a code that corrects one of them, although several then fail needlessly (`test_auto_corrects_several_heralds_of_x_or_z`).

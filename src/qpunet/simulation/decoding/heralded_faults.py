@@ -16,6 +16,8 @@ _MAX_HERALD_PROBABILITY = 0.01
 """The odds of independent faults are then within 1% of the ratios of their probabilities."""
 _MAJORITY_SHARE = 0.5 + 1e-9
 """An erasure flips each target in half of its cases, whatever the rounding."""
+_MIN_MAJORITY_RATIO = 0.5
+"""Of the probability of the case that flips the majority's targets to that of the likeliest."""
 
 
 def scale_exclusive_faults(circuit: Circuit, whole: ErrorModel, is_herald: Array) -> ErrorModel:
@@ -38,7 +40,7 @@ def scale_exclusive_faults(circuit: Circuit, whole: ErrorModel, is_herald: Array
 
 
 def remove_announced_flips(whole: ErrorModel, is_herald: Array) -> tuple[ErrorModel, SetTable]:
-    """Add to each herald's faults the targets that most of them flip.
+    """Add to each herald's faults the targets that most of them flip, or else the likeliest.
 
     Returns:
         The new model, and those targets for each detector. A shot of `whole` becomes one of the new
@@ -55,7 +57,19 @@ def remove_announced_flips(whole: ErrorModel, is_herald: Array) -> tuple[ErrorMo
     flips = flips.keep_elements(joint.data > _MAJORITY_SHARE * totals)
     if not len(flips.elements):
         return whole, flips
-    sums = faults.to_matrix(target_count) + heralds @ flips.to_matrix(target_count)
-    sums.sort_indices()
-    faults = SetTable(sums.indptr, sums.indices).keep_elements(sums.data & 1 > 0)
-    return whole._replace(faults=faults), flips
+
+    def add_flips(flips: SetTable) -> SetTable:
+        sums = faults.to_matrix(target_count) + heralds @ flips.to_matrix(target_count)
+        sums.sort_indices()
+        return SetTable(sums.indptr, sums.indices).keep_elements(sums.data & 1 > 0)
+
+    # The majority of each target can form a rare case, as Z does beside equally likely I and Y.
+    # Adding it would leave "X or Z", whose exclusion the weights of a sector cannot express.
+    majority_probabilities = weighted @ (add_flips(flips).sizes == 1)
+    likeliest = np.asarray(weighted.argmax(axis=1)).ravel()
+    is_rare = majority_probabilities < _MIN_MAJORITY_RATIO * whole.probabilities[likeliest]
+    cases, count = faults.keep_elements(~is_herald_entry), flips.set_count
+    flips = SetTable.from_sizes(
+        np.append(flips.sizes, cases.sizes), np.append(flips.elements, cases.elements)
+    ).select(np.where(is_rare & (flips.sizes > 0), count + likeliest, np.arange(count)))
+    return whole._replace(faults=add_flips(flips)), flips

@@ -68,8 +68,9 @@ def is_y_biased(circuit: Circuit) -> bool:
     rates += pair_rates.reshape(4, 4).sum(axis=0) + pair_rates.reshape(4, 4).sum(axis=1)
     targets = operations[kinds == model.CORRELATED_TARGET]
     rates += np.bincount(targets["code"], circuit.correlated_probabilities[targets["argument"]], 4)
+    totals = rates + circuit.channels1[operations["b"][kinds == model.HERALD]].sum(axis=0)
     # The tolerance keeps a share of exactly the limit from depending on rounding.
-    if rates[model.PAULI_Y] <= (_MAX_Y_SHARE + 1e-9) * rates[1:].sum():
+    if all(x[model.PAULI_Y] <= (_MAX_Y_SHARE + 1e-9) * x[1:].sum() for x in (rates, totals)):
         return False
     circuit, _ = remove_redundant_detectors(clear_detectors(circuit, find_heralds(circuit)))
     return build_error_model(circuit, should_decompose=False).has_hyperedges()

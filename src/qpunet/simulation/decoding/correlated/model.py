@@ -32,6 +32,7 @@ from qpunet.simulation.decoding.detector_selection import find_cancelling_detect
 from qpunet.simulation.decoding.ensemble.sectors import build_search_arrays, project_faults
 from qpunet.simulation.decoding.graph import MAX_WEIGHT as MAX_GRAPH_WEIGHT
 from qpunet.simulation.decoding.graph import WEIGHT_SCALE, remove_likely_faults
+from qpunet.simulation.decoding.heralded_faults import scale_exclusive_faults
 from qpunet.simulation.error_model.detector_model import build_error_model
 from qpunet.simulation.error_model.graphs import find_logical_graphs, label_nodes, list_edge_ends
 from qpunet.simulation.kernels.set_table import SetTable
@@ -131,7 +132,7 @@ def build_weighted_model(
         **_build_weights(graph, layout),
     }
     if len(faults.probabilities) <= _MAX_SEARCHED_FAULT_COUNT and _is_short_code(graph):
-        arrays |= _build_searched_faults(circuit, arrays)
+        arrays |= _build_searched_faults(circuit, is_herald, arrays)
     return arrays
 
 
@@ -225,9 +226,12 @@ def _is_short_code(graph: _Graph) -> bool:
     return any(distance <= _MAX_SEARCHED_DISTANCE for distance in distances)
 
 
-def _build_searched_faults(circuit: Circuit, arrays: dict[str, Array]) -> dict[str, Array]:
+def _build_searched_faults(
+    circuit: Circuit, is_herald: Array, arrays: dict[str, Array]
+) -> dict[str, Array]:
     """Return the arrays of `ensemble.search`, unless its faults assume other certain flips."""
-    faults, flips = remove_likely_faults(build_error_model(circuit, should_decompose=False))
+    whole = build_error_model(circuit, should_decompose=False)
+    faults, flips = remove_likely_faults(scale_exclusive_faults(circuit, whole, is_herald))
     is_kept = np.arange(len(flips)) >= faults.detector_count
     is_kept[arrays["node_detectors"]] = True
     faults, _ = project_faults(faults, is_kept, faults.probabilities)
