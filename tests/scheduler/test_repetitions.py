@@ -189,14 +189,15 @@ def test_results_are_unconfirmed_from_the_exclusion_until_their_repetition(ledge
 
 
 def test_unrepeatable_results_delay_no_other_repetition(ledger):
-    cluster = AuditedCluster(ledger, ["a:1"], decoder=DECODER)
-    for _ in range(20):
-        commit_batches(cluster)
-    cluster.decoder = None
+    cluster = AuditedCluster(ledger, ["a:1"])
+    unrepeatable_keys = [commit_batches(cluster) for _ in range(20)]
     key = commit_batches(cluster, 1)
-    cluster.remove_decoder_from_hosts()
     exclude_worker(cluster)
     for _ in range(12):
+        while names := list(filter(cluster.list_leases, cluster.hosts)):
+            if cluster.list_leases(names[0])[0].keys[0] in unrepeatable_keys:
+                cluster.fail_lease(names[0], "unsupported")
+            else:
+                cluster.finish_lease(names[0])
         cluster.advance_time(5)
-        cluster.run_until_idle()
     assert get_dispute(cluster, key) == DisputeCause.FAULTY_WORKER
