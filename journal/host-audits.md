@@ -16,3 +16,14 @@ host whether another machine is connected. Without one the host commits directly
 | Batches that span machines | Audited like others, which checks their decoding. | Skipping them: the leader does not know which do. A faulty remote QPU node can therefore be blamed on the wrong host. |
 
 Searches are shared only once two machines agree on them. Otherwise a faulty host's search would reach the tie-breaker, and outvote the correct auditor.
+
+## Cost
+
+Three data directories with one core each, on four cores of a heavily loaded machine. One cluster ran with and without audits in turn. The circuits are distance-7 surface codes on 4 QPUs.
+
+| Sweep | Without audits, s | With audits, s |
+|---|---|---|
+| 3 configurations of 61 batches of 131,072 shots | 23.5, 23.9, 22.6 | 24.5, 21.8, 25.2 |
+| 12 configurations of 20,000 shots, each with its own search | 20.2, 20.6, 19.9 | 35.8, 38.2, 40.5 |
+
+Every plan is repeated, so a sweep that is nearly all planning takes about twice as long, as it does on workers. The reference sweep was not timed.
