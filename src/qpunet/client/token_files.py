@@ -53,10 +53,10 @@ def _has_usable_secret(client: Client, path: Path, token: str) -> bool:
     if isinstance(former, ClientSettings) and former.token == token:
         return False
     if _is_same_cluster(client.settings, former):
-        with contextlib.suppress(QpunetError):  # Only an administrator can tell.
-            if isinstance(former, ClientSettings):
-                return not _is_user_token_revoked(client, former.token)
+        if not isinstance(former, ClientSettings):
             return not _is_worker_token_revoked(client, former.id)
+        with contextlib.suppress(QpunetError):  # Only an administrator can tell.
+            return not _is_user_token_revoked(client, former.token)
     return True
 
 
