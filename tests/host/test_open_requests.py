@@ -68,8 +68,8 @@ def test_an_account_request_without_effect_is_refused(shared_cluster):
 
 def test_a_worker_file_keeps_its_audit_mode(shared_cluster, tmp_path):
     config = shared_cluster.directory.path / "client.toml"
-    command = "cluster", "worker-file", "--output", tmp_path / "worker.toml"
-    files = [read_json_output(*command, *x, config=config) for x in ([], ["--audit", "ALL"])]
+    arguments = [[tmp_path / "sample.toml"], [tmp_path / "all.toml", "--audit", "ALL"]]
+    files = [read_json_output("cluster", "worker-file", "-o", *x, config=config) for x in arguments]
     modes = {file["id"]: file["audit"] for file in shared_cluster.client.list_worker_files()}
     assert [modes[file["id"]] for file in files] == ["sample", "all"]
     reply = shared_cluster.open_session().post("/v1/worker-files", json={"audit": "none"})

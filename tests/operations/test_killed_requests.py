@@ -55,6 +55,7 @@ def test_user_of_a_killed_add_can_be_revoked_and_added(tmp_path, cluster):
 def test_killed_worker_file_keeps_the_former_file(tmp_path, cluster):
     path = tmp_path / "output" / "worker.toml"
     former_id = cluster.client.create_worker_file(path)["id"]
+    cluster.client.revoke_worker_file(former_id)  # A valid file is never replaced.
     for change_index in itertools.count():
         if not run_killed_command(change_index, path.parent, "cluster", "worker-file", "-o", path):
             break
