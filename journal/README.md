@@ -23,6 +23,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Frames as a local part and a correction part](frame-parts.md)
 - [The per-shot link timeline](link-timeline.md). **Its blocks are superseded** by [exact-timing.md](exact-timing.md).
 - [Scheduling pairs](scheduler.md). **Superseded** by [exact-timing.md](exact-timing.md).
+- [Caps, tolerances and fallbacks of the compiler and the engine](simulation-limits.md)
 
 ## Circuits and exports
 
@@ -50,6 +51,8 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Judging the planner](planner-benchmarks.md)
 - [A predicted error rate](prediction.md)
 - [What a pair costs in accuracy](fault-paths.md). **Its objective is superseded** by [planner-objective.md](planner-objective.md).
+- [Mean loads within `max_imbalance`](planner-loads.md)
+- [The planner's caps, tolerances and fallbacks](planner-caps.md)
 
 ## Decoders and estimates
 
@@ -72,6 +75,8 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Estimating rates below the sampling floor](estimator-splitting.md)
 - [Failure modes that raised noise hides](estimator-hidden-modes.md)
 - [The CPU time of an estimate](estimator-cost.md)
+- [The caps, tolerances and fallbacks of the decoders](decoder-limits.md)
+- [The estimator's caps, tolerances and fallbacks](estimator-thresholds.md)
 
 ## Nodes and workers
 
@@ -102,6 +107,8 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Repeating an excluded worker's results](audit-repetition.md)
 - [The commit pause after a host fails](worker-failover.md)
 - [Running identical work once](reuse.md)
+- [Audits of hosts](host-audits.md)
+- [Audits of outliers](outlier-audits.md)
 
 ## The ledger and replication
 
@@ -117,6 +124,8 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Changes that take effect at most once](at-most-once.md)
 - [One budget for an agent's caches](agent-memory.md)
 - [Suspected stalls and unbounded growth](stalls-and-memory-growth.md)
+- [Member identities, and histories that meet](member-identity-and-histories.md)
+- [Keeping a full disk recoverable](full-disks.md)
 
 ## Operations
 

@@ -162,11 +162,15 @@ async def test_unsupported_work_waits_for_the_successor_of_a_lost_host(
     tmp_path, has_lost_host, is_earlier_sweep
 ):
     async with start_leader(tmp_path) as (host, dispatcher):
-        await host.append(sweep := create_sweep("a"))
-        if has_lost_host:
+        if has_lost_host:  # A revoked certificate is a change of the members.
+            former_index = host.state.position.index
             await host.append(RegisterCertificate("former", "1"))
+            await wait_until(lambda: host.membership_index > former_index)
+        await host.append(sweep := create_sweep("a"))
         if is_earlier_sweep:
-            host._driver.mark.record_membership(host.state.position.index)
+            host._driver.mark.record_membership(
+                host.state.position.index, host.state.position.epoch
+            )
         await host.append(RequestEstimates(sweep.sweep_id, [0], 1.3, host.state.position.index))
         dispatcher._handle_ledger_change(None)  # A new term reads the queue again.
         verdicts = list_verdicts_after_failure(dispatcher, get_key(sweep), host.name)
