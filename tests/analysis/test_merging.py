@@ -347,3 +347,17 @@ def test_a_file_that_was_saved_before_a_dispute_does_not_restore_its_counts(dige
 def test_merge_of_a_disputed_result_exits_with_1(tmp_path):
     build_run("1", 795, "0a", disputed=True, reason="contradicted").write_files(tmp_path / "input")
     run_qpunet("merge", tmp_path / "input", "-o", tmp_path / "output", expected_code=1)
+
+
+def build_round_estimate(rate):
+    return build_estimate(rate) | {"confidence_interval_per_round": None}
+
+
+def test_rerun_that_reuses_the_shots_keeps_its_own_estimate():
+    disputed = build_run("1", 0, "a", estimate=build_round_estimate(1e-7) | {"disputed": True})
+    rerun = build_run("2", 0, "a", estimate=build_round_estimate(2e-7), reused_shots=10_000)
+    for merged in (disputed.merge(rerun), rerun.merge(disputed)):
+        estimate = merged.configurations[0]["estimate"]
+        assert (estimate["logical_error_rate"], estimate.get("disputed")) == (2e-7, None)
+    saved = build_run("1", 0, "a", estimate=build_round_estimate(1e-7))
+    assert saved.merge(disputed).configurations[0]["estimate"]["disputed"]

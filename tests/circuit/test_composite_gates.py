@@ -201,3 +201,10 @@ def test_evolution_is_not_replaced_by_a_clifford_trotter_step(qubit_count, is_an
     assert stim.Circuit(convert_evolution("ZZ", "XX")).num_qubits == 2
     with pytest.raises(InvalidInputError, match=r"Clifford|do not commute"):
         convert_evolution("ZZ", "XI", "IX")
+
+
+@pytest.mark.parametrize("terms", [["ZZ"], ["ZZ", "XI"]])
+def test_evolution_with_zero_coefficients_is_the_identity(terms):
+    circuit = qiskit.QuantumCircuit(2)
+    circuit.append(library.PauliEvolutionGate(SparsePauliOp(terms, [0] * len(terms)), 1.0), [0, 1])
+    assert stim.Circuit(convert_circuit_object(circuit)).to_tableau() == stim.Tableau(2)

@@ -1,5 +1,6 @@
 """No command replaces the only copy of counts or of a valid token."""
 
+import dataclasses
 import json
 
 import pytest
@@ -89,3 +90,19 @@ def test_file_is_replaced_only_once_its_token_is_revoked(shared_cluster, tmp_pat
     )
     run_qpunet("user", "add", f"{name}-2", "--output", path, **options)
     assert path.read_text() != expected
+
+
+def test_token_that_this_cluster_does_not_know_is_kept(shared_cluster, tmp_path):
+    """Another local cluster may take turns with this one on its port."""
+    text = dataclasses.replace(shared_cluster.settings, token="x" * 43).format_toml()
+    (path := tmp_path / "other.toml").write_text(text)
+    command = "user", "add", "unknown-token", "--output", path
+    run_qpunet(*command, config=shared_cluster.directory.client_file, expected_code=2)
+    assert path.read_text() == text
+
+
+def test_results_of_a_later_release_are_copied(tmp_path, run_sweep):
+    (tmp_path / "output").mkdir()
+    (tmp_path / "output" / "results.json").write_text('{"version": 99}')
+    run_sweep("output", 100)
+    assert list_copies(tmp_path / "output") == [{"version": 99}]

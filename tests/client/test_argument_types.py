@@ -1,6 +1,7 @@
 """An argument of the wrong type gets an error that names it."""
 
 import datetime
+import enum
 import pickle
 import uuid
 
@@ -85,3 +86,10 @@ def test_sweep_is_listed_since_its_own_submission_time(shared_cluster):
         client.wait_for_results(sweep_id)
         summaries = client.list_sweeps(since=client.get_progress(sweep_id)["submitted_at"])
         assert sweep_id in [summary["sweep_id"] for summary in summaries]
+
+
+@pytest.mark.xdist_group("shared_cluster")
+def test_tag_from_an_enum_is_stored_as_its_value(shared_cluster):
+    client, tag = shared_cluster.client, enum.Enum("Tag", {"DRAFT": "draft"}, type=str).DRAFT
+    sweep_id = client.submit(create_sweep(shots=10), tags=[tag])
+    assert client.get_progress(sweep_id)["tags"] == ["draft"]

@@ -37,8 +37,8 @@ def build_outcome(rate, **changes):
     return {"errors": round(rate * SHOT_COUNT), "shots": SHOT_COUNT, **changes}
 
 
-def solve_closed_form(key, ends, target, describe_outcome, rounds=1):
-    sweep = Sweep(circuit=SURFACE_CODE | {"rounds": rounds}, network={"qpu_count": 2})
+def solve_closed_form(key, ends, target, describe_outcome, rounds=1, qpu_count=2):
+    sweep = Sweep(circuit=SURFACE_CODE | {"rounds": rounds}, network={"qpu_count": qpu_count})
     solver = Solver(sweep, key, ends, target, 1.3)
     (solution,) = solver.solve(ClosedFormRunner(describe_outcome), show_progress=False)["solutions"]
     return solution
@@ -51,13 +51,10 @@ def test_ends_that_meet_the_target_say_nothing_about_the_integers_between_them()
     assert solution["sufficient_ranges"] == [[9, 9], [14, 14]]
 
 
-@pytest.mark.parametrize(("other_digest", "expected"), [("0a", [[1, 9]]), ("0b", [[1, 1], [9, 9]])])
-def test_ends_are_joined_only_if_they_have_one_plan(other_digest, expected):
-    def describe_outcome(configuration):
-        digest = "0a" if configuration.qpu.t2 < 2 else other_digest
-        return build_outcome(1e-3, routing_digest=digest)
-
-    solution = solve_closed_form("qpu.t2", (1.0, 9.0), 0.01, describe_outcome)
+@pytest.mark.parametrize(("qpu_count", "expected"), [(1, [[1, 9]]), (2, [[1, 1], [9, 9]])])
+def test_ends_are_joined_only_if_the_planner_has_no_choice(qpu_count, expected):
+    outcome = build_outcome(1e-3, routing_digest="0a")
+    solution = solve_closed_form("qpu.t2", (1.0, 9.0), 0.01, lambda _: outcome, 1, qpu_count)
     assert solution["sufficient_ranges"] == expected
 
 
@@ -78,13 +75,13 @@ def test_refused_end_does_not_hide_a_miss_beyond_the_answer():
         return "too small" if capacity < 9 else build_outcome(1e-3 if capacity in (9, 16) else 0.1)
 
     solution = solve_closed_form("network.data_qubits", (8, 16), 0.01, describe_outcome)
-    assert (solution["value"], solution["sufficient_side"]) == (9, "higher")
+    assert (solution["value"], solution["sufficient_side"]) == (9, None)
     assert "only a part of the range suffices" in solution["reason"]
 
 
 def test_side_is_lower_if_the_rate_rises_with_the_key():
     solution = solve_closed_form(
-        "circuit.noise", (1e-3, 0.1), 0.01, lambda c: build_outcome(c.circuit.noise)
+        "circuit.noise", (1e-3, 0.1), 0.01, lambda c: build_outcome(c.circuit.noise), qpu_count=1
     )
     assert solution["sufficient_side"] == "lower"
     assert solution["sufficient_ranges"] == [[1e-3, solution["sufficient_value"]]]
@@ -99,7 +96,7 @@ def test_one_decoder_serves_the_whole_range():
 
     solution = solve_closed_form("link.erasure_probability", (0.0, 0.01), 3e-3, describe_outcome)
     assert (solution["value"], solution["decoder"]) == (None, "matching-correlated")
-    assert solution["sufficient_ranges"] == [[0, 0.01]]
+    assert solution["sufficient_ranges"] == [[0, 0], [0.01, 0.01]]
 
 
 def test_saturated_rate_never_suffices():

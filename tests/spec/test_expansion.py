@@ -263,3 +263,13 @@ def test_entries_vary_in_the_order_of_the_text(read_sweep, axes):
 def test_key_of_an_effect_outside_the_model_says_so(key, expected):
     with pytest.raises(InvalidInputError, match=f"unknown key '{key.lower()}'.*{expected}"):
         Sweep({key: 1})
+
+
+def test_cases_file_under_a_dotted_key_keeps_its_position(tmp_path):
+    (tmp_path / "cases.json").write_text('[{"shots": 10}, {"shots": 20}]')
+    (tmp_path / "sweep.toml").write_text(
+        'circuit = {generator = "repetition_code:memory", distance = 3}\nnetwork.qpu_count = 2\n'
+        'name = "worst case = "\nsweep."link.fidelity" = [0.9, 0.99]\nsweep.case = "cases.json"\n'
+    )
+    configurations = Sweep.from_file(tmp_path / "sweep.toml").configurations
+    assert [configuration.shots for configuration in configurations] == [10, 20, 10, 20]

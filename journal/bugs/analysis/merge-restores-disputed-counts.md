@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_a_file_that_was_saved_before_a_dispute_does_not_restore_its_counts` and the next one
+
+**A second tester** (a model) showed that a disputed estimate replaced the right one of a rerun that reused its shots. An estimate is now a copy only with the same source or rate.

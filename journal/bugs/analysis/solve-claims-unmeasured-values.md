@@ -9,3 +9,5 @@
 **Cost.** A range with an end too near the target to tell has only a `sufficient_value`.
 
 **Test.** `tests/client/test_solving.py`, and `test_values_inside_the_sufficient_ranges_meet_the_target` on a cluster
+
+**A second tester** (a model) found two values of T2 with one plan, and a worse plan between them. Ranges now join only where a plan file or a single QPU fixes the plan. It also showed `higher` as the side although all higher values missed: the side is then null.

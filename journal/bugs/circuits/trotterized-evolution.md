@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `test_evolution_is_not_replaced_by_a_clifford_trotter_step`
+
+**A second tester** (a model) found an `IndexError` for zero coefficients, and 8 s to refuse one wide projector. Fewer than two terms are no longer tested.

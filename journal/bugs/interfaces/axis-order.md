@@ -9,3 +9,5 @@
 **Cost.** Such a file gives its configurations in another order than in 0.5.0.
 
 **Test.** `test_last_entry_of_the_file_varies_fastest`
+
+**A second tester** (a model) showed that `sweep.case = "cases.json"` still varied slowest, and that the new pattern rejected `name = "worst case = "`. Both are fixed.

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `tests/client/test_argument_types.py`
+
+**A second tester** (a model) showed that `str` turned a member of a `(str, Enum)` into its name. Its value is used again.

@@ -9,3 +9,5 @@
 **Cost.** One request without details for each source sweep.
 
 **Test.** `tests/cli/test_only_copies.py`
+
+**A second tester** (a model) noticed that a `results.json` that cannot be read was replaced without a copy. It is now copied.

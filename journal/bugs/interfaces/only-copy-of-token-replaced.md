@@ -9,3 +9,5 @@
 **Cost.** A script that writes a new worker file over a valid one must delete or revoke that first.
 
 **Test.** `tests/cli/test_only_copies.py`
+
+**A second tester** (a model) showed that two local clusters can take turns on one port, so that an unknown token passed for a revoked one. A 401 now says whether the token is revoked, and a worker file must be listed as revoked or expired.

@@ -203,12 +203,19 @@ def _is_copy(run: Result, other: Result) -> bool:
     return (has_same_source or is_reused) and _get_counts(run) == _get_counts(other)
 
 
+def _has_copied_estimate(run: Result, other: Result) -> bool:
+    """A rerun reuses the shots of a result whose estimate is disputed, but not the wrong run."""
+    rates = [(result.get("estimate") or {}).get("logical_error_rate") for result in (run, other)]
+    has_same_source = bool(run.get("source")) and run["source"] == other.get("source")
+    return _is_copy(run, other) and (has_same_source or rates[0] == rates[1])
+
+
 def _flag_copies(run: Result, runs: Sequence[Result]) -> Result:
     """A file that was saved before a dispute lacks its flag."""
     for other in runs:
         if other.get("disputed") and _is_copy(run, other):
             run = {**run, "disputed": True, "reason": other["reason"]}
-        if (other.get("estimate") or {}).get("disputed") and _is_copy(run, other):
+        if (other.get("estimate") or {}).get("disputed") and _has_copied_estimate(run, other):
             run = {**run, "estimate": other["estimate"]}
     return run
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import hashlib
 from collections.abc import Hashable, Iterable, Iterator
@@ -36,13 +35,6 @@ def _iterate_runs(results: Iterable[Document]) -> Iterator[tuple[Hashable, Docum
         experiment = build_row(result).identity.experiment
         for run in result.get("pooled_from", [result]):
             yield (experiment, run["parameters"]["seed"], run["parameters"].get("batch_size")), run
-
-
-def _read_former_results(directory: Path) -> qpunet.Results | None:
-    """Return the results in `directory`, or None if it has none that can be read."""
-    with contextlib.suppress(InvalidInputError):
-        return qpunet.Results.from_file(directory / _FILE_NAME)
-    return None
 
 
 def _list_only_copies(client: qpunet.Client, former: qpunet.Results) -> list[int]:
@@ -87,20 +79,29 @@ def save_only_copies(
     directory: Path, results: qpunet.Results, client: qpunet.Client | None = None
 ) -> None:
     """Copy `directory`'s `results.json` if it has counts that `results` and the cluster lack."""
-    if (former := _read_former_results(directory)) is None:
+    if not (directory / _FILE_NAME).is_file() or not _has_only_copies(directory, results, client):
         return
+    content = (directory / _FILE_NAME).read_bytes()
+    path = directory / f"results-{hashlib.sha256(content).hexdigest()[:8]}.json"
+    with open_output_file(path) as file:
+        file.write(content)
+    print_message(f"The former {_FILE_NAME} has other counts, and is kept as {path}")
+
+
+def _has_only_copies(
+    directory: Path, results: qpunet.Results, client: qpunet.Client | None
+) -> bool:
+    try:
+        former = qpunet.Results.from_file(directory)
+    except InvalidInputError:  # A later release may have written it.
+        return True
     others = former.configurations
     if client and not (others := [others[index] for index in _list_only_copies(client, former)]):
-        return
+        return False
     runs: dict[Hashable, list[Document]] = {}
     for key, run in _iterate_runs(results.configurations):
         runs.setdefault(key, []).append(run)
-    if any(
+    return any(
         any(_get_counts(run)) and not any(_has_counts_of(x, run) for x in runs.get(key, ()))
         for key, run in _iterate_runs(others)
-    ):
-        content = (directory / _FILE_NAME).read_bytes()
-        path = directory / f"results-{hashlib.sha256(content).hexdigest()[:8]}.json"
-        with open_output_file(path) as file:
-            file.write(content)
-        print_message(f"The former {_FILE_NAME} has other counts, and is kept as {path}")
+    )

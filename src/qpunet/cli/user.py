@@ -50,6 +50,10 @@ def emit_client_file(
         print(settings.format_toml(), end="")
 
 
+def _has_account(client: "Client", name: str) -> bool:
+    return any(user["name"] == name for user in client.request("GET", "/v1/users").json()["users"])
+
+
 @contextlib.contextmanager
 def _create_account(
     client: "Client", name: str, is_administrator: bool, output: Path | None
@@ -64,7 +68,7 @@ def _create_account(
     from qpunet.support.paths import get_state_directory
 
     def request_account(token: str) -> str:
-        if output:
+        if output and not _has_account(client, name):  # Otherwise the cluster's refusal is clearer.
             check_replaceable(client, output, token)
         account = {"name": name, "is_administrator": is_administrator, "token": token}
         client.request("POST", "/v1/users", json=account)
@@ -82,6 +86,8 @@ def _create_account(
             create_private_directory(path.parent)
             write_durably(path, token.encode())
         request_account(token)
+    if output:
+        check_replaceable(client, output, token)
     yield token
     delete_durably(path)
 

@@ -63,7 +63,7 @@ def _check_text(name: str, value: object) -> str:
         raise InvalidInputError(
             f"{name} = {value!r:.80}: expected at most {_MAX_TEXT_LENGTH} characters"
         )
-    return str(value)  # msgspec encodes no subclass, such as that of NumPy.
+    return str.__str__(value)  # msgspec rejects NumPy's subclass, and `str` names an enum's member.
 
 
 def _format_key(key: object) -> str | None:

@@ -21,6 +21,7 @@ from qpunet.operations.client_file import (
     HEARTBEAT_HEADER,
     IDEMPOTENCY_HEADER,
     POSITION_HEADER,
+    REVOKED_HEADER,
     ClientSettings,
 )
 from qpunet.support.errors import InvalidInputError, QpunetError, SweepDeletedError
@@ -46,8 +47,8 @@ _RETRY_STATUSES = (408, 429, 500, 502, 503, 504)
 _logger = logging.getLogger(__name__)
 
 
-class RejectedTokenError(QpunetError):
-    """The token is unknown, revoked or disabled. The HTTP status is 401."""
+class RevokedTokenError(QpunetError):
+    """The cluster has revoked the token, which is more than that it does not know it."""
 
 
 class ClusterUnavailableError(QpunetError):
@@ -81,8 +82,8 @@ def _raise_for_status(response: httpx.Response) -> None:
         raise InvalidInputError(_get_error_message(response))
     if response.status_code == HTTPStatus.GONE:
         raise SweepDeletedError(_get_error_message(response))
-    if response.status_code == HTTPStatus.UNAUTHORIZED:
-        raise RejectedTokenError(_get_error_message(response))
+    if REVOKED_HEADER in response.headers:
+        raise RevokedTokenError(_get_error_message(response))
     if not response.is_success:
         raise QpunetError(_get_error_message(response))
 

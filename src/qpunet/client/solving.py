@@ -181,12 +181,19 @@ class _Problem:
         else:
             if self.points[answer.insufficient]["reason"]:
                 reasons.append(describe_point(answer.insufficient))
-            is_higher = sufficient > answer.insufficient
-            beyond = [value for value in missed if (value > sufficient) == is_higher]
+            beyond = _list_missed_values_beyond(requirement, measurements, answer)
         if beyond:
             value = max(beyond, key=lambda value: abs(value - sufficient))
             reasons.append(f"only a part of the range suffices: {describe_point(value)}")
         return "; ".join(reasons) or None
+
+    def _find_sufficient_side(self, requirement: Requirement, answer: Answer) -> str | None:
+        """Return the side of the answer on which no measured value misses the target, if any."""
+        if answer.sufficient is None or answer.insufficient is None:
+            return None
+        if _list_missed_values_beyond(requirement, self.measurements, answer):
+            return None
+        return "higher" if answer.sufficient > answer.insufficient else "lower"
 
     def _list_sufficient_ranges(self, requirement: Requirement) -> list[list[float]]:
         """Join neighbouring values that meet the target, unless the rate can jump between them."""
@@ -197,7 +204,13 @@ class _Problem:
         def are_joined(low: float, high: float) -> bool:
             if requirement.is_integer:
                 return not requirement.has_integer_between(low, high)
-            return self.rows[low].routing == self.rows[high].routing
+            # Between two values with one plan, the planner can choose another.
+            rows = self.rows[low], self.rows[high]
+            is_plan_fixed = all(
+                row.parameters["plan.file"] or row.parameters["network.qpu_count"] == 1
+                for row in rows
+            )
+            return is_plan_fixed and rows[0].routing == rows[1].routing
 
         ranges: list[list[float]] = []
         for previous, value in itertools.pairwise([math.nan, *sorted(self.rows)]):
@@ -234,9 +247,6 @@ class _Problem:
                 reason = f"of the measured values, {reason}; {note}" if reason else note
         low, high = answer.interval or (1, 0)
         rows = (row for value, row in self.rows.items() if low <= value <= high)
-        side = None
-        if answer.sufficient is not None and answer.insufficient is not None:
-            side = "higher" if answer.sufficient > answer.insufficient else "lower"
         decoder = " and ".join(sorted(set[str]().union(*self._list_used_decoders()))) or None
         decoder_note = f"every value uses the decoder {decoder}" if self.decoders else None
         ranges = self._list_sufficient_ranges(self._restrict_integers(requirement))
@@ -246,7 +256,7 @@ class _Problem:
             "value": answer.value,
             "confidence_interval": answer.interval and list(answer.interval),
             "sufficient_value": answer.sufficient,
-            "sufficient_side": side,
+            "sufficient_side": self._find_sufficient_side(requirement, answer),
             "sufficient_ranges": [] if self.failure else ranges,
             "decoder": decoder,
             "reason": "; ".join(filter(None, [self.basis_note, reason, decoder_note])) or None,
@@ -364,6 +374,16 @@ class Solver:
                 "solutions": [problem.build_solution(requirement) for problem in self._problems],
             }
         )
+
+
+def _list_missed_values_beyond(
+    requirement: Requirement, measurements: dict[float, Measurement], answer: Answer
+) -> list[float]:
+    """Return the values that miss the target on the other side of `answer.sufficient`."""
+    assert answer.sufficient is not None and answer.insufficient is not None
+    is_higher = answer.sufficient > answer.insufficient
+    missed = (value for value, m in measurements.items() if requirement.is_missed(m))
+    return [value for value in missed if (value > answer.sufficient) == is_higher]
 
 
 def _check_key_has_effect(

@@ -7,7 +7,7 @@ import dataclasses
 from pathlib import Path
 from typing import TYPE_CHECKING
 
-from qpunet.client.connection import RejectedTokenError
+from qpunet.client.connection import RevokedTokenError
 from qpunet.operations.client_file import ClientSettings, read_client_file
 from qpunet.support.errors import InvalidInputError, QpunetError
 
@@ -18,26 +18,24 @@ if TYPE_CHECKING:
 _MAX_FILE_BYTES = 1 << 20
 
 
-def _is_same_cluster(settings: ClientSettings, other: ClientSettings | WorkerFile) -> bool:
-    if settings.ca_certificate or other.ca_certificate:
-        return settings.ca_certificate == other.ca_certificate
-    return not set(settings.endpoints).isdisjoint(other.endpoints)
-
-
-def _is_user_token_revoked(client: Client, token: str) -> bool:
-    """The cluster also rejects a token that a restore has only disabled."""
-    settings = dataclasses.replace(client.settings, token=token)
-    with type(client)(settings) as holder, contextlib.suppress(RejectedTokenError):
-        holder.list_sweeps(limit=1)
+def _is_user_token_revoked(client: Client, former: ClientSettings) -> bool:
+    """The token goes only to hosts that its own file names or trusts."""
+    certificate, endpoints = client.settings.ca_certificate, set(client.settings.endpoints)
+    if certificate != former.ca_certificate or (
+        not certificate and endpoints.isdisjoint(former.endpoints)
+    ):
         return False
-    return not any(
-        user["is_disabled"] for user in client.request("GET", "/v1/users").json()["users"]
-    )
+    try:
+        with type(client)(dataclasses.replace(client.settings, token=former.token)) as holder:
+            holder.list_sweeps(limit=1)
+    except QpunetError as error:
+        return isinstance(error, RevokedTokenError)
+    return False
 
 
 def _is_worker_token_revoked(client: Client, worker_file_id: str) -> bool:
     states = {file["id"]: file["state"] for file in client.list_worker_files()}
-    return states.get(worker_file_id) not in ("valid", "disabled")
+    return states.get(worker_file_id) in ("revoked", "expired")
 
 
 def _has_usable_secret(client: Client, path: Path, token: str) -> bool:
@@ -50,14 +48,9 @@ def _has_usable_secret(client: Client, path: Path, token: str) -> bool:
             break
     else:
         return b"PRIVATE KEY-----" in path.read_bytes()
-    if isinstance(former, ClientSettings) and former.token == token:
-        return False
-    if _is_same_cluster(client.settings, former):
-        if not isinstance(former, ClientSettings):
-            return not _is_worker_token_revoked(client, former.id)
-        with contextlib.suppress(QpunetError):  # Only an administrator can tell.
-            return not _is_user_token_revoked(client, former.token)
-    return True
+    if isinstance(former, ClientSettings):
+        return former.token != token and not _is_user_token_revoked(client, former)
+    return not _is_worker_token_revoked(client, former.id)
 
 
 def check_replaceable(client: Client, path: Path, token: str = "") -> None:

@@ -23,6 +23,9 @@ IDEMPOTENCY_HEADER = "Idempotency-Key"
 CREATED_HEADER = "Qpunet-Created"
 """In the reply to a submission, if the sweep was not stored when the request arrived."""
 
+REVOKED_HEADER = "Qpunet-Revoked"
+"""With status 401, if this cluster issued the token and has revoked it."""
+
 OUTDATED_HEADER = "Qpunet-Outdated"
 """In the reply to a repeated submission, if a new sweep may give other results."""
 

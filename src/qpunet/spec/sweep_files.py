@@ -19,7 +19,10 @@ MAX_KEY_PART_COUNT = 16
 _KEY_PART = r"""\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*"|'[^'\n]*+')[ \t]*+"""
 OVERLONG_KEY = re.compile(f"(?:{_KEY_PART}){{{MAX_KEY_PART_COUNT}}}")
 _ARRAY_HEADER = r"""^[ \t]*+\[\[[ \t]*+(?:sweep|"sweep"|'sweep')[ \t]*+\..*+"""
-_CASES_FILE = r"""(?<![\w.-])(?:case|"case"|'case')[ \t]*+=[ \t]*+(?:"{3}\n?|'{3}\n?|["'])"""
+_CASES_FILE = (
+    r"""(?<![\w-])(?:case|"case"|'case')[ \t]*+=[ \t]*+(?:"{3}\n?|'{3}\n?|["'])"""
+    r"""(?=[^"\n]{0,4096}?\.json["'])"""
+)
 _AXIS_START = re.compile(rf"({_ARRAY_HEADER})|=[ \t]*+\[|{_CASES_FILE}", re.I | re.M)
 _OFFSET_KEY = "__offset__"
 

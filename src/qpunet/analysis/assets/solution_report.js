@@ -112,7 +112,7 @@ function buildBoundaryFigure(xKey) {
   const categories = listDistinct(sorted.map(getX));
   const xaxis = buildAxis(describeKey(xKey), { type: "category", categoryarray: categories, range: [-0.5, categories.length - 0.5] });
   const notes = [
-    "Dashes are measured to suffice, and shading joins those with one plan. Bars are 95% intervals. Crosses: no value in the range is shown to suffice.",
+    "Dashes are measured to suffice, and shading joins them where the plan cannot change. Bars are 95% intervals. Crosses: no value in the range is shown to suffice.",
     solutions.some(({ points }) => points.some((point) => point.is_estimated)) && "Open markers and hatching rest on estimated rates.",
     isOrdered && "The horizontal axis is not to scale.",
   ];

@@ -10,10 +10,10 @@ from fastapi import Depends, Header, HTTPException, Request, status
 from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 
 from qpunet.control.ledger.entries import UNKNOWN_CALLER
-from qpunet.control.ledger.model import Position, User
+from qpunet.control.ledger.model import Position, User, hash_token
 from qpunet.host.agent import Agent
 from qpunet.host.server.views import SweepViews
-from qpunet.operations.client_file import POSITION_HEADER
+from qpunet.operations.client_file import POSITION_HEADER, REVOKED_HEADER
 from qpunet.support.errors import UnavailableError
 
 _STATUS_TIMEOUT_S = 1.0
@@ -36,9 +36,10 @@ _PositionHeader = Annotated[
 ]
 
 
-def reject_token(message: str) -> HTTPException:
+def reject_token(message: str, is_revoked: bool = False) -> HTTPException:
     """Return the error that gives status 401 with `message`."""
-    return HTTPException(status.HTTP_401_UNAUTHORIZED, message, {"WWW-Authenticate": "Bearer"})
+    headers = {"WWW-Authenticate": "Bearer"} | ({REVOKED_HEADER: "1"} if is_revoked else {})
+    return HTTPException(status.HTTP_401_UNAUTHORIZED, message, headers)
 
 
 async def _get_token(credentials: _Credentials) -> str:
@@ -52,7 +53,8 @@ TokenDependency = Annotated[str, Depends(_get_token)]
 
 def _identify_user(request: Request, agent: Agent, token: str) -> User:
     if (user := agent.host.state.authenticate(token)) is None:
-        raise reject_token(UNKNOWN_CALLER)
+        is_revoked = agent.host.state.users.get(hash_token(token)) is not None
+        raise reject_token(UNKNOWN_CALLER, is_revoked)
     if user.is_disabled:
         raise reject_token(
             f"the token of {user.name} is disabled since the cluster was restored; an "

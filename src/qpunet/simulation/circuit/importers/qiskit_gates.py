@@ -126,6 +126,8 @@ def _replace_trotterized_gate(operation: Any) -> Any:
     if not isinstance(evolution, PauliEvolutionGate) or evolution.is_parameterized():
         return operation
     parts = evolution.operator if isinstance(evolution.operator, list) else [evolution.operator]
+    if len(parts) == 1 and len(parts[0]) == 1:  # A projector would expand to 2^n commuting terms.
+        return operation
     terms = SparsePauliOp.sum(
         [
             SparsePauliOp.from_sparse_observable(x) if isinstance(x, SparseObservable) else x
@@ -133,7 +135,7 @@ def _replace_trotterized_gate(operation: Any) -> Any:
         ]
     )
     paulis = terms.paulis[terms.coeffs != 0]
-    if len(paulis.commutes_with_all(paulis)) == len(paulis):
+    if len(paulis) < 2 or len(paulis.commutes_with_all(paulis)) == len(paulis):
         return operation
     if operation is not evolution or operation.num_qubits > MAX_MATRIX_QUBIT_COUNT:
         raise UnsupportedOperationError(
