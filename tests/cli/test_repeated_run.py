@@ -12,7 +12,13 @@ from qpunet.cli.run_records import RunRecords
 from qpunet.operations import launcher
 from qpunet.simulation.circuit.generators import generate_circuit_text
 from qpunet.support.errors import InvalidInputError
-from tests.support.cluster import ENDLESS_SHOTS, RunningCluster, create_sweep, wait_until
+from tests.support.cluster import (
+    ENDLESS_SHOTS,
+    RunningCluster,
+    create_sweep,
+    run_command,
+    wait_until,
+)
 from tests.support.commands import read_json_output
 
 SWEEP = """
@@ -232,3 +238,21 @@ def test_repeated_submission_with_a_key_changes_the_priority(shared_cluster, tmp
         reply = read_json_output(*command, *options, config=shared_cluster.directory.client_file)
     shared_cluster.client.wait_for_results(reply["sweep_id"])
     assert shared_cluster.client.get_progress(reply["sweep_id"])["priority"] == 7
+
+
+@pytest.mark.xfail(reason="the copied position is ahead of the ledger", raises=AssertionError)
+def test_a_copy_that_was_made_during_a_run_starts(tmp_path):
+    """A copy in the order of names takes the ledger first, and `identity` later."""
+    output, copy = tmp_path / "output", tmp_path / "copy"
+    command = ["run", tmp_path / "sweep.toml", *SIZE_OPTIONS, "-o"]
+    for seed, ignored_name in enumerate(["identity", "host-0"]):
+        (tmp_path / "sweep.toml").write_text(f"{SWEEP}seed = {seed}")
+        run_command(*command, output).check_returncode()
+
+        def list_ignored(directory, names, ignored_name=ignored_name):
+            return [ignored_name] if directory == str(output / "cluster") else []
+
+        shutil.copytree(output, copy, ignore=list_ignored, dirs_exist_ok=True)
+    (tmp_path / "sweep.toml").write_text(f"{SWEEP}seed = 2")
+    process = run_command(*command, copy)
+    assert "rolled back" not in process.stderr

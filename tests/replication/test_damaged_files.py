@@ -5,6 +5,7 @@ import pytest
 from qpunet.control.ledger.replica import DATABASE_NAME
 from qpunet.control.replication.protocol import messages
 from qpunet.control.replication.protocol.readiness import ReadinessCause
+from qpunet.control.replication.synced_position import get_position_path
 from qpunet.operations.backup import restore_backup
 from qpunet.operations.hosts import create_local_hosts
 from qpunet.support.errors import UnavailableError
@@ -74,6 +75,25 @@ async def test_recovery_refuses_a_disk_that_is_known_to_be_rolled_back(tmp_path)
             await cluster.call(2, messages.RECOVER)
         cluster.start(0)
         assert await cluster.count_batches(1) == 1
+
+
+@run_async
+async def test_empty_host_does_not_permit_a_recovery_with_a_rolled_back_disk(tmp_path):
+    async with LedgerCluster(tmp_path, 3) as cluster:
+        key = await cluster.start_configuration()
+        cluster.save_disk(1)
+        cluster.kill(2)
+        await cluster.append(0, create_batch(key, 0))
+        cluster.kill(0, 1)
+        cluster.roll_back(1)
+        cluster.wipe(0)
+        get_position_path(cluster.identities[0]).unlink()
+        cluster.reboot(0, 1, 2)
+        cluster.start(0, 1, 2)
+        await cluster.wait_for_status(0, lambda status: "replica is empty" in status.reason)
+        await cluster.wait_for_status(1, lambda status: "cluster re" in status.reason)
+        with pytest.raises(UnavailableError, match="host-1 had synced"):
+            await cluster.call(1, messages.RECOVER)
 
 
 @run_async

@@ -74,12 +74,14 @@ def _adopt_mark(stored: _Mark | None, new: _Mark) -> _Mark:
     """Return what the host of `new` knows from `stored`.
 
     A copy of the data directory at another path is not expected to hold the original's records.
+    So the mark names the directory that made `progress`, until `record_progress` replaces that.
     """
     if stored is None or stored.member not in (None, new.member):
         return new
     position = stored.progress.head_position if stored.progress else stored.acknowledged_position
     return replace(
         new,
+        identity_directory=stored.identity_directory,
         progress=stored.progress,
         membership_index=stored.membership_index,
         membership_epoch=stored.membership_epoch,
@@ -107,7 +109,8 @@ class HighWaterMark:
     """The mark of one host. Without a usable `/dev/shm`, every start is like one after a reboot."""
 
     def __init__(self, identity: HostIdentity) -> None:
-        self._mark = _Mark(str(identity.identity_directory), member=identity.member)
+        self._identity_directory = str(identity.identity_directory)
+        self._mark = _Mark(self._identity_directory, member=identity.member)
         self._path = get_mark_path(identity)
         self._descriptor: int | None = None
         try:
@@ -154,9 +157,15 @@ class HighWaterMark:
 
     def record_progress(self, progress: DiskProgress | None) -> None:
         """Store `progress`. The host must not have told any other host of it yet."""
-        if progress != self._mark.progress:
-            position = progress.head_position if progress else self.acknowledged_position
-            self._write_mark(replace(self._mark, progress=progress, acknowledged_position=position))
+        position = progress.head_position if progress else self.acknowledged_position
+        mark = replace(
+            self._mark,
+            identity_directory=self._identity_directory,
+            progress=progress,
+            acknowledged_position=position,
+        )
+        if mark != self._mark:
+            self._write_mark(mark)
 
     def record_membership(self, index: int, epoch: int | None = None) -> None:
         """Store the position of a change of members, unless a later one is stored."""

@@ -95,7 +95,8 @@ class Poll:
         head, voter_names = self.best.head.position, get_voter_names(self.members)
         names = sorted(voter_names & {*self._list_names(lambda r: r.acknowledged_position > head)})
         absent_names = sorted(voter_names - self.reports.keys())
-        if not is_majority(self.members, [*names, *absent_names]):
+        empty_names = self._list_names(lambda report: not report.is_intact)
+        if not is_majority(self.members, {*names, *absent_names, *empty_names}):
             return None
         position = max(self.reports[name].acknowledged_position for name in names)
         reason = (
