@@ -97,6 +97,8 @@ def test_budget_is_met_by_another_objective_or_refused_with_the_best_value():
     assert get_ebits(text, NETWORK, {"budget": {"max_ebits": fewest}}) <= fewest
     with pytest.raises(RefusalError, match=f"max_ebits = {fewest // 2:g}.* {fewest:g} ebits"):
         compile_text(text, NETWORK, {"budget": {"max_ebits": fewest // 2}})
+    with pytest.raises(RefusalError, match="max_ebits"):  # Near enough for every search.
+        compile_text(text, NETWORK, {"budget": {"max_ebits": int(0.8 * fewest)}})
 
 
 def test_duration_budget_is_met_by_the_fastest_plan():

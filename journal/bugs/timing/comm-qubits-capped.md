@@ -11,3 +11,5 @@ whose notice delayed each gate by 0.5 ms. A chain of requests cannot borrow, so 
 
 **Test.** `test_every_communication_qubit_stores_a_pair` and `test_one_qubit_too_few_delays_only_the_last_pair`.
 `test_schedule_has_the_pair_time_that_shots_have` had counted that notice for each gate, and now counts only the last measurement.
+
+A second tester (a model) measured the cost once: with `comm_qubits = 1000`, a shot takes 5 to 11 times as long, because `replace_earliest` shifts the whole pool for each request.

@@ -12,3 +12,5 @@ If the chosen route could miss the budget, a second search ranks by fresh fideli
 **Cost.** Equal links still have equal costs. The second search runs only under a budget.
 
 **Test.** `tests/physics/test_route_choice.py`.
+
+**A second tester** (a model) found two regressions, and proposed their fixes. The charge for slowness was relative to the network's fastest hop and had no bound, so an unused fast link sent pairs over a route of fidelity 0.8. It is now relative to `[link]`, and capped. And `min_pair_fidelity` gave up a fast route that met it for one that never delivered. The first route now stays unless the other's waits use less of its margin. `tests/physics/test_route_choice.py` has both.

@@ -32,8 +32,9 @@ QPU_VALUES = np.dtype(
 _QPU_ERROR_KEYS = ("t1", "t2", "protocol_error", "attempt_dephasing", "failure_rate", "override")
 _SWAP_FAULT_COUNT = 2.8
 """The probability that a swap adds an error, in units of `protocol_error`."""
-_SLOWNESS_WEIGHT = 0.001
-"""What a hop pays for each multiple of the fastest hop's time, even if nothing decoheres."""
+_SLOWNESS_WEIGHT, _MAX_SLOWNESS_COST = 0.001, 0.06
+"""What a hop pays for each multiple of the time of `[link]`, even if nothing decoheres. The
+maximum outweighs a repeater's load, but no large difference in faults."""
 _MIN_TIME_S = 1e-15
 
 
@@ -410,7 +411,8 @@ class Hardware:
         rates = 1 / self.link.memory_t2 + 1 / self.qpu.t2 + 1.5 * self.qpu.failure_rate
         costs = self.fresh_costs + (0.75 * erasures)[classes] + waits * rates
         costs += self._sum_ends("attempt_dephasing") * attempts[classes]
-        costs += _SLOWNESS_WEIGHT * waits / max(waits.min(initial=np.inf), _MIN_TIME_S)
+        reference_s = max(self.link.attempt_time / self.link.success_probability, _MIN_TIME_S)
+        costs += np.minimum(_SLOWNESS_WEIGHT * waits / reference_s, _MAX_SLOWNESS_COST)
         qpus = np.broadcast_to(np.arange(self.qpu_count, dtype=np.int32), is_usable.shape)
         return LinkGraph(
             np.append(0, np.cumsum(is_usable.sum(axis=1))),
@@ -424,6 +426,11 @@ class Hardware:
         """By entry of `graph`: the rough infidelity of the hop's pair and of half of two swaps."""
         infidelities = self._hop_estimates[1].sum(axis=1)[self._hop_classes[self._is_usable]]
         return np.asarray(self._sum_ends("protocol_error") * (_SWAP_FAULT_COUNT / 2) + infidelities)
+
+    @property
+    def half_swap_costs(self) -> Array:
+        """By QPU: what `fresh_costs` charges each of its hops for a swap."""
+        return np.asarray(self.qpu_table["protocol_error"] * (_SWAP_FAULT_COUNT / 2))
 
     @cached_property
     def aged_costs(self) -> Array:

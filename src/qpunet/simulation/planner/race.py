@@ -52,7 +52,8 @@ def _can_race(builder: CandidateBuilder, best: Trial) -> bool:
 def _race_trials(builder: CandidateBuilder, trials: list[Trial], pool: ThreadPool) -> list[Trial]:
     """Return `trials` by their posterior rates. Each round drops those that are clearly worse.
 
-    QPU failures are not sampled, so their predicted errors are added.
+    QPU failures are not sampled, so their predicted errors are added. A trial with an infinite
+    objective has the prior of the first.
     """
     has_graph, effort = builder.problem.faults.has_graph, builder.configuration.plan.effort
     prior_count = _GRAPH_ERROR_COUNT if has_graph else _HYPERGRAPH_ERROR_COUNT
@@ -64,7 +65,7 @@ def _race_trials(builder: CandidateBuilder, trials: list[Trial], pool: ThreadPoo
     samplers = pool.map_items(create_sampler, trials)
     failure_errors, remaining = np.array([trial.failure_errors for trial in trials]), samplers
     objectives = np.array([trial.objective for trial in trials]) - failure_errors
-    objectives = objectives.clip(_MIN_OBJECTIVE)
+    objectives = np.where(np.isinf(objectives), objectives[0], objectives).clip(_MIN_OBJECTIVE)
     for seconds in _ROUND_SECONDS:
         pool.map_items(
             functools.partial(ErrorSampler.add_shots, seconds=seconds * effort), remaining
@@ -111,6 +112,8 @@ def race_finalists(search: Search, finalists: list[Candidate], pool: ThreadPool)
     search.run_trials([item for item in finalists if item.is_reserve], in_input_order=True)
     trials = search.list_trials()
     racers = [item for item in trials if not item.violation and 0 < item.objective < np.inf]
+    if racers and not builder.problem.faults.has_graph:  # Its search can miss every logical error.
+        racers += [item for item in trials if not item.violation and item.objective == np.inf]
     if len(racers) < 2 or racers[0] is not trials[0] or not _can_race(builder, trials[0]):
         return trials
     try:

@@ -100,7 +100,9 @@ def write_protocols(circuit: Circuit, routing: Routing, hardware: Hardware) -> D
     router = Router(
         graph,
         graph._replace(costs=hardware.fresh_costs + TIE_WEIGHT * graph.costs),
+        hardware.fresh_costs,
         hardware.aged_costs,
+        hardware.half_swap_costs,
         1 - hardware.min_pair_fidelity,
         hardware.hop_count,
         create_route_search(graph),

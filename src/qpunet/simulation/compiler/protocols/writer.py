@@ -97,12 +97,14 @@ class Router(NamedTuple):
 
     Attributes:
         fidelity_graph: `graph` with the costs of fresh pairs alone.
-        aged_costs: the hardware's. A route whose sum exceeds `max_infidelity` may miss the budget.
+        fresh_costs, aged_costs, half_swap_costs: the hardware's, which `max_infidelity` limits.
     """
 
     graph: LinkGraph
     fidelity_graph: LinkGraph
+    fresh_costs: Array
     aged_costs: Array
+    half_swap_costs: Array
     max_infidelity: float
     hop_count: Array
     search: RouteSearch
@@ -151,16 +153,22 @@ def _measure_and_correct(writer: Writer, fields: tuple[int, int, int, int, int])
 
 
 @int64_kernel
-def _can_miss_budget(router: Router, source: int) -> bool:
-    """Return whether the route of the latest search could fall below `min_pair_fidelity`."""
+def _compute_ageing_ratio(router: Router, source: int, target: int) -> float:
+    """Return the latest route's mean ageing, divided by what `min_pair_fidelity` leaves for it.
+
+    The retries of a delivery grow with it. It is infinite if a fresh pair misses the budget.
+    """
     graph, parents, qpu_count = router.graph, router.search.parents, len(router.free_slots)
-    state, infidelity = router.search.best_states[source], 0.0
+    state, ageing = router.search.best_states[source], 0.0
+    # The ends of a route do not swap.
+    margin = router.max_infidelity + router.half_swap_costs[source] + router.half_swap_costs[target]
     while state >= 0 and parents[state] >= 0:
         qpu, state = state % qpu_count, parents[state]
         for entry in range(graph.offsets[qpu], graph.offsets[qpu + 1]):
             if graph.neighbours[entry] == state % qpu_count:
-                infidelity += router.aged_costs[entry]
-    return infidelity > router.max_infidelity
+                margin -= router.fresh_costs[entry]
+                ageing += router.aged_costs[entry] - router.fresh_costs[entry]
+    return ageing / margin if margin > 0 else np.inf
 
 
 @int64_kernel
@@ -182,10 +190,15 @@ def _route_pair(writer: Writer, router: Router, source: int, target: int) -> boo
             router.repeater_costs[qpu] = _CONGESTION_WEIGHT * load / peak_load
         free_slots, costs = router.free_slots, router.repeater_costs
         search_routes(router.graph, target, source, free_slots, costs, router.search)
-        if router.max_infidelity < 1 and _can_miss_budget(router, source):
+        ratio = _compute_ageing_ratio(router, source, target) if router.max_infidelity < 1 else 0.0
+        if ratio > 1:
             for qpu in range(qpu_count):
                 costs[qpu] *= TIE_WEIGHT
             search_routes(router.fidelity_graph, target, source, free_slots, costs, router.search)
+            if _compute_ageing_ratio(router, source, target) > ratio:  # Better, but far slower.
+                for qpu in range(qpu_count):
+                    costs[qpu] /= TIE_WEIGHT
+                search_routes(router.graph, target, source, free_slots, costs, router.search)
         step = router.search.best_states[source]
         if step < 0:
             return False
