@@ -2,6 +2,8 @@ import asyncio
 import random
 import shutil
 import sqlite3
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 
@@ -330,3 +332,24 @@ async def test_an_interrupted_quarantine_keeps_the_log_with_its_file(
     async with open_replica(crashed) as replica:
         replica.apply_through(4)
         assert list_sweep_names(replica) == [*"abc"]
+
+
+@run_async
+async def test_write_that_gets_no_thread_does_not_run_later(directory, monkeypatch):
+    def fail_to_start(_):
+        raise RuntimeError("can't start new thread")
+
+    async with open_replica(directory) as replica:
+        loop, release = asyncio.get_running_loop(), threading.Event()
+        loop.set_default_executor(executor := ThreadPoolExecutor(2))
+        executor.submit(release.wait, 60)
+        record = create_record(replica.head, "refused")
+        with monkeypatch.context() as patch, suppress(UnavailableError, RuntimeError):
+            patch.setattr(threading.Thread, "start", fail_to_start)
+            await replica.store_records([record], 1)
+        release.set()
+        executor.shutdown()
+        loop.set_default_executor(ThreadPoolExecutor())
+        assert not replica.has_record(record.id)
+        await replica.open()
+        assert not replica.has_record(record.id)

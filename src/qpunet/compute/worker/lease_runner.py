@@ -39,7 +39,7 @@ from qpunet.support.errors import RefusalError, UnavailableError
 from qpunet.support.leases import reports
 from qpunet.support.leases.channel import LeaseChannel
 from qpunet.support.leases.orders import Lease, PlanLease, PrepareLease, Programs, RunLease, Source
-from qpunet.support.processes.failure_causes import LOCAL_ERRORS
+from qpunet.support.processes.failure_causes import LOCAL_ERRORS, is_thread_start_error
 
 _logger = logging.getLogger(__name__)
 
@@ -167,7 +167,7 @@ class LeaseRunner:
         if isinstance(error, TaskFailedError):
             return create_report("failed", reason)
         fields = {"configuration": key, "error": str(error)}
-        if isinstance(error, LOCAL_ERRORS):
+        if isinstance(error, LOCAL_ERRORS) or is_thread_start_error(error):
             _logger.warning("returning a lease", extra=fields)
             return create_report("transient", str(error))
         _logger.error("a lease has failed", exc_info=error, extra=fields)

@@ -6,6 +6,7 @@ import sys
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from concurrent.futures import Future
 from contextlib import closing
 from pathlib import Path
 from typing import ParamSpec, TypeVar
@@ -40,7 +41,7 @@ from qpunet.control.ledger.state import LedgerState
 from qpunet.control.ledger.tables import Checkpoint, ResidentTable
 from qpunet.control.ledger.transitions import apply_record
 from qpunet.support.durable_files import create_private_directory
-from qpunet.support.errors import UnavailableError
+from qpunet.support.errors import THREAD_ERRORS, UnavailableError
 from qpunet.support.network.members import Member
 
 Arguments = ParamSpec("Arguments")
@@ -130,7 +131,23 @@ class Replica:
         *args: Arguments.args,
         **kwargs: Arguments.kwargs,
     ) -> Result:
-        return await asyncio.to_thread(function, *args, **kwargs)
+        """If this raises before `function` has started, then `function` never runs."""
+        future = Future[Result]()
+
+        def run_unless_cancelled() -> None:
+            if future.set_running_or_notify_cancel():
+                try:
+                    future.set_result(function(*args, **kwargs))
+                except BaseException as error:
+                    future.set_exception(error)
+
+        try:
+            await asyncio.to_thread(run_unless_cancelled)
+        except THREAD_ERRORS as error:
+            # The executor queues a call before it starts a thread, so another thread would run it.
+            if future.cancel():
+                raise UnavailableError(f"no thread for {self._path}: {error!r}") from error
+        return await asyncio.wrap_future(future)
 
     def _require_open(self) -> None:
         if self.is_damaged or not self._is_open:

@@ -37,6 +37,11 @@ _MIN_GROWTH_BYTES = 128 << 20
 _MIN_PEAK_RATIO = 0.7
 
 
+def is_thread_start_error(error: BaseException) -> bool:
+    """Return whether a limit on tasks or memory has kept this process from starting a thread."""
+    return isinstance(error, RuntimeError) and str(error) == "can't start new thread"
+
+
 def is_resource_error(error: BaseException | None) -> bool:
     """Return whether `error` or its cause says that the machine lacks a resource."""
     while error is not None and getattr(error, "errno", None) not in _RESOURCE_ERROR_NUMBERS:
