@@ -39,6 +39,20 @@ def test_a_faulty_host_commits_nothing_and_is_excluded(ledger, fault, faulty_nam
     assert not any(x.dispute or x.reason for x in statuses)
 
 
+@pytest.mark.parametrize("has_host_cores", [False, True])
+@pytest.mark.parametrize("name", ["host-0", "host-1", "host-2"])
+def test_a_host_and_a_worker_of_one_machine_do_not_confirm_each_other(ledger, name, has_host_cores):
+    cluster = AuditedCluster(ledger, [], 3, has_host_cores=has_host_cores)
+    cluster.machines[name].fault = 1
+    cluster.connect_machine(f"{name}:1", fault=1)
+    key = cluster.submit_sweep(shots=300, configuration_count=12)
+    cluster.run_until_idle()
+    cluster.connect_machine("correct")
+    run_until_end(cluster)
+    assert cluster.list_counts(key) == [("completed", 300, 0)] * 12
+    assert cluster.exclusions.keys() <= {name, f"{name}:1"}
+
+
 def test_hosts_with_different_predictions_all_compute(ledger):
     cluster = create_cluster(ledger)
     for name in cluster.hosts:
@@ -67,6 +81,19 @@ def test_a_host_finishes_alone_if_its_auditors_cannot(ledger, cause):
     assert cluster.state.get_status(key).reason is None
 
 
+def test_a_host_waits_for_a_failing_auditor_only_once_in_a_sweep(ledger):
+    cluster = create_cluster(ledger, "a", host_count=1)
+    key = cluster.submit_sweep(shots=100, configuration_count=40)
+    for _ in range(24):
+        for _ in range(1000):
+            while cluster.list_leases("a"):
+                cluster.fail_lease("a", "transient")
+            if cluster.list_leases("host-0"):
+                cluster.finish_lease("host-0")
+        cluster.advance_time(5)
+    assert cluster.list_counts(key) == [("completed", 100, 0)] * 40
+
+
 def test_a_host_finishes_the_work_of_a_decoder_that_only_it_has(ledger):
     cluster = create_cluster(ledger, host_count=2, decoder=DECODER)
     cluster.disconnect_machine("host-1")
@@ -89,6 +116,16 @@ def test_two_hosts_that_differ_wait_for_a_third(ledger):
     run_until_end(cluster)
     assert cluster.get_counts(key) == ("completed", 1000, 0)
     assert list(cluster.exclusions) == ["host-0"]
+
+
+def test_results_that_differ_on_three_hosts_fail_their_configuration_at_once(ledger):
+    cluster = create_cluster(ledger, decoder=DECODER)
+    for index, name in enumerate(cluster.hosts):
+        cluster.machines[name].fault = index
+    key = cluster.submit_sweep(shots=300)
+    run_until_end(cluster)
+    assert cluster.get_counts(key) == ("failed", 0, 0)
+    assert "is nondeterministic, it must say so" in cluster.state.get_status(key).reason
 
 
 def test_a_faulty_worker_does_not_stop_the_only_host(ledger):

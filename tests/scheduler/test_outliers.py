@@ -26,7 +26,9 @@ def test_few_correct_batches_are_outliers(rate):
 
 
 @pytest.mark.parametrize("field", ["errors", "discards"])
-@pytest.mark.parametrize(("usual", "wrong"), [(0, 512), (0, 3), (50, 0), (50, 100), (512, 500)])
+@pytest.mark.parametrize(
+    ("usual", "wrong"), [(0, 512), (0, 3), (50, 0), (50, 100), (512, 500), (50, 513)]
+)
 def test_an_improbable_batch_is_the_only_outlier(field, usual, wrong):
     history = ResultHistory(512 * 10**6, **{field: usual * 10**6})
     counts = {i: ResultCounts(512, **{field: wrong if i == 3 else usual}) for i in range(9)}

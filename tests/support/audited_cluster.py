@@ -263,7 +263,7 @@ class AuditedCluster:
         info = ExecutorInfo(name, name, 1, 1, 1 << 30, machine.decoders, is_computing=is_computing)
         events = *machine.prepared.values(), Availability(True, True), *machine.leases
         events = Verified(frozenset(machine.capabilities)), *events
-        self._send(machine, SessionOpened(info, is_worker), *events)
+        self._send(machine, SessionOpened(info, is_worker, hostname=name), *events)
         for lease in machine.leases:
             if lease not in self.list_leases(name):
                 self._send(machine, LeaseUsage(lease.lease_id, 0.01, 0))

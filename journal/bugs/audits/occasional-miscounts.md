@@ -10,4 +10,6 @@ and a duplicate with other errors disputes it. Entries say whether they are comp
 
 **Test.** `tests/scheduler/test_outliers.py`, and `test_a_duplicate_with_other_errors_disputes_its_batch` in `tests/ledger/test_disputes.py`.
 
+A count above its shots, which the scheduler's simulation produces, has an infinite deviance; it first raised a domain error.
+
 **Cost.** About 10 bytes a batch in the ledger, before compression, and under 0.1 further audits for 61 batches. Small miscounts still pass.

@@ -7,6 +7,7 @@ from itertools import chain, islice
 import xxhash
 from sortedcontainers import SortedSet
 
+from qpunet.control.scheduler.failures import is_lasting_span
 from qpunet.control.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
 from qpunet.control.scheduler.trust import Trust
 from qpunet.control.scheduler.windows import Window
@@ -157,13 +158,16 @@ class Auditors:
     def list_hosts(self, window: Window, now: float) -> list[Executor]:
         """Return the hosts that can give `window` a further vote, now or later.
 
-        The hosts of one machine share their nodes, so a second one is a worker's last resort.
+        The hosts of one machine share their nodes, so a second one is a worker's last resort. So is
+        a host with the hostname of a worker that has a result in `window`.
         """
         table, used_machines = self._machines, set(map(get_hostname, window.votes))
         hosts = self._filter_usable(window, (*table.hosts, *table.standby_hosts), now)
         if window.is_from_host:
             used_machines.add(get_hostname(window.worker_id))
         others = [x for x in hosts if get_hostname(x.identity) not in used_machines]
+        used_machines.add(get_hostname(window.worker_id))
+        others = [x for x in others if x.hostname not in used_machines] or others
         return others if others or window.is_from_host else hosts
 
     def has_other_machine(self, host: Executor) -> bool:
@@ -260,11 +264,11 @@ class Auditors:
             used_ids.add(window.worker_id)
 
         def is_reliable(executor: Executor) -> bool:
-            is_blocked = (
-                executor.identity,
-                work.traits.decoder,
-            ) in work.sweep.audits.blocked_auditors
-            is_failing = restriction and restriction.has_lasting_failures(executor, now)
+            audits, auditor = work.sweep.audits, (executor.identity, work.traits.decoder)
+            is_blocked = auditor in audits.blocked_auditors
+            is_failing = is_lasting_span(audits.failure_spans.get(auditor, (0, 0)), now) or (
+                restriction and restriction.has_lasting_failures(executor, now)
+            )
             is_ready = executor.accepts_runs or not executor.machine.is_worker
             return is_ready and not (is_blocked or is_failing)
 

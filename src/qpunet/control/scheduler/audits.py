@@ -137,8 +137,8 @@ _DISAGREEMENT_REASON = (
     f"{_WAIT_REASON}: two workers differ on it, so start one with a third hostname"
 )
 
-RejectResult = Callable[[Machine, Work, str, bool], None]
-"""Gets a worker whose result was not confirmed, the reason, and whether that was a plan."""
+RejectResult = Callable[[Machine, Work, str, bool, bool], None]
+"""Gets a worker with an unconfirmed result, the reason, and whether that is a plan, and final."""
 
 
 def _describe_results(window: Window) -> str:
@@ -158,6 +158,14 @@ def _outranks_votes(window: Window) -> bool:
     """Return whether `window` has a host's held results, on which only workers have voted."""
     has_host_vote = any(vote.is_from_host for vote in window.votes.values())
     return window.is_from_host and window.host is not None and not has_host_vote
+
+
+def _is_irreproducible(window: Window) -> bool:
+    """Return whether three hosts have three results of an optional decoder. No one fault does."""
+    if window.plan_lease or not (window.is_from_host and window.host):
+        return False
+    results = {vote.fingerprints for vote in window.votes.values() if vote.is_from_host}
+    return bool(window.work.traits.decoder) and len(results - {window.get_claim()}) > 1
 
 
 class AuditTable:
@@ -324,6 +332,10 @@ class AuditTable:
         work.audit_restriction = work.audit_restriction or Restriction()
         if failure.cause != "transient":
             failure = replace(failure, cause="unsupported")
+        else:
+            auditor = lease.executor.identity, work.traits.decoder
+            spans = work.sweep.audits.failure_spans
+            spans[auditor] = spans.get(auditor, (now, now))[0], now
         work.audit_restriction.record_failure(lease.executor, failure, now)
 
     def _lease_audit(self, window: Window, now: float) -> None:
@@ -375,6 +387,7 @@ class AuditTable:
         del lease.windows[work.key], window.audit_leases[lease]
         window.deadline, self.windows.changed[window] = math.inf, None
         work.sweep.audits.blocked_auditors.pop((executor.identity, work.traits.decoder), None)
+        work.sweep.audits.failure_spans.pop((executor.identity, work.traits.decoder), None)
         if work.audit_restriction:
             work.audit_restriction.record_success(executor)
         if executor.identity not in self.auditors.exclusions:
@@ -452,7 +465,9 @@ class AuditTable:
             return
         is_connected = window.worker_id in self._machines.by_worker_id
         votes, claim = window.votes.values(), window.get_claim()
-        if window.is_from_host and window.host:
+        if _is_irreproducible(window):
+            self._reject_window(window)
+        elif window.is_from_host and window.host:
             self._wait_reasons[window] = _HOST_DISAGREEMENT_REASON
         elif not votes or not is_connected or any(vote.is_from_host for vote in votes):
             self._reject_window(window)
@@ -519,7 +534,8 @@ class AuditTable:
         if machine := self.windows.find_machine(window.worker_id):
             kind = "host" if window.is_from_host else "worker"
             reason = f"{kind} {format_executor_name(window.worker_id)}: {reason}"
-            self._reject_result(machine, work, reason, window.plan_lease is not None)
+            is_plan = window.plan_lease is not None
+            self._reject_result(machine, work, reason, is_plan, _is_irreproducible(window))
 
     def _exclude_worker(self, worker_id: str, reason: str) -> None:
         self.auditors.exclusions[worker_id] = reason

@@ -31,6 +31,12 @@ def get_retry_delay(failure_count: int) -> float:
     return min(_FIRST_DELAY_S * 2.0 ** min(failure_count - 1, 16), _MAX_DELAY_S)
 
 
+def is_lasting_span(span: tuple[float, float], now: float) -> bool:
+    """Return whether the times of a first and a last failure are far apart, and the last recent."""
+    first_time, last_time = span
+    return last_time - first_time >= _LASTING_FAILURE_S and now < last_time + _MAX_DELAY_S
+
+
 class Verdict(NamedTuple):
     """How a configuration, or its estimate, ends."""
 
@@ -120,8 +126,7 @@ class Restriction:
 
     def has_lasting_failures(self, executor: Executor, now: float) -> bool:
         """Return whether `executor` has had only transient failures for long, and one recently."""
-        first_time, last_time = self.transient_spans.get(executor, (0, 0))
-        return last_time - first_time >= _LASTING_FAILURE_S and now < last_time + _MAX_DELAY_S
+        return is_lasting_span(self.transient_spans.get(executor, (0, 0)), now)
 
     def record_failure(self, executor: Executor, failure: MemberFailed, now: float) -> None:
         """Keep the work off `executor` for a time."""

@@ -13,9 +13,11 @@ _MAX_DEVIANCE = 10.83
 def _compute_deviance(count: float, shot_count: float, total: float, total_shots: float) -> float:
     """Return the G statistic for `count` of `shot_count` shots having the rate of all others.
 
-    `total` of `total_shots` includes them.
+    `total` of `total_shots` includes them. It is infinite for a count that exceeds its shots.
     """
     rate, other_count, other_shots = total / total_shots, total - count, total_shots - shot_count
+    if count > shot_count or other_count > other_shots:
+        return math.inf
     cells = (
         (count, shot_count * rate),
         (shot_count - count, shot_count * (1 - rate)),

@@ -425,8 +425,12 @@ class Scheduler:
                     self._granter.add_lease(executor, task)
                     return
 
-    def _reject_result(self, machine: Machine, work: Work, reason: str, is_plan: bool) -> None:
+    def _reject_result(
+        self, machine: Machine, work: Work, reason: str, is_plan: bool, is_final: bool
+    ) -> None:
         """A worker whose plan no audit has confirmed may still run the batches of a host's."""
+        if is_final:
+            self._restrict_work(work).verdict = Verdict("failed", reason)
         if is_plan:
             self._restrict_work(work).provisional_executors.update(machine.executors)
         failure = MemberFailed(0, work.key, "failed", reason)

@@ -23,6 +23,7 @@ class SweepAudits:
         closed_at: when one of them last closed.
         blocked_auditors: by `Executor.identity` and optional decoder, whose audit has timed out.
             Until the time given, no worker's own machine audits in its place.
+        failure_spans: by the same key, when audits first and last failed transiently since a vote.
         host_capabilities: those of which a host has had an audit.
     """
 
@@ -31,6 +32,7 @@ class SweepAudits:
     open_windows: dict[Window, None] = field(default_factory=dict)
     closed_at: float = -math.inf
     blocked_auditors: dict[tuple[str, str | None], float] = field(default_factory=dict)
+    failure_spans: dict[tuple[str, str | None], tuple[float, float]] = field(default_factory=dict)
     host_capabilities: set[Capability] = field(default_factory=set)
 
     @property
