@@ -206,9 +206,9 @@ async def test_caller_refuses_a_revoked_callee(tmp_path):
     caller, callee = map(RpcEndpoint, hosts)
     callee.register(messages.REQUIRE_SPACE, count_call)
     await callee.listen()
-    await caller.call(hosts[1].member, messages.REQUIRE_SPACE, None, 60)
+    await caller.call(hosts[1].member, messages.REQUIRE_SPACE, messages.SpaceRequest(), 60)
     caller.is_revoked = hosts[1].credentials.read_serial().__eq__
     with pytest.raises(UnavailableError, match="revoked certificate"):
-        await caller.call(hosts[1].member, messages.REQUIRE_SPACE, None, 60)
+        await caller.call(hosts[1].member, messages.REQUIRE_SPACE, messages.SpaceRequest(), 60)
     await asyncio.gather(caller.close(), callee.close())
     assert len(calls) == 1

@@ -12,7 +12,7 @@ from qpunet import Sweep
 from qpunet.control.ledger.database import Database
 from qpunet.control.ledger.model import hash_token
 from qpunet.operations import launcher
-from qpunet.operations.bootstrap import read_final_state
+from qpunet.operations.bootstrap import get_bootstrap_directory, read_final_state
 from qpunet.operations.client_file import read_client_file
 from qpunet.operations.join_files import read_join_file, resolve_host
 from qpunet.operations.machine import DataDirectory
@@ -79,14 +79,15 @@ def test_killed_first_start_keeps_the_restored_ledger(tmp_path, backup, argument
 
 def test_killed_restore_starts_no_empty_cluster_and_can_be_repeated(tmp_path, backup):
     _, sweep_ids = read_ledger(backup)
-    for change_index in itertools.count(2):  # Before that, no command can tell that it has begun.
+    for change_index in itertools.count(3):  # Before that, the directory has at most its lock.
         directory = tmp_path / str(change_index)
         command = ("cluster", "restore", backup, "--data-dir", directory)
         if not run_killed_command(change_index, directory, *command):
             break
-        with pytest.raises(InvalidInputError, match="was interrupted"):
-            launcher.start_local_cluster(directory, IDLE_SIZE)
-        run_killed_command(NEVER, directory, *command)
+        if not get_bootstrap_directory(directory).exists():  # Else only the lock was left.
+            with pytest.raises(InvalidInputError, match="was interrupted"):
+                launcher.start_local_cluster(directory, IDLE_SIZE)
+            run_killed_command(NEVER, directory, *command)
         run_killed_command(NEVER, directory, "cluster", "up", "--data-dir", directory, "--hosts=1")
         assert_restored(directory, sweep_ids, 1)
     assert change_index > 3

@@ -37,8 +37,8 @@ def measure_replica(host):
     return (host.ledger_directory / DATABASE_NAME).stat().st_size
 
 
-async def store_ended_sweeps(cluster, count, size_bytes):
-    sweeps = [create_large_sweep(f"large-{index}", size_bytes) for index in range(count)]
+async def store_ended_sweeps(cluster, count, size_bytes, prefix="large"):
+    sweeps = [create_large_sweep(f"{prefix}-{index}", size_bytes) for index in range(count)]
     for sweep in sweeps:
         await cluster.append(0, sweep)
         await cluster.append(0, CancelSweep(sweep.sweep_id))
@@ -140,6 +140,25 @@ async def check_full_host_applies_the_deletions_that_it_missed(cluster):
     await wait_until(lambda: measure_replica(host) < 2 * MIB)
 
 
+async def check_deletions_free_a_follower_that_missed_new_sweeps(cluster):
+    for attempt in range(10):  # A snapshot can arrive before the missed records.
+        index = 2 if await cluster.find_leader() == 1 else 1
+        host, other = cluster.identities[index], cluster.identities[0]
+        sweeps = await store_ended_sweeps(cluster, 4, 5 * MIB, f"stored-{attempt}")
+        fill_disk(host)
+        for name in "abcdefgh":
+            sweeps.append(sweep := create_large_sweep(f"{name}-{attempt}", 5 * MIB))
+            await cluster.append(0, sweep)
+            await cluster.call(index, messages.RELEASE_RESERVE)
+            await cluster.append(0, CancelSweep(sweep.sweep_id))
+        for sweep in sweeps:
+            await delete_sweep(cluster, sweep)
+        await wait_until(lambda x=other: measure_replica(x) < 2 * MIB)
+        await wait_until(lambda x=host: measure_replica(x) < 2 * MIB, 30)
+        (host.state_directory / "filler").unlink()
+        await cluster.wait_until_ready(index)
+
+
 async def stop_fill_and_start(cluster):
     processes = [cluster.processes.pop(index) for index in range(3)]
     for process in processes:
@@ -190,6 +209,13 @@ async def run_check(check, directory):
         check_catching_up_fills_no_disk,
         check_full_host_applies_the_deletions_that_it_missed,
         check_deletion_works_after_a_stop_on_full_disks,
+        pytest.param(
+            check_deletions_free_a_follower_that_missed_new_sweeps,
+            marks=pytest.mark.xfail(
+                raises=subprocess.CalledProcessError,
+                reason="the follower spends its reserve on the records before the deletions",
+            ),
+        ),
         pytest.param(
             check_hosts_start_on_disks_that_filled_during_a_stop,
             marks=pytest.mark.xfail(
