@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import itertools
+from contextlib import suppress
 
 import pytest
 
@@ -19,7 +20,10 @@ class SmallCache(ProgramCache):
     """Its sparse files count against `DISK_BYTES`."""
 
     def _get_free_bytes(self):
-        return DISK_BYTES - sum(x.stat().st_size for x in self._program_directory.glob("*/*"))
+        while True:
+            with suppress(FileNotFoundError):  # Another thread deletes closed directories.
+                paths = self._program_directory.glob("*/*")
+                return DISK_BYTES - sum(path.stat().st_size for path in paths)
 
 
 class Disk:

@@ -14,13 +14,18 @@ from tests.support.cluster import ENDLESS_SHOTS, create_sweep, wait_until
 
 OPTIONS = ("--cores", "1", "--qpu-nodes", "2")
 OTHER_COMPILER = """
+import os
 import sys
 
 if "qpunet.host.subprocess_main" in sys.orig_argv:
     from qpunet.simulation.pipeline import compilation
 
-    pack_arrays = compilation.pack_arrays
-    compilation.pack_arrays = lambda arrays: pack_arrays(arrays) + bytes(64)
+    def pack_other_arrays(arrays, pack_arrays=compilation.pack_arrays):
+        if not os.path.exists(os.path.join(os.path.dirname(__file__), "has_plan")):
+            raise MemoryError  # Else its audit contradicts the plan, and no third machine decides.
+        return pack_arrays(arrays) + bytes(64)
+
+    compilation.pack_arrays = pack_other_arrays
 """
 SMALL_MEMORY = """
 import sys
@@ -87,6 +92,7 @@ def test_a_host_whose_programs_differ_leaves_batches_and_replays_to_another(mach
         second.run_command("drain")
         sweep_id = client.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=1 << 16))
         [batch, *_] = wait_until(lambda: client.list_batches(sweep_id, 0))
+        (second.directory.parent / "has_plan").touch()
         second.run_command("drain", "--undo")
         log_path = second.directory / "logs" / "second.log"
         wait_until(lambda: "rebuilds the programs with digest" in log_path.read_text())
