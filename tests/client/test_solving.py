@@ -51,10 +51,16 @@ def test_ends_that_meet_the_target_say_nothing_about_the_integers_between_them()
     assert solution["sufficient_ranges"] == [[9, 9], [14, 14]]
 
 
-@pytest.mark.parametrize(("qpu_count", "expected"), [(1, [[1, 9]]), (2, [[1, 1], [9, 9]])])
-def test_ends_are_joined_only_if_the_planner_has_no_choice(qpu_count, expected):
-    outcome = build_outcome(1e-3, routing_digest="0a")
-    solution = solve_closed_form("qpu.t2", (1.0, 9.0), 0.01, lambda _: outcome, 1, qpu_count)
+@pytest.mark.parametrize(
+    ("qpu_count", "other_digest", "expected"),
+    [(1, "0a", [[1, 9]]), (1, "0b", [[1, 1], [9, 9]]), (2, "0a", [[1, 1], [9, 9]])],
+)
+def test_ends_are_joined_only_if_the_planner_has_no_choice(qpu_count, other_digest, expected):
+    def describe_outcome(configuration):
+        digest = "0a" if configuration.qpu.t2 < 2 else other_digest
+        return build_outcome(1e-3, routing_digest=digest)
+
+    solution = solve_closed_form("qpu.t2", (1.0, 9.0), 0.01, describe_outcome, 1, qpu_count)
     assert solution["sufficient_ranges"] == expected
 
 
@@ -77,6 +83,13 @@ def test_refused_end_does_not_hide_a_miss_beyond_the_answer():
     solution = solve_closed_form("network.data_qubits", (8, 16), 0.01, describe_outcome)
     assert (solution["value"], solution["sufficient_side"]) == (9, None)
     assert "only a part of the range suffices" in solution["reason"]
+
+
+def test_side_is_higher_if_the_rate_falls_with_the_key():
+    solution = solve_closed_form(
+        "qpu.t2", (1.0, 100.0), 0.01, lambda c: build_outcome(0.1 / c.qpu.t2)
+    )
+    assert solution["sufficient_side"] == "higher"
 
 
 def test_side_is_lower_if_the_rate_rises_with_the_key():

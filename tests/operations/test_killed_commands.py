@@ -79,18 +79,22 @@ def test_killed_first_start_keeps_the_restored_ledger(tmp_path, backup, argument
 
 def test_killed_restore_starts_no_empty_cluster_and_can_be_repeated(tmp_path, backup):
     _, sweep_ids = read_ledger(backup)
-    for change_index in itertools.count(3):  # Before that, the directory has at most its lock.
+    completed_indices = []
+    for change_index in itertools.count(2):  # Before that, no command can tell that it has begun.
         directory = tmp_path / str(change_index)
         command = ("cluster", "restore", backup, "--data-dir", directory)
         if not run_killed_command(change_index, directory, *command):
             break
-        if not get_bootstrap_directory(directory).exists():  # Else only the lock was left.
+        if get_bootstrap_directory(directory).exists():
+            completed_indices.append(change_index)
+        else:
             with pytest.raises(InvalidInputError, match="was interrupted"):
                 launcher.start_local_cluster(directory, IDLE_SIZE)
             run_killed_command(NEVER, directory, *command)
         run_killed_command(NEVER, directory, "cluster", "up", "--data-dir", directory, "--hosts=1")
         assert_restored(directory, sweep_ids, 1)
-    assert change_index > 3
+    assert change_index > 4
+    assert completed_indices == [change_index - 1]  # The last change deletes the command's lock.
 
 
 def test_killed_join_never_turns_into_a_cluster_of_one_machine(tmp_path):
