@@ -224,10 +224,13 @@ def _plant_lost_lease() -> None:
 
 
 def _plant_ignored_revocation() -> None:
-    """Hosts accept a revoked worker file."""
+    """Hosts accept a revoked worker file, and the ledger accepts its results."""
+    from qpunet.control.ledger import disputes, sampling
     from qpunet.control.ledger.worker_credentials import WorkerCredential
 
     _wrap_function(WorkerCredential, "get_state", lambda *_: "valid")
+    for module in (disputes, sampling):
+        _wrap_function(module, "require_unrevoked_credential", lambda *_: None)
 
 
 def _plant_ineffective_audit() -> None:
