@@ -132,3 +132,11 @@ changes to the timeline; it was not separated.
 - **The tail, 25 s.** The audit of a window cannot start before the window ends. Next: split a last audit by members among the machines that hold their programs.
 - **Repeated work, 24% of the CPU time.** Audits take 16%, since a worker runs only about 15 batches of a configuration here, and rebuilds take 8%. With a backlog, one
   worker runs all 61, and the simulated audits take 6 to 9%.
+
+## The questions after 0.5.0
+
+The fixes since 0.5.0 (admission by bytes, balanced loads, audits of hosts) were never timed, and 32 cores cannot show a head, a tail or a backlog's open work.
+
+1. Before any change: where does the time of one sweep on 1,000 cores go now? That needs the same 125 workers of 8 cores.
+2. After the changes: how do they compare with 0.5.0, in turn on one such cluster?
+3. How many configurations does a backlog of 48 sweeps finish on 40 workers of 4 cores? That is the smallest cluster with a machine for each user.
