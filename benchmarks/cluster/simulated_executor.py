@@ -70,6 +70,10 @@ class Simulation(msgspec.Struct, dict=True):
     def describe_executor(self, name: str) -> reports.ExecutorInfo:
         return reports.ExecutorInfo(name, name, self.core_count, self.core_count, 16 << 30)
 
+    def get_compile_costs(self, configuration_json: str) -> Costs:
+        """Return the costs of the searches, plans and rebuilds of a configuration."""
+        return self.costs
+
     def create_plan(self, configuration_json: str) -> Plan:
         """Return a plan. The fidelities of one basis share a timeline."""
         digest = compute_digest(configuration_json.encode())
@@ -255,7 +259,8 @@ class SimulatedExecutor:
                     del self._cache_times[key]
 
     async def _find_plan(self, lease: orders.PlanLease, account: Account) -> None:
-        costs, source = self._simulation.costs, lease.source
+        source = lease.source
+        costs = self._simulation.get_compile_costs(source.configuration_json)
         if not (lease.search_result or lease.serialized_plan):
             name = compute_search_key(msgspec.json.decode(source.configuration_json)) or ""
             if name not in self._search_results:
@@ -279,7 +284,8 @@ class SimulatedExecutor:
         async with self._build_locks.setdefault(key, asyncio.Lock()):
             if key not in self._prepared and self._cache_times.pop(key, None) is None:
                 await self._channel.fetch_file(programs.serialized_plan_digest)
-                await self._compile_programs(programs.plan, account, self._simulation.costs.rebuild)
+                costs = self._simulation.get_compile_costs(programs.source.configuration_json)
+                await self._compile_programs(programs.plan, account, costs.rebuild)
         is_for_audit = account.kind == "audit" and (
             key not in self._prepared or self._prepared[key].is_for_audit
         )
