@@ -102,17 +102,20 @@ def test_failing_and_hanging_members_leave_the_others_alone(tmp_path, monkeypatc
     assert_lone_results(healthy, results, 9001)
 
 
+@pytest.mark.parametrize("is_loaded", [False, True])
 @pytest.mark.parametrize("name", ["hops", "idle_sites"])
-def test_a_damaged_member_changes_no_other_result(programs, tmp_path, name):
+def test_a_damaged_member_changes_no_other_result(programs, tmp_path, name, is_loaded):
     directory = shutil.copytree(programs[0].directory, tmp_path / "damaged")
     damaged = dataclasses.replace(programs[0], key="damaged", directory=directory)
     with (directory / "link.bin").open("r+b") as file:
         table = unpack_arrays(mmap.mmap(file.fileno(), 0))[name]
     field = next(field for field in table.dtype.names if table.dtype[field].kind == "f")
-    table[field] = 2 * table[field] + 1000
 
     async def run():
         async with start_pool(tmp_path / "sockets", counts=(4, 1, 1)) as pool:
+            if is_loaded:
+                await gather_outcomes(start_group(pool, [damaged, *programs], 2000))
+            table[field] = 2 * table[field] + 1000
             return await gather_outcomes(start_group(pool, [damaged, *programs], 2000))
 
     assert_lone_results(programs, asyncio.run(run())[1:], 2000)

@@ -113,20 +113,19 @@ class LinkGroup:
             except Exception as error:
                 task.fail(error)
                 continue
-            member = LinkMember(program, derive_batch_key(header.stream_key, header.batch_index))
             if not self._members:
                 self._step_sizer = step_sizers[len(self.tasks)]
-            elif not can_share_timeline([*self._list_sources(member), member]):
+            batch_key = derive_batch_key(header.stream_key, header.batch_index)
+            self._members[task] = LinkMember(program, batch_key)
+        self._initial_members = list(self._members.values())
+        if not self._can_share_timeline():
+            for task in self.tasks[1:]:
                 self.remove_task(task)
                 task.join_group(LinkGroup(self._request, self._programs))
-                continue
-            self._members[task] = member
-        self._initial_members = list(self._members.values())
+            del self._initial_members[1:]
 
-    def _list_sources(self, member: LinkMember) -> list[LinkMember]:
-        """Return the members whose timeline and whose sites would stand for those of `member`."""
-        members, digest = list(self._members.values()), member.program.site_digest
-        return members[:1] + [other for other in members if other.program.site_digest == digest][:1]
+    def _can_share_timeline(self) -> bool:
+        return len(self._initial_members) < 2 or can_share_timeline(self._initial_members)
 
     def _advance_run(self) -> None:
         step_sizer, end_shot = self._step_sizer, self._request.shots.end_shot
@@ -140,7 +139,7 @@ class LinkGroup:
         if self._run.is_finished:
             shots = ShotRange(self._next_shot, self._run.shot_count)
             self._run, self._next_shot = None, shots.end_shot
-            if shots.end_shot == end_shot and not can_share_timeline(self._initial_members):
+            if shots.end_shot == end_shot and not self._can_share_timeline():
                 raise OSError(errno.EBADMSG, "A link.bin changed during a shared batch")
             for task, member in self._members.items():
                 task.send_output(member, shots, shots.end_shot == end_shot)

@@ -9,12 +9,13 @@ The buffer for one QPU holds, for each tile in turn and with each part padded to
 """
 
 import itertools
-import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
+import xxhash
 
 from qpunet.simulation.engine import timeline_format as columns
 from qpunet.simulation.engine.attempt_log import AttemptLog
@@ -73,6 +74,11 @@ class LinkProgram:
         self.event_capacity = int(arrays["expected_event_count"] * TILE_SHOTS * 1.25) + 1024
         self._timeline_key_mask = int(arrays["timeline_key_mask"])
 
+    @cached_property
+    def initial_checksums(self) -> tuple[bytes, bytes]:
+        """Of `timeline` and of `faults.idle_sites`, when they were first asked for."""
+        return _hash_arrays(*self.timeline), _hash_arrays(self.faults.idle_sites)
+
     def derive_timeline_key(self, batch_key: int) -> int:
         """Return the key of the streams that set the times; see `streams.derive_batch_key`."""
         return batch_key ^ self._timeline_key_mask
@@ -112,25 +118,25 @@ class LinkMember:
 def can_share_timeline(members: Sequence[LinkMember]) -> bool:
     """Return whether a `LinkRun` would read, for each member, only copies of its own arrays.
 
-    Equal keys promise that, but the file of one member may be damaged.
+    Equal keys promise that, but the file of one member may be damaged, at any time. Each call
+    therefore hashes the shared arrays again, and compares them with the `initial_checksums`.
     """
-    first, site_tables = members[0], dict[bytes, Array]()
+    timeline, site_tables = _hash_arrays(*members[0].program.timeline), dict[bytes, bytes]()
     for member in members:
-        program, sites = member.program, member.program.faults.idle_sites
-        shared = (*first.program.timeline, site_tables.setdefault(program.site_digest, sites))
-        if member.timeline_key != first.timeline_key or not all(
-            map(_is_copy, shared, (*program.timeline, sites))
-        ):
+        program = member.program
+        if program.site_digest not in site_tables:
+            site_tables[program.site_digest] = _hash_arrays(program.faults.idle_sites)
+        if program.initial_checksums != (timeline, site_tables[program.site_digest]):
             return False
-    return True
+    return len({member.timeline_key for member in members}) == 1
 
 
-def _is_copy(first: Array, second: Array) -> bool:
-    word = f"u{math.gcd(first.nbytes, 8)}"  # A comparison writes one byte for each element.
-    return first is second or (
-        (first.dtype, first.shape) == (second.dtype, second.shape)
-        and np.array_equal(np.frombuffer(first.ravel(), word), np.frombuffer(second.ravel(), word))
-    )
+def _hash_arrays(*arrays: Array) -> bytes:
+    state = xxhash.xxh3_128()
+    for array in arrays:
+        state.update(f"{array.dtype} {array.shape}".encode())
+        state.update(array.ravel().view(np.uint8).data)
+    return state.digest()
 
 
 class LinkRun:
