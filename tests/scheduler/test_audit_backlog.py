@@ -1,6 +1,8 @@
-"""Open bugs of held results and their audits. Each test also runs without its trigger."""
+"""For how long results are held, and what their audits delay."""
 
 import gc
+
+import pytest
 
 from qpunet.control.ledger.entries import SetPriority
 from qpunet.control.scheduler.work import Work
@@ -19,6 +21,13 @@ def create_cluster(ledger, worker_count):
 def run_cluster(cluster, duration_s, is_done=lambda: False):
     deadline = cluster.now + duration_s
     cluster.run_until_idle(stop=lambda: cluster.now > deadline or is_done())
+
+
+def finish_audits(cluster):
+    """As on real machines, they do not wait for the end of earlier leases."""
+    for name in cluster.machines:
+        while offsets := [i for i, x in enumerate(cluster.list_leases(name)) if x.is_audit]:
+            cluster.finish_lease(name, offsets[0])
 
 
 def count_held_shots(cluster, key):
@@ -43,7 +52,7 @@ def count_work_objects():
     return sum(type(x) is Work for x in gc.get_objects())
 
 
-@parametrize_trigger("is_equal", "an open window withholds its batches from equal configurations")
+@pytest.mark.parametrize("is_equal", [False, True])
 def test_a_postponed_sweep_does_not_block_another_users_equal_one(ledger, is_equal):
     cluster = create_cluster(ledger, worker_count=1)
     cluster.get_reuse_key = lambda _: "postponed"
@@ -56,7 +65,7 @@ def test_a_postponed_sweep_does_not_block_another_users_equal_one(ledger, is_equ
     assert cluster.get_counts(key)[:2] == ("completed", 15 * BATCH_SIZE)
 
 
-@parametrize_trigger("is_postponed", "a small window stays open for 300 s")
+@pytest.mark.parametrize("is_postponed", [False, True])
 def test_a_restart_of_the_hosts_discards_no_batch_that_is_two_minutes_old(ledger, is_postponed):
     cluster = create_cluster(ledger, worker_count=1)
     key = start_sweep(cluster)
@@ -67,6 +76,53 @@ def test_a_restart_of_the_hosts_discards_no_batch_that_is_two_minutes_old(ledger
     for host in cluster.hosts:
         cluster.restart_host(host)
     assert cluster.get_counts(key)[1] >= computed_shots
+
+
+def test_a_growing_window_does_not_block_another_users_shorter_configuration(ledger):
+    cluster = create_cluster(ledger, worker_count=1)
+    cluster.get_reuse_key = lambda _: "equal"
+    long_key = start_sweep(cluster)
+    shot_count = cluster.get_counts(long_key)[1] + count_held_shots(cluster, long_key)
+    key = cluster.submit_sweep("grace", shots=shot_count)
+    run_cluster(cluster, 60, lambda: cluster.get_counts(key)[0] == "completed")
+    assert cluster.get_counts(key)[:2] == ("completed", shot_count)
+    computed_shots = cluster.get_counts(long_key)[1] + count_held_shots(cluster, long_key)
+    assert computed_shots < shot_count + 16 * BATCH_SIZE
+
+
+def test_a_new_leader_keeps_the_age_of_a_window(ledger):
+    """The first hold that a leader sees of each worker closes its window in any case."""
+    cluster = create_cluster(ledger, worker_count=1)
+    keys = [cluster.submit_sweep(user, shots=100 * BATCH_SIZE) for user in ("ada", "grace")]
+    run_cluster(cluster, 2)
+    cluster.run_until_idle(cluster.hosts)
+    shot_counts = [cluster.get_counts(key)[1] + count_held_shots(cluster, key) for key in keys]
+    assert all(count_held_shots(cluster, key) for key in keys)
+    cluster.now += 290
+    cluster.elect_leader()
+    cluster.now += 15
+    cluster.schedule()
+    cluster.run_until_idle(cluster.hosts)
+    assert [cluster.get_counts(key)[1] for key in keys] == shot_counts
+
+
+def test_a_backlog_holds_under_90_seconds_of_work_and_repeats_few_batches(ledger):
+    cluster = create_cluster(ledger, worker_count=8)
+    keys = [cluster.submit_sweep(f"user-{index}", shots=1000 * BATCH_SIZE) for index in range(8)]
+    run_cluster(cluster, 20)
+    cluster.audits.clear()
+    initial_shots, held_seconds = sum(cluster.get_counts(key)[1] for key in keys), []
+    for _ in range(100):
+        cluster.now += cluster.batch_seconds
+        for name in cluster.machines:
+            finish_audits(cluster)
+            if cluster.list_leases(name):
+                cluster.finish_lease(name)
+        batch_count = sum(count_held_shots(cluster, key) for key in keys) / BATCH_SIZE
+        held_seconds.append(batch_count * cluster.batch_seconds / 8)
+    batch_count = (sum(cluster.get_counts(key)[1] for key in keys) - initial_shots) / BATCH_SIZE
+    assert max(held_seconds) < 90
+    assert sum(len(lease.indices) for _, lease in cluster.audits) < 0.08 * batch_count
 
 
 @parametrize_trigger("has_mass_loss", "the audits of lost workers precede all other work")
@@ -84,7 +140,7 @@ def test_a_small_sweep_waits_for_few_audits_of_lost_workers(ledger, has_mass_los
     assert cluster.get_counts(key)[0] == "completed" and auditors.count("worker-0:1") <= 10
 
 
-@parametrize_trigger("keeps_sessions", "a session keeps the works that it has only audited")
+@pytest.mark.parametrize("keeps_sessions", [False, True])
 def test_the_leader_frees_the_works_of_completed_configurations(ledger, keeps_sessions):
     cluster, initial_count = create_cluster(ledger, worker_count=2), count_work_objects()
     for _ in range(20):

@@ -1,5 +1,8 @@
 """What a host does with workers' results and with audits."""
 
+import time
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
@@ -51,6 +54,18 @@ async def test_the_batches_of_an_unfinished_lease_outlive_its_session(ledger):
         host.gateway.held_results.queue_state()  # As for a new leader.
         host.release_holds()
         assert host.list_committed_indices() == [[0]]
+
+
+@run_async
+async def test_a_new_leader_learns_the_age_of_a_hold(ledger):
+    key = start_configuration(ledger)
+    async with open_gateway(ledger) as host:
+        host.finish_lease(await host.start_lease(key))
+        assert [event.age_s for event in host.take_events(ResultsHeld)] == [0]
+        with mock.patch("time.monotonic", return_value=time.monotonic() + 100):
+            host.gateway.held_results.queue_state()
+        [event] = host.take_events(ResultsHeld)
+        assert event.age_s >= 100
 
 
 @run_async

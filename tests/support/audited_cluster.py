@@ -93,6 +93,7 @@ class AuditedCluster:
         self.ledger, self.now, self.error_count, self.decoder = ledger, 0.0, 0, decoder
         self.machines, self.holds, self.audits, self.exclusions = {}, {}, [], {}
         self.get_reuse_key, self.timeline, self.batch_seconds = str, None, 0.01
+        self._hold_times = {}
         self.hosts = [f"host-{index}" for index in range(host_count)]
         self.elect_leader()
         for name in (*self.hosts, *worker_ids):
@@ -115,6 +116,7 @@ class AuditedCluster:
         for machine in self.machines.values():
             self._describe_session(machine)
         for host, event, _ in list(self.holds.values()):
+            event = replace(event, age_s=self.now - self._hold_times[event.hold_id])
             self.scheduler.handle_event(host, 0, event, self.now)
         self.schedule()
 
@@ -281,7 +283,10 @@ class AuditedCluster:
             event = ResultsHeld(
                 hold_id, machine.identity, lease.phase, *options, counts=counts or {}
             )
-            self.holds[hold_id] = machine.host, event, entries
+            self.holds[hold_id], self._hold_times[hold_id] = (
+                (machine.host, event, entries),
+                self.now,
+            )
             self._send(machine, event)
         else:
             self._commit_entries(entries)

@@ -28,7 +28,9 @@ _SLOTS_PER_AUDIT = 4
 """A full host still takes one audit for this many compile slots, since results wait for it."""
 
 _MAX_EXTRA_AUDIT_COUNT = 8
-"""For users without a running audit on the machine, and for short audits beside long ones."""
+"""For audits that need not wait for any of the running ones."""
+
+_SMALL_SWEEP_RATIO, _STALL_TIMEOUT_S = 2, 5.0
 
 _HOST_AUDIT_INTERVAL_S = 60.0
 """A host takes an audit this often even if workers could, since they may all have one fault."""
@@ -72,20 +74,44 @@ def can_audit(executor: Executor, work: Work, now: float) -> bool:
     )
 
 
-def _has_capacity(machine: Machine, window: Window, allows_extra: bool) -> bool:
-    work = window.work
+def has_programs(executor: Executor, work: Work) -> bool:
+    """Return whether `executor` can run a batch of `work` without a compilation."""
+    return work in executor.prepared or executor.identity == work.plan_auditor_id
+
+
+def _can_overtake(window: Window, lease: ActiveLease, now: float) -> bool:
+    """Return whether the audit of `window` need not wait for the audit `lease`.
+
+    Short ones pass long ones. Another user's is also passed if it has stalled, for a first result,
+    and for a much smaller sweep.
+    """
+    sweep = window.work.sweep
+    if lease.is_long and not window.work.is_long:
+        return True
+    return lease.sweep.user is not sweep.user and (
+        window.is_urgent
+        or lease.is_long
+        or now > lease.progressed_at + _STALL_TIMEOUT_S
+        or _SMALL_SWEEP_RATIO * sweep.shot_count <= lease.sweep.shot_count
+    )
+
+
+def _has_capacity(machine: Machine, window: Window, allows_extra: bool, now: float) -> bool:
+    """An audit takes one compile slot, or one for each program that it has yet to build."""
+    slot_count: float = sum(executor.info.compile_slot_count for executor in machine.executors)
+    if machine.is_full and not (machine.is_worker or window.is_from_host):
+        slot_count /= _SLOTS_PER_AUDIT
     leases = [
         lease
         for lease in machine.list_leases()
         if lease.assignment.is_audit and lease.running_count and not lease.has_timed_out
     ]
-    max_count: float = sum(executor.info.compile_slot_count for executor in machine.executors)
-    if machine.is_full and not (machine.is_worker or window.is_from_host):
-        max_count /= _SLOTS_PER_AUDIT
-    own_leases = (lease for lease in leases if lease.sweep.user is work.sweep.user)
-    if allows_extra and all(lease.is_long and not work.is_long for lease in own_leases):
-        max_count += _MAX_EXTRA_AUDIT_COUNT
-    return len(leases) < max_count
+    used_count = sum(
+        max(sum(not has_programs(lease.executor, work) for work in lease.works), 1)
+        for lease in leases
+        if not (allows_extra and _can_overtake(window, lease, now))
+    )
+    return used_count < slot_count and len(leases) < slot_count + _MAX_EXTRA_AUDIT_COUNT
 
 
 def _is_first_sample(window: Window) -> bool:
@@ -100,7 +126,7 @@ def _is_prepared(executor: Executor, window: Window) -> bool:
     """Return whether the audit needs no compilation that `executor` would not do in any case."""
     if lease := window.plan_lease:
         return not lease.has_search and executor.machine in window.work.family.machines
-    return window.work in executor.prepared
+    return has_programs(executor, window.work)
 
 
 def _get_ring_item(worker_id: str) -> tuple[int, str]:
@@ -148,7 +174,7 @@ class Auditors:
         for executor in candidates:
             machine = executor.machine
             allows_extra = machine.is_worker or needs_host
-            if can_audit(executor, work, now) and _has_capacity(machine, window, allows_extra):
+            if can_audit(executor, work, now) and _has_capacity(machine, window, allows_extra, now):
                 if not (machine.is_worker or window.is_from_host):
                     executor.next_audit_time = now + _HOST_AUDIT_INTERVAL_S
                     work.sweep.audits.host_capabilities.add(window.capability)
@@ -306,7 +332,8 @@ class Auditors:
 
         own_id, work, neighbors = window.worker_id, window.work, self._list_neighbors(window)
         peers = islice(work.family.machines, 0 if self._needs_ring_audit(window) else _PEER_COUNT)
-        workers = list_usable(dict.fromkeys([*neighbors, *peers]))
+        plan_auditor = self._machines.by_worker_id.get(work.plan_auditor_id or "")
+        workers = list_usable(dict.fromkeys(filter(None, [*neighbors, *peers, plan_auditor])))
         prepared = [x for x in workers if _is_prepared(x, window)]
         others = [x for x in workers if x.machine in neighbors and x not in prepared]
         workers = sorted(prepared, key=lambda x: x.machine.estimate_backlog_s()) + others

@@ -8,15 +8,19 @@ worker's windows at a time also has one chosen at random: always above 32 batche
 below. That batch has a lease of its own on the same auditor, whose vote needs both. It also repeats
 each batch whose errors or discards are outliers in its configuration, and a new largest run.
 
-A window closes at 64 batches, when the configuration has no batch left to start, or after 5
-minutes. Three kinds close earlier:
+A window closes at 64 batches, or 5 minutes after its first result, whoever led then. It also closes
+when its configuration has no batch left to start, or an equal one has none and needs these. So does
+one that has not grown for 30 s, if its sweep is postponed or its worker has closed the programs.
+Four kinds close earlier:
 
 - one of a worker that is not verified yet and has many batches ahead, so that its last audits need
   no second one;
 - the first results of each sweep, and those of each worker after a change of its host or of the
   leader;
-- a sweep's oldest window of at least 8 batches, if none of that sweep has closed for 1 s, and for 5
-  times a batch's CPU time.
+- while open windows hold over 70 s of the cluster's work, those of at least 16 batches that are
+  furthest from both their start and their end, together with their families;
+- a sweep's oldest window of at least 8 batches, if none of that sweep has closed for 1 s. The
+  audits of such windows take at most a fifth of a core, which the sweeps share.
 
 A worker with 256 held batches of a configuration gets no more of them. Losing a host loses its
 windows, whose batches run again.
@@ -390,6 +394,8 @@ class AuditTable:
         work.sweep.audits.failure_spans.pop((executor.identity, work.traits.decoder), None)
         if work.audit_restriction:
             work.audit_restriction.record_success(executor)
+        if window.plan_lease:
+            work.plan_auditor_id = executor.identity
         if executor.identity not in self.auditors.exclusions:
             window.votes[executor.identity] = Vote(fingerprints, not executor.machine.is_worker)
             if window.fingerprints:

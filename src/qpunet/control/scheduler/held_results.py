@@ -21,6 +21,7 @@ class _Hold:
     event: ResultsHeld
     entries: list[ResultEntry]
     handle_decision: Callable[[Release | None], None] | None
+    held_at: float
     pending_count: int = 0
 
 
@@ -80,7 +81,8 @@ class HeldResults:
             handle_decision: for a plan, which its lease keeps. It gets None for a discard.
         """
         lease_id, key = event.hold_id
-        self._holds.setdefault(key, {})[lease_id] = _Hold(event, entries, handle_decision)
+        hold = _Hold(event, entries, handle_decision, time.monotonic())
+        self._holds.setdefault(key, {})[lease_id] = hold
         self._queue_event(event)
 
     def queue_state(self, is_plan: bool = False) -> None:
@@ -88,7 +90,7 @@ class HeldResults:
         for holds in self._holds.values():
             for hold in holds.values():
                 if hold.event.is_plan == is_plan:
-                    self._queue_event(hold.event)
+                    self._queue_event(replace(hold.event, age_s=time.monotonic() - hold.held_at))
 
     def release_hold(self, release: Release) -> None:
         """Commit a hold. If it contradicts the ledger, that result is first audited itself."""

@@ -195,6 +195,7 @@ class ResultsHeld(_Event, frozen=True):
         conflicting_indices: the results that differ from committed ones.
         is_released: the host is committing them.
         counts: by index.
+        age_s: for how long the host had held them when it told this leader.
     """
 
     hold_id: HoldId
@@ -207,6 +208,7 @@ class ResultsHeld(_Event, frozen=True):
     conflicting_indices: tuple[int, ...] = ()
     is_released: bool = False
     counts: dict[int, ResultCounts] = {}
+    age_s: float = 0.0
 
     @property
     def key(self) -> ConfigurationKey:

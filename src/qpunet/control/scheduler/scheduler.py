@@ -132,6 +132,8 @@ class Scheduler:
             machine.attach_work(work, -count)
         self.queue.remove_work(work)
         self._restrictions.pop(work, None)
+        for executor in work.executors:
+            executor.prepared.pop(work, None)
         for machine in machines:
             machine.update_held(work)
 
@@ -203,7 +205,7 @@ class Scheduler:
                 executor.prepared.pop(work, None)
                 is_usable = work.batch_size and machine.can_run(work, now)
                 if isinstance(event, Prepared) and event.phase == work.phase and is_usable:
-                    executor.prepared[work] = event
+                    executor.prepared[work], work.executors[executor] = event, None
                 machine.update_held(work)
                 if isinstance(event, Released) and not machine.has_disk_share(work.sweep.user):
                     machine.forget_programs(work)  # Its other hosts would have it opened again.

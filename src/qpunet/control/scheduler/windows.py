@@ -27,7 +27,7 @@ from qpunet.control.scheduler.work_queue import WorkQueue
 from qpunet.spec.plans import ConfigurationKey
 
 MAX_WINDOW_SIZE = 64
-_MAX_OPEN_S = 300.0
+_MAX_OPEN_S, _IDLE_TIMEOUT_S = 300.0, 30.0
 _PROGRESS_INTERVAL_S, _MIN_PROGRESS_SIZE = 1.0, 8
 """After this long without any, a sweep closes its oldest window of this size, to show progress.
 
@@ -35,7 +35,10 @@ Before its first result, any size will do.
 """
 
 _MAX_PROGRESS_CORES = 0.2
-"""The interval grows so that the audits of such windows take at most this for each sweep."""
+"""The interval grows so that the audits of such windows take at most this for all sweeps."""
+
+_MAX_HELD_S, _MIN_SPLIT_SIZE = 70.0, 16
+"""While open windows hold more than this much of the cluster's work, those of this size close."""
 
 _SCAN_INTERVAL_S, _SCAN_SIZE = 0.25, 512
 
@@ -61,7 +64,9 @@ class Window:
     results of a suspect worker.
 
     Attributes:
-        started_at: when it opened, or once it is closed, when that happened.
+        started_at: when its first result was held, or once it is closed, when that happened.
+        updated_at: when its last result was held.
+        held_seconds: the estimated CPU time of its results.
         is_urgent: its sweep awaits a first result.
         fingerprints: by index. A plan's may still be missing.
         worker_seconds: the longest elapsed time of one of its leases, times the worker's cores.
@@ -85,6 +90,8 @@ class Window:
     is_urgent: bool = False
     holds: list[ResultsHeld] = field(default_factory=list)
     fingerprints: dict[int, Fingerprint] = field(default_factory=dict)
+    updated_at: float = -math.inf
+    held_seconds: float = 0.0
     worker_seconds: float = 0.0
     rounds: list[tuple[int, ...]] = field(default_factory=list)
     votes: dict[str, Vote] = field(default_factory=dict)
@@ -124,12 +131,34 @@ class Window:
         return tuple(self.fingerprints[index] for index in self.rounds[0])
 
 
-def _find_progress_window(audits: SweepAudits, now: float) -> Window | None:
+def _find_progress_window(audits: SweepAudits, now: float, max_cores: float) -> Window | None:
     min_size, elapsed_s = _MIN_PROGRESS_SIZE if audits.has_result else 1, now - audits.closed_at
     for window in audits.open_windows if elapsed_s >= _PROGRESS_INTERVAL_S else ():
         if len(window.fingerprints) >= min_size:
-            return window if window.work.batch_seconds <= _MAX_PROGRESS_CORES * elapsed_s else None
+            return window if window.work.batch_seconds <= max_cores * elapsed_s else None
     return None
+
+
+def _get_split_size(window: Window) -> int:
+    """Return the smaller of its size and of what its worker could still add to it."""
+    work = window.work
+    return min(len(window.fingerprints), work.count_pending_batches() // max(len(work.machines), 1))
+
+
+def _is_abandoned(window: Window, machine: Machine, now: float) -> bool:
+    """Return whether `machine` has dropped the configuration, or its sweep yields to others."""
+    work = window.work
+    return now > window.updated_at + _IDLE_TIMEOUT_S and not (
+        work in machine.held and work.sweep in work.sweep.user.list_foreground()
+    )
+
+
+def _blocks_other_work(window: Window) -> bool:
+    """Return whether an equal configuration has no batch left to start, and needs one of these."""
+    others = (x for x in window.work.group.works if x.batch_limit < window.work.batch_limit)
+    return any(
+        x.find_pending_batch() is None and min(window.fingerprints) < x.batch_limit for x in others
+    )
 
 
 class _Hold(NamedTuple):
@@ -165,6 +194,8 @@ class WindowTable:
         self._holds: dict[HoldId, _Hold] = {}
         self._open: OrderedDict[tuple[str | None, str, Work], Window] = OrderedDict()
         self._open_sweeps: dict[SweepQueue, None] = {}
+        self._open_seconds = 0.0
+        """The sum of `held_seconds` over the open windows."""
         self._changed_works: dict[Work, None] = {}
         self._next_scan_time = -math.inf
         self._suspects: set[tuple[str, str | None]] = set()
@@ -207,6 +238,9 @@ class WindowTable:
                 self._open_sweeps[work.sweep] = None
             window.holds.append(event)
             window.fingerprints |= event.fingerprints
+            window.started_at = min(window.started_at, now - event.age_s)
+            window.updated_at = max(window.updated_at, now - event.age_s)
+            self._update_held_seconds(window)
             self._changed_works[work] = None
             if (machine := self.find_machine(event.worker_id)) and not machine.has_window:
                 machine.has_window = True
@@ -219,25 +253,52 @@ class WindowTable:
         return window
 
     def close_due_windows(self, now: float) -> None:
-        """Close the windows that are full, old or complete, and those that show progress."""
+        """Close the windows that are due, that hold too much work, or that show progress."""
         works, self._changed_works = self._changed_works, {}
         windows = [window for work in works for window in work.windows]
         sweeps = dict.fromkeys(work.sweep for work in works if not work.sweep.audits.has_result)
+        scanned_windows = []
         if now >= self._next_scan_time:
             sweeps, self._next_scan_time = dict(self._open_sweeps), now + _SCAN_INTERVAL_S
             for window_key in list(islice(self._open, _SCAN_SIZE)):
                 self._open.move_to_end(window_key)
-                windows.append(self._open[window_key])
-        for window in windows:
+                scanned_windows.append(self._open[window_key])
+        for window in windows + scanned_windows:
             if window not in self.closed and self._is_due(window, now):
-                for work in window.work.family.works:  # Those that close together share an audit.
-                    sibling = self._open.get((window.host, window.worker_id, work))
-                    if sibling and self._is_due(sibling, now):
+                for sibling in self._list_open_siblings(window):
+                    if self._is_due(sibling, now):
                         self.close_window(sibling, now)
-                self.close_window(window, now)
+        self._limit_held_seconds(scanned_windows, now)
+        max_cores = _MAX_PROGRESS_CORES / max(len(self._open_sweeps), 1)
         for sweep in sweeps:
-            if progress_window := _find_progress_window(sweep.audits, now):
+            if progress_window := _find_progress_window(sweep.audits, now, max_cores):
                 self.close_window(progress_window, now)
+
+    def _list_open_siblings(self, window: Window) -> list[Window]:
+        """Return its worker's windows of its family. Those that close together share an audit."""
+        window_keys = ((window.host, window.worker_id, x) for x in window.work.family.works)
+        return [self._open[x] for x in window_keys if x in self._open]
+
+    def _limit_held_seconds(self, windows: list[Window], now: float) -> None:
+        """An audit commits the most work early if its window is far from both start and end."""
+        max_seconds = _MAX_HELD_S * self._machines.core_count
+        if self._open_seconds <= max_seconds:
+            return
+        for window in sorted(windows, key=_get_split_size, reverse=True):
+            if self._open_seconds <= max_seconds or 2 * _get_split_size(window) < _MIN_SPLIT_SIZE:
+                return
+            if window not in self.closed and len(window.fingerprints) >= _MIN_SPLIT_SIZE:
+                for sibling in self._list_open_siblings(window):
+                    if 2 * len(sibling.fingerprints) >= _MIN_SPLIT_SIZE:
+                        self.close_window(sibling, now)
+
+    def _update_held_seconds(self, window: Window) -> None:
+        work = window.work
+        member_count = sum(x.timeline == work.timeline for x in work.family.works)
+        shared_seconds = work.link_seconds * (1 - 1 / member_count) if work.timeline else 0.0
+        seconds = len(window.fingerprints) * (work.batch_seconds - shared_seconds)
+        self._open_seconds += seconds - window.held_seconds
+        window.held_seconds = seconds
 
     def audit_all_results(self, worker_id: str, decoder: str | None) -> None:
         """Stop sampling the worker's results: those with the optional `decoder`, or all of them."""
@@ -315,7 +376,10 @@ class WindowTable:
         is_full = len(window.fingerprints) >= MAX_WINDOW_SIZE
         if is_full or machine is None or now > window.started_at + _MAX_OPEN_S:
             return True
-        return work.find_pending_batch() is None and not any(
+        if _blocks_other_work(window):
+            return True
+        is_complete = work.find_pending_batch() is None or _is_abandoned(window, machine, now)
+        return is_complete and not any(
             x.is_claiming and x.running_count and work in x.works for x in machine.list_leases()
         )
 
@@ -323,6 +387,7 @@ class WindowTable:
         sweep = window.work.sweep
         del self._open[window.host, window.worker_id, window.work]
         del sweep.audits.open_windows[window]
+        self._open_seconds -= window.held_seconds
         if not sweep.audits.open_windows:
             del self._open_sweeps[sweep]
 

@@ -11,7 +11,7 @@ from qpunet.spec.plans import ConfigurationKey, Phase
 
 if TYPE_CHECKING:
     from qpunet.control.scheduler.failures import Restriction
-    from qpunet.control.scheduler.machines import Machine
+    from qpunet.control.scheduler.machines import Executor, Machine
     from qpunet.control.scheduler.user_queue import SweepQueue
     from qpunet.control.scheduler.windows import Window
 
@@ -112,6 +112,8 @@ class Work:
         restriction: the machines that cannot run it, or None if all can.
         audit_restriction: the same for its audits.
         windows: those of its held results.
+        executors: those that have had it among their `prepared` works.
+        plan_auditor_id: the `Executor.identity` that has repeated its plan, and cached it.
         held_counts: by worker ID, the held batches.
     """
 
@@ -137,6 +139,8 @@ class Work:
     restriction: Restriction | None = None
     audit_restriction: Restriction | None = None
     windows: dict[Window, None] = field(default_factory=dict)
+    executors: dict[Executor, None] = field(default_factory=dict)
+    plan_auditor_id: str | None = None
     held_counts: dict[str, int] = field(default_factory=dict)
     group: ReuseGroup = field(init=False)
     _prefix_length: int = 0
