@@ -21,7 +21,7 @@ from qpunet.simulation.decoding.cost import count_entries, estimate_decoder_cost
 from qpunet.simulation.decoding.decoders import load_decoder
 from qpunet.simulation.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.simulation.decoding.packed_rows import convert_to_words
-from qpunet.simulation.decoding.timing import measure_decoder_seconds, time_shots
+from qpunet.simulation.decoding.timing import time_shots
 from qpunet.spec.decoder_options import DEFAULT_OPTIONS, DecoderOptions
 
 _MATCHERS = ["matching", "matching-correlated", "pymatching", "pymatching-correlated"]
@@ -80,7 +80,6 @@ def measure_circuit(seed: str) -> list[dict]:
                 "defects": model["defect_count"][0],
                 "shot_s": time_shots(predict, syndromes),
                 "predicted_s": predicted_s,
-                "plan_s": measure_decoder_seconds(circuit, model) or predicted_s,
             }
         )
     return rows
@@ -99,13 +98,12 @@ def main() -> None:
         )
     table = pd.DataFrame(itertools.chain(*results))
     table["ratio"] = table["shot_s"] / table["predicted_s"]
-    table["plan_ratio"] = table["shot_s"] / table["plan_s"]
     if options.output:
         table.to_csv(options.output, index=False)
     print("Measured / predicted at 0, 10, 50, 90 and 100%, for shots of at least 2 us")
     for name, rows in table[table["shot_s"] >= 2e-6].groupby("decoder"):
-        law, plan = np.percentile(rows[["ratio", "plan_ratio"]], [0, 10, 50, 90, 100], axis=0).T
-        print(f"{name}: {len(rows)} circuits, law {law.round(2)}, plan {plan.round(2)}")
+        ratios = np.percentile(rows["ratio"], [0, 10, 50, 90, 100])
+        print(f"{name}: {len(rows)} circuits, {ratios.round(2)}")
 
 
 if __name__ == "__main__":

@@ -75,7 +75,8 @@ def plan_configuration(
     if write_plan:
         write_output_file(write_plan, compiled.export_plan(resolve_policy=resolve_policy))
     plan, distributed = compiled.summary.copy(), compiled.plan.evaluation.distributed.circuit
-    if shot_s := measure_decoder_seconds(distributed, compiled.decoder_model):
+    model, observable_count = compiled.decoder_model, len(compiled.circuit.observables)
+    if shot_s := measure_decoder_seconds(model, observable_count, compiled.write_programs):
         plan["cpu_s_per_shot"] = plan["cpu_s_per_shot"] | {"decoding": shot_s}
     if with_suggestions:
         plan["suggestions"] = list_suggestions(compiled, cache_directory)

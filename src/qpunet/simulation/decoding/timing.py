@@ -4,27 +4,31 @@ Its time depends on how soon it converges, which the laws of `cost` miss by up t
 those laws may set a batch size or anything else that selects shots.
 """
 
+import tempfile
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 import numpy as np
 
-from qpunet.simulation.circuit.model import Circuit
 from qpunet.simulation.decoding.bundles import Predict
 from qpunet.simulation.decoding.cost import estimate_decoder_cost
 from qpunet.simulation.decoding.decoders import check_installed, load_decoder
-from qpunet.simulation.decoding.graph import remove_likely_faults
 from qpunet.simulation.decoding.models import get_decoder_name
-from qpunet.simulation.decoding.packed_rows import convert_to_words
-from qpunet.simulation.error_model.detector_model import build_error_model
-from qpunet.support.arrays import Array, ArrayBundle
+from qpunet.simulation.decoding.packed_rows import convert_to_blocks
+from qpunet.simulation.decoding.tally import Tallier
+from qpunet.simulation.engine.local import run_batch
+from qpunet.support.arrays import Array, ArrayBundle, map_arrays
 from qpunet.support.errors import RefusalError
 
 _DURATION_S, _MAX_PREDICTED_SHOT_S = 0.5, 1.0
 _MAX_SHOT_COUNT, _MAX_BIT_COUNT = 4096, 1 << 24
 
 
-def measure_decoder_seconds(circuit: Circuit, model: ArrayBundle) -> float | None:
-    """Return a shot's CPU time under the mean noise of the distributed `circuit`.
+def measure_decoder_seconds(
+    model: ArrayBundle, observable_count: int, write_programs: Callable[[Path], None]
+) -> float | None:
+    """Return the decoder's CPU time for a shot of the programs that `write_programs` writes.
 
     Returns None for a matcher, whose law suffices, and for a decoder that is a plug-in, is not
     installed here or is too slow to try.
@@ -36,8 +40,8 @@ def measure_decoder_seconds(circuit: Circuit, model: ArrayBundle) -> float | Non
         check_installed(model)
     except RefusalError:
         return None
-    predict = load_decoder(model, len(circuit.observables))
-    syndromes = _sample_syndromes(circuit, model["node_detectors"])
+    predict = load_decoder(model, observable_count)
+    syndromes = _sample_syndromes(model, write_programs)
     assert predict is not None
     if get_decoder_name(model) == "bp-ensemble":  # Its densest shot loads every kernel.
         predict(syndromes[[np.bitwise_count(syndromes).sum(axis=1).argmax()]])
@@ -52,15 +56,11 @@ def time_shots(predict: Predict, syndromes: Array) -> float:
     return (time.thread_time() - start_s) / shot_count
 
 
-def _sample_syndromes(circuit: Circuit, node_detectors: Array) -> Array:
-    model, _ = remove_likely_faults(build_error_model(circuit, should_decompose=False))
-    target_count = model.detector_count + model.observable_count
-    shot_count = min(_MAX_BIT_COUNT // target_count + 1, _MAX_SHOT_COUNT)
-    random = np.random.default_rng(0)
-    counts = random.binomial(shot_count, model.probabilities)
-    faults = model.faults.select(np.repeat(np.arange(len(counts)), counts))
-    shots = random.integers(shot_count, size=faults.set_count)[faults.list_rows()]
-    bits = np.zeros((shot_count, target_count), np.bool_)
-    np.logical_xor.at(bits, (shots, faults.elements), True)
-    packed = np.packbits(bits.take(node_detectors, axis=1), axis=1, bitorder="little")
-    return convert_to_words(packed, len(node_detectors))
+def _sample_syndromes(model: ArrayBundle, write_programs: Callable[[Path], None]) -> Array:
+    """Only the engine has the correlation of the heralds that one failure of a QPU fires."""
+    shot_count = min(_MAX_BIT_COUNT // len(model["target_flips"]) + 1, _MAX_SHOT_COUNT)
+    with tempfile.TemporaryDirectory(prefix="qpunet-plan-") as name:
+        write_programs(directory := Path(name))
+        records, _, _ = run_batch(directory, 0, shot_count)
+        tallier = Tallier(map_arrays(directory / "readout.bin"), model)
+        return tallier.scan_chunk(convert_to_blocks(records, shot_count), shot_count).syndromes
