@@ -45,6 +45,7 @@ _METRICS = {
 _METRICS_INTERVAL_S = 0.5
 _STATUS_INTERVAL_S = 1.0
 _COSTS_INTERVAL_S = 15.0
+_SMALL_SWEEP_INTERVAL_S, _LATE_USER_INTERVAL_S = 10.0, 240.0
 _READS_PER_SECOND = 10
 _BUSIEST_USER_SWEEP_COUNT = 5
 _LISTED_CONFIGURATION_COUNT = 3
@@ -111,8 +112,9 @@ def record_status(client: Client) -> None:
 
 
 def record_costs(client: Client, sweep_id: str) -> None:
-    """Record the shots of a sweep, and the CPU time of its committed batches."""
+    """Record the shots and states of a sweep, and the CPU time of its committed batches."""
     with time_request("results"):
+        held_shots = client.get_progress(sweep_id)["held_shots"]
         results = client.get_results(sweep_id, is_detailed=False).configurations
         seconds = {
             role: sum(result["costs"].get(f"{role}_cpu_ns", 0) for result in results) / 1e9
@@ -122,7 +124,10 @@ def record_costs(client: Client, sweep_id: str) -> None:
             name: sum(result[name] for result in results)
             for name in ("committed_shots", "reused_shots")
         }
-        print_record("costs", sweep_id=sweep_id, **seconds, **shots)
+        states = Counter(result["state"] for result in results)
+        print_record(
+            "costs", sweep_id=sweep_id, held_shots=held_shots, **seconds, **shots, **states
+        )
 
 
 def record_batches(submission: Submission) -> None:
@@ -179,6 +184,26 @@ def read_progress(submission: Submission, arrival_s: float) -> None:
         submission.client.get_progress(submission.sweep_id)
 
 
+def time_sweep(client: Client, name: str, distance: int, shots: int) -> None:
+    """Record how long one new configuration takes, as a request called `name`."""
+    with time_request(name):
+        for _ in client.watch_progress(client.submit(create_sweep(distance, shots))):
+            pass
+
+
+def start_late_users(administrator: Client) -> None:
+    """Add a user with frequent small sweeps, and later users with one reference configuration."""
+
+    def add_client() -> Client:
+        return Client(add_user(administrator, f"late-{uuid.uuid4().hex[:8]}"))
+
+    small_sweep = partial(time_sweep, add_client(), "small sweep", 5, 20_000)
+    start_periodic(small_sweep, _SMALL_SWEEP_INTERVAL_S)
+    start_periodic(
+        lambda: time_sweep(add_client(), "late configuration", 31, 1_000_000), _LATE_USER_INTERVAL_S
+    )
+
+
 def run_backlog(client: Client, options: argparse.Namespace) -> None:
     """Queue the sweeps of many users, who read with Zipf weights and finally cancel."""
     start_monitoring(client)
@@ -188,6 +213,7 @@ def run_backlog(client: Client, options: argparse.Namespace) -> None:
     print_record("submitted", sweep_count=len(submissions))
     for owner, sweep_id, _ in submissions:
         start_periodic(partial(record_costs, owner, sweep_id), _COSTS_INTERVAL_S)
+    start_late_users(client)
     deadline = time.monotonic() + options.seconds
     with ThreadPoolExecutor(64) as pool:
         try:

@@ -89,6 +89,13 @@ def print_throughput(costs: list[Record], period: Period, core_count: float) -> 
         )
 
 
+def print_backlog(costs: list[Record], period: Period) -> None:
+    """Print the sums of the sweeps' last records in `period`."""
+    latest = {record["sweep_id"]: record for record in select_period(costs, period)}.values()
+    fields = ("completed", "running", "committed_shots", "held_shots")
+    print("at the end:", *(f"{x} {sum(record.get(x, 0) for record in latest):,};" for x in fields))
+
+
 def print_requests(requests: list[Record]) -> None:
     for name, records in group_records(requests, "name").items():
         errors = [record["error"] for record in records if record["error"]]
@@ -99,7 +106,7 @@ def print_requests(requests: list[Record]) -> None:
 def print_shares(statuses: list[Record]) -> None:
     if statuses and (last := statuses[-1]["cpu_seconds"]):
         first = statuses[0]["cpu_seconds"]
-        seconds = [total - first.get(user, 0) for user, total in last.items()]
+        seconds = [total - first.get(user, 0) for user, total in last.items() if "late" not in user]
         print("CPU seconds of a user:", format_percentiles(seconds))
 
 
@@ -136,6 +143,7 @@ def main() -> None:
         hosts = group_records(select_period(kinds["metrics"], period), "host").values()
         core_count = sum(np.mean([record["worker_cores"] for record in host]) for host in hosts)
         print_throughput(kinds["costs"], period, options.cores or core_count or math.nan)
+        print_backlog(kinds["costs"], period)
         print_hosts(kinds["metrics"], period)
         print_requests(select_period(kinds["request"], period))
         print_shares(select_period(kinds["status"], period))
