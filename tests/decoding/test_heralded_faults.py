@@ -1,13 +1,18 @@
 """Decoders reach the optimum for heralds that are no erasures."""
 
 import itertools
+import re
 
 import numpy as np
 import pytest
+import stim
 
-from tests.support.decoding import sample_shots, tally_shots
+from qpunet.simulation.decoding.models import get_decoder_name
+from tests.support.decoding import create_model, sample_shots, tally_shots
 
 SIZE = 5
+SURFACE_CHECKS = ["XXIXXIIII", "IIIIXXIXX", "IXXIIIIII", "IIIIIIXXI"]
+SURFACE_CHECKS += ["IZZIZZIII", "IIIZZIZZI", "ZIIZIIIII", "IIIIIZIIZ"]
 
 
 def build_code(identity_probability, flip_probability, hidden_probability):
@@ -60,9 +65,7 @@ def build_memory(operators, channel, hidden_probability):
 )
 def test_herald_of_identity_or_y_is_no_erasure(decoder, channel, max_error_count):
     """Maximum likelihood has about 51 and 21 errors."""
-    checks = ["XXIXXIIII", "IIIIXXIXX", "IXXIIIIII", "IIIIIIXXI"]
-    checks += ["IZZIZZIII", "IIIZZIZZI", "ZIIZIIIII", "IIIIIZIIZ"]
-    text = build_memory([*checks, "ZZZIIIIII"], channel, 0.001)
+    text = build_memory([*SURFACE_CHECKS, "ZZZIIIIII"], channel, 0.001)
     assert tally_shots(text, decoder, sample_shots(text, 20_000)).errors < max_error_count
 
 
@@ -73,9 +76,61 @@ def test_two_cases_of_a_channel_do_not_explain_a_silent_herald():
     assert errors < 1.16 * expected
 
 
-@pytest.mark.xfail(reason="auto judges one heralded fault at a time", raises=AssertionError)
-def test_auto_corrects_several_heralds_of_x_or_z():
-    text = build_memory(["XZZXI", "IXZZX", "XIXZZ", "ZXIXZ", "ZZZZZ"], (0, 0.15, 0, 0.45), 0)
+def replace_heralds_with_flags(text, channel, size):
+    """Return `text` with a chain of correlated errors and a flag qubit for each heralded qubit."""
+    lines = []
+    for qubit in range(size):
+        for index, pauli in enumerate("IXYZ"):
+            name = "ELSE_CORRELATED_ERROR" if index else "E"
+            target = f"{pauli}{qubit}" * (pauli != "I")
+            lines.append(
+                f"{name}({channel[index] / (1 - sum(channel[:index]))}) {target} X{size + qubit}"
+            )
+    lines.append("M " + " ".join(str(size + qubit) for qubit in range(size)))
+    return re.sub("HERALDED_PAULI_CHANNEL_1.*", "\n".join(lines), text)
+
+
+@pytest.mark.parametrize("uses_flags", [False, True])
+@pytest.mark.parametrize("channel", [(0, 0.15, 0, 0.45), (0, 0.3, 0, 0.05), (0.01, 0.1, 0, 0.4)])
+def test_auto_corrects_several_heralds_of_x_or_z(channel, uses_flags):
+    text = build_memory(["XZZXI", "IXZZX", "XIXZZ", "ZXIXZ", "ZZZZZ"], channel, 0)
+    text = replace_heralds_with_flags(text, channel, 5) if uses_flags else text
     shots = sample_shots(text, 5000)
     errors = {name: tally_shots(text, name, shots).errors for name in ("auto", "bp-ensemble")}
     assert errors["auto"] <= 2 * errors["bp-ensemble"]
+
+
+@pytest.mark.parametrize(
+    "channel", [(0.05,) * 4, (0.1, 0, 0, 0.1), (0, 0.05, 0.05, 0.05), (0.02, 0.02, 0.02, 0.1)]
+)
+def test_auto_matches_heralds_whose_edges_are_nearly_independent(channel):
+    text = build_memory([*SURFACE_CHECKS, "ZZZIIIIII"], channel, 0.001)
+    assert get_decoder_name(create_model(text, "auto")) == "matching-correlated"
+
+
+@pytest.mark.parametrize("channel", [(0, 0.1, 0, 0.1), (0, 0.06, 0, 0.18), (0.1, 0, 0.1, 0)])
+def test_auto_uses_both_bases_of_a_herald_under_circuit_noise(channel):
+    """The model is so large that `bp-ensemble` would otherwise decode each basis in turn."""
+    memory = stim.Circuit.generated(
+        "surface_code:rotated_memory_z",
+        distance=5,
+        rounds=3,
+        after_clifford_depolarization=0.001,
+        before_round_data_depolarization=0.5,
+    )
+    circuit, records = stim.Circuit(), []
+    for item in memory.flattened():
+        targets, count = item.targets_copy(), circuit.num_measurements
+        if item.gate_args_copy() == [0.5]:
+            circuit.append("HERALDED_PAULI_CHANNEL_1", targets, channel)
+            for index in range(-len(targets), 0):
+                circuit.append("DETECTOR", stim.target_rec(index))
+            continue
+        if targets and targets[0].is_measurement_record_target:
+            targets = [stim.target_rec(records[target.value] - count) for target in targets]
+        circuit.append(item.name, targets, item.gate_args_copy())
+        records += range(count, circuit.num_measurements)
+    text = str(circuit)
+    shots = sample_shots(text, 4000)
+    errors = {x: tally_shots(text, x, shots).errors for x in ("auto", "matching-correlated")}
+    assert 2 * errors["auto"] < errors["matching-correlated"]

@@ -18,4 +18,4 @@ A model that compared the fix with maximum likelihood found three more cases, an
 - The exact search of `matching-correlated` still had independent cases: 2,159 errors for 1,120. It uses the same scaling.
 - `auto` did not count heralded Y errors as a bias: 3,130 errors for 21. It does.
 
-**Still open.** `auto` keeps the matcher for heralds of "X or Z" on a code that corrects one of them, although several then fail needlessly (`test_auto_corrects_several_heralds_of_x_or_z`).
+Several heralds of "X or Z" in one shot have [their own entry](heralds-of-dependent-edges.md).

@@ -49,27 +49,29 @@ def remove_announced_flips(whole: ErrorModel, is_herald: Array) -> tuple[ErrorMo
     target_count, faults = whole.detector_count + whole.observable_count, whole.faults
     is_herald_entry = np.pad(is_herald, (0, whole.observable_count))[faults.elements]
     heralds = faults.keep_elements(is_herald_entry).to_matrix(whole.detector_count)
+    if not heralds.nnz:
+        return whole, SetTable.from_sizes(np.zeros(whole.detector_count, np.int32), heralds.indices)
     weighted = heralds.multiply(whole.probabilities[:, None]).T.tocsr()
     joint = weighted @ faults.keep_elements(~is_herald_entry).to_matrix(target_count)
     joint.sort_indices()
     totals = np.repeat(weighted @ np.ones(faults.set_count), np.diff(joint.indptr))
     flips = SetTable(joint.indptr, joint.indices)
     flips = flips.keep_elements(joint.data > _MAJORITY_SHARE * totals)
-    if not len(flips.elements):
-        return whole, flips
 
     def add_flips(flips: SetTable) -> SetTable:
         sums = faults.to_matrix(target_count) + heralds @ flips.to_matrix(target_count)
         sums.sort_indices()
         return SetTable(sums.indptr, sums.indices).keep_elements(sums.data & 1 > 0)
 
-    # The majority of each target can form a rare case, as Z does beside equally likely I and Y.
-    # Adding it would leave "X or Z", whose exclusion the weights of a sector cannot express.
+    # The majority of each target can form a rare case, as Z does beside equally likely I and Y, or
+    # I beside X and Z. That would leave "X or Z", whose exclusion no weights can express.
     majority_probabilities = weighted @ (add_flips(flips).sizes == 1)
     likeliest = np.asarray(weighted.argmax(axis=1)).ravel()
     is_rare = majority_probabilities < _MIN_MAJORITY_RATIO * whole.probabilities[likeliest]
     cases, count = faults.keep_elements(~is_herald_entry), flips.set_count
     flips = SetTable.from_sizes(
         np.append(flips.sizes, cases.sizes), np.append(flips.elements, cases.elements)
-    ).select(np.where(is_rare & (flips.sizes > 0), count + likeliest, np.arange(count)))
+    ).select(
+        np.where(is_rare & (np.diff(weighted.indptr) > 0), count + likeliest, np.arange(count))
+    )
     return whole._replace(faults=add_flips(flips)), flips

@@ -36,7 +36,12 @@ _MAX_UNRESTRICTED_ENTRY_COUNT = 1 << 15
 
 
 def build_hypergraph_model(
-    circuit: Circuit, is_herald: Array, detectors: str, *, has_sectors: bool
+    circuit: Circuit,
+    is_herald: Array,
+    detectors: str,
+    *,
+    has_sectors: bool,
+    prefers_whole: bool = False,
 ) -> dict[str, Array]:
     """Return `target_flips` and the result of `build_sectors` or `build_check_matrix`.
 
@@ -46,6 +51,8 @@ def build_hypergraph_model(
         detectors: "all", "connected" (heralds, and the components of observables) or "auto".
             Where "auto" finds the other detectors costly, it makes them a sector of their own if
             `has_sectors`, and drops them otherwise.
+        prefers_whole: whether "auto" finds no model within `MAX_ENTRY_COUNT` costly. Sectors lose
+            the correlations between the edges of one herald.
 
     Raises:
         RefusalError: the model exceeds `MAX_ENTRY_COUNT`.
@@ -62,6 +69,7 @@ def build_hypergraph_model(
         _MIN_SIZE_RATIO * len(sector.list_detectors().elements),
     )
     is_costly = detectors == "auto" and len(whole.list_detectors().elements) > max_entry_count
+    is_costly &= not prefers_whole or len(whole.faults.elements) > MAX_ENTRY_COUNT
     if detectors == "connected" or (is_costly and not has_sectors):
         circuit = clear_detectors(circuit, ~(is_connected[: parts.detector_count] | is_herald))
         whole = build_error_model(circuit, should_decompose=False)

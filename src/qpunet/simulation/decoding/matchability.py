@@ -11,9 +11,12 @@ import itertools
 from typing import NamedTuple, Self
 
 import numpy as np
+import scipy
 
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.model import Circuit
+from qpunet.simulation.decoding.correlated.model import list_distinct_edges
+from qpunet.simulation.decoding.correlations import list_fault_edges
 from qpunet.simulation.decoding.detector_selection import (
     clear_detectors,
     find_heralds,
@@ -48,6 +51,9 @@ _MAX_AMBIGUITY_RATIO = 2
 _MAX_Y_SHARE = 0.4
 """Of a circuit's one-qubit Pauli errors. Depolarizing noise has 1/3."""
 
+_MAX_JOINT_SHARE = 2 * _MAX_Y_SHARE / (1 + _MAX_Y_SHARE)
+"""The same limit for the share of an edge's flips that flip a given other. An erasure has 1/2."""
+
 _MAX_PAIRED_HYPEREDGE_COUNT = 128
 _MAX_PART_COUNT = 4
 """A two-qubit Pauli error has an X and a Z part on each qubit."""
@@ -68,12 +74,40 @@ def is_y_biased(circuit: Circuit) -> bool:
     rates += pair_rates.reshape(4, 4).sum(axis=0) + pair_rates.reshape(4, 4).sum(axis=1)
     targets = operations[kinds == model.CORRELATED_TARGET]
     rates += np.bincount(targets["code"], circuit.correlated_probabilities[targets["argument"]], 4)
-    totals = rates + circuit.channels1[operations["b"][kinds == model.HERALD]].sum(axis=0)
     # The tolerance keeps a share of exactly the limit from depending on rounding.
-    if all(x[model.PAULI_Y] <= (_MAX_Y_SHARE + 1e-9) * x[1:].sum() for x in (rates, totals)):
+    if rates[model.PAULI_Y] <= (_MAX_Y_SHARE + 1e-9) * rates[1:].sum():
         return False
     circuit, _ = remove_redundant_detectors(clear_detectors(circuit, find_heralds(circuit)))
     return build_error_model(circuit, should_decompose=False).has_hyperedges()
+
+
+def has_dependent_heralded_edges(circuit: Circuit) -> bool:
+    """Return whether most of the uncertain flips that heralds announce come in pairs of edges.
+
+    A matcher takes a herald's edges for independent, as they are after an erasure. A flip is
+    uncertain if it differs from the herald's likeliest case, so "X or Z" counts as "I or Y".
+    """
+    if not find_heralds(circuit).any():
+        return False
+    circuit, _ = remove_redundant_detectors(circuit)
+    is_herald = find_heralds(circuit)
+    faults = list_fault_edges(circuit, is_herald, is_strict=False)
+    _, _, incidence, herald_incidence = list_distinct_edges(faults, is_herald)
+    cases, heralds = herald_incidence.nonzero()
+    probabilities = faults.probabilities[cases]
+    order = np.lexsort((-probabilities, heralds))
+    likeliest = cases[order[np.searchsorted(heralds[order], heralds)]]
+    rows, edges = (incidence[cases] != incidence[likeliest]).nonzero()
+    if not len(rows):
+        return False
+    # Each herald has its own column for each of its edges.
+    keys = heralds[rows].astype(np.int64) * incidence.shape[1] + edges
+    columns = np.unique(keys, return_inverse=True)[1]
+    flips = scipy.sparse.csr_matrix((np.sqrt(probabilities[rows]), (rows, columns)))
+    joints, totals = (flips.T @ flips).tocoo(), np.bincount(columns, probabilities[rows])
+    limits = _MAX_JOINT_SHARE * np.maximum(totals[joints.row], totals[joints.col])
+    paired = np.unique(joints.row[(joints.row != joints.col) & (joints.data > limits)])
+    return bool(totals[paired].sum() > totals.sum() / 2)
 
 
 def is_matchable(circuit: Circuit) -> bool:

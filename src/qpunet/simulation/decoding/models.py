@@ -30,7 +30,11 @@ from qpunet.simulation.decoding.graph import (
     remove_likely_faults,
 )
 from qpunet.simulation.decoding.hypergraphs import MAX_ENTRY_COUNT, build_hypergraph_model
-from qpunet.simulation.decoding.matchability import is_matchable, is_y_biased
+from qpunet.simulation.decoding.matchability import (
+    has_dependent_heralded_edges,
+    is_matchable,
+    is_y_biased,
+)
 from qpunet.simulation.decoding.matching import build_matching_tables
 from qpunet.simulation.decoding.matching.tables import MIN_LEVEL_COUNT
 from qpunet.simulation.decoding.stim_models import (
@@ -64,6 +68,7 @@ class _Analysis(NamedTuple):
     reduced_circuit: Circuit
     parts: ErrorModel
     is_herald: Array
+    has_dependent_edges: bool
 
 
 def build_decoder_model(
@@ -162,7 +167,14 @@ def _build_native_arrays(
     parts = get_parts() if get_parts else None
     reduced_circuit, parts = remove_redundant_detectors(circuit, parts=parts)
     is_herald = _find_all_heralds(reduced_circuit, input_circuit or circuit)
-    analysis = _Analysis(circuit, reduced_circuit, parts, is_herald)
+    has_dependent_edges = bool(
+        decoder_name in ("auto", "bp-ensemble")
+        and input_circuit is not None
+        and is_herald.any()
+        and check_matchable(input_circuit)
+        and has_dependent_heralded_edges(input_circuit)
+    )
+    analysis = _Analysis(circuit, reduced_circuit, parts, is_herald, has_dependent_edges)
     if (name := decoder_name) == "auto":
         name = _choose_decoder(analysis, input_circuit, check_matchable)
     try:
@@ -192,7 +204,7 @@ def _choose_decoder(
     """Apply the rule of `auto`. It judges the input circuit, so that its cuts share a decoder."""
     if input_circuit is not None and not check_matchable(input_circuit):
         return "bp-ensemble"
-    if input_circuit is not None and is_y_biased(input_circuit):
+    if input_circuit is not None and (analysis.has_dependent_edges or is_y_biased(input_circuit)):
         whole = build_error_model(analysis.circuit, should_decompose=False)
         is_within_limit = len(whole.faults.elements) <= MAX_ENTRY_COUNT
         return "bp-ensemble" if is_within_limit else "matching-correlated"
@@ -207,7 +219,11 @@ def _build_arrays(name: str, analysis: _Analysis, options: DecoderOptions) -> di
         return _build_correlated_arrays(name, analysis, is_strict=True)
     detectors = options.resolve_values(name)["detectors"]
     return build_hypergraph_model(
-        analysis.circuit, analysis.is_herald, detectors, has_sectors=name == "bp-ensemble"
+        analysis.circuit,
+        analysis.is_herald,
+        detectors,
+        has_sectors=name == "bp-ensemble",
+        prefers_whole=analysis.has_dependent_edges,
     )
 
 

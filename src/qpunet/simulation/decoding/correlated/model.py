@@ -137,7 +137,7 @@ def build_weighted_model(
 
 
 def _build_graph(faults: FaultEdges, is_herald: Array) -> _Graph:
-    ends, observables, incidence, herald_incidence = _list_edges(faults, is_herald)
+    ends, observables, incidence, herald_incidence = list_distinct_edges(faults, is_herald)
     is_heralded = np.diff(herald_incidence.indptr) > 0
     # As in `graph.remove_likely_faults`.
     is_certain = (faults.probabilities > 0.5) & ~is_heralded
@@ -240,7 +240,7 @@ def _build_searched_faults(
     return build_search_arrays(faults, arrays["node_detectors"])
 
 
-def _list_edges(faults: FaultEdges, is_herald: Array) -> tuple[Array, Array, Any, Any]:
+def list_distinct_edges(faults: FaultEdges, is_herald: Array) -> tuple[Array, Array, Any, Any]:
     """Return `ends` and `observables`, and CSR matrices of each fault's edges and heralds."""
     ends, observables = (
         list_edge_ends(faults.edges.list_detectors()).T - 1,
