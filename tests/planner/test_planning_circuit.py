@@ -86,18 +86,7 @@ def test_undeclared_checks_protect_every_class_at_full_distance(text):
 
 
 @pytest.mark.parametrize(
-    "separator",
-    [
-        "DEPOLARIZE1(0.001) 0\n",
-        pytest.param(
-            "",
-            marks=pytest.mark.xfail(
-                reason="sorting mixes the last two rounds, which hides a class",
-                raises=AssertionError,
-            ),
-        ),
-    ],
-    ids=["noise between rounds", "adjacent rounds"],
+    "separator", ["DEPOLARIZE1(0.001) 0\n", ""], ids=["noise between rounds", "adjacent rounds"]
 )
 def test_undeclared_checks_that_are_far_larger_than_the_detectors_protect_their_class(separator):
     # A Bacon-Shor code of 3 rows and 7 columns declares only its Z checks, of 3 results a round.
@@ -118,6 +107,40 @@ def test_undeclared_checks_that_are_far_larger_than_the_detectors_protect_their_
         for checks in (z_checks, z_checks + x_checks)
     )
     assert len(reduced.circuit.observables) == len(complete.circuit.observables) == 2
+
+
+def build_bacon_shor_memory(size, bases, separator=""):
+    """Measure all gauges of each of `bases` in turn, in the order of their qubits."""
+    grid = np.arange(size * size).reshape(size, size)
+    checks = {"X": np.dstack([grid[:-1], grid[1:]]), "Z": np.dstack([grid.T[:-1], grid.T[1:]])}
+    lines, previous_records, record_count = [], {}, 0
+    for index, basis in enumerate(bases):
+        gauges = checks[basis].reshape(-1, 2)
+        order = np.argsort(gauges[:, 0])
+        lines += [separator, "MPP " + " ".join(f"{basis}{a}*{basis}{b}" for a, b in gauges[order])]
+        records, record_count = record_count + np.argsort(order), record_count + len(gauges)
+        if basis in previous_records:
+            pairs = np.stack([previous_records[basis], records], axis=1) - record_count
+            rows = pairs if bases[index - 1] == basis else pairs.reshape(size - 1, -1)
+            lines += ["DETECTOR " + " ".join(f"rec[{x}]" for x in row) for row in rows]
+        previous_records[basis] = records
+    return "\n".join(lines)
+
+
+@pytest.mark.parametrize("round_count", [2, 5, 12])
+@pytest.mark.parametrize("bases", ["XZ", "ZX"])
+@pytest.mark.parametrize("size", [3, 5])
+def test_adjacent_rounds_of_products_keep_both_classes(size, bases, round_count):
+    circuit = build_planning(build_bacon_shor_memory(size, bases * round_count)).circuit
+    # A fault within a product flips two qubits.
+    assert measure_distances(circuit) == {0: (size + 1) // 2, 1: (size + 1) // 2}
+
+
+@pytest.mark.parametrize("bases", ["XXZZ" * 5, "XZZ" * 5, "XXZ" * 5, "XXXZZZ" * 2])
+def test_checks_that_repeat_before_others_begin_keep_both_classes(bases):
+    noise = "DEPOLARIZE1(0.001) " + " ".join(map(str, range(25)))
+    circuit = build_planning(build_bacon_shor_memory(5, bases, noise)).circuit
+    assert measure_distances(circuit) == {0: 5, 1: 5}
 
 
 def test_every_class_of_129_logical_qubits_counts():

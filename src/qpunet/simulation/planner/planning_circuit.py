@@ -5,6 +5,8 @@ The X and the Z memory of one code give the same planning circuit, and therefore
 
 import dataclasses
 import functools
+from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 import xxhash
@@ -47,6 +49,8 @@ from qpunet.support.errors import RefusalError
 _ROUND_COUNT, _MIN_PERIOD_COUNT = 8, 4
 """A circuit that repeats more often is planned on its last repetitions. A period in which each
 gate occurs twice, as with alternating rounds, counts as two rounds."""
+_MAX_OUTER_ROUND_COUNT = 16
+"""Stabilizers are sought in at most this many rounds at each end, which takes quadratic time."""
 
 
 @dataclasses.dataclass(frozen=True)
@@ -204,32 +208,75 @@ def _list_protected_flows(circuit: Circuit, flows: list[Array]) -> list[Array]:
     ]
 
 
+class _Targets(NamedTuple):
+    """Detectors, and the logical flows that they protect.
+
+    Attributes:
+        narrowing_count: how often `window` was narrowed to find the stabilizers.
+    """
+
+    detectors: Parities
+    observables: Parities
+    window: Window
+    narrowing_count: int
+
+
 def _find_targets(circuit: Circuit) -> dict[str, Array]:
     """Return an opened circuit's detectors, the logical flows that they protect, and its window.
 
-    Large undeclared checks get detectors only if more flows are then protected.
+    Large undeclared checks get detectors, and narrower windows count, only if more flows are then
+    protected.
     """
     encoded = encode_records(circuit)
     local, large = list_undeclared_checks(circuit, encoded)
     choices = [local, local + large] if large else [local]
-    return max((_add_checks(circuit, encoded, x) for x in choices), key=lambda x: len(x["2"]))
+    detectors, observables, window, _ = max(
+        (targets for checks in choices for targets in _list_targets(circuit, encoded, checks)),
+        key=lambda targets: (len(targets.observables), -targets.narrowing_count),
+    )
+    arrays = (detectors.offsets, detectors.records, observables.offsets, observables.records)
+    return {str(index): array for index, array in enumerate(arrays)} | {"window": np.array(window)}
 
 
-def _add_checks(circuit: Circuit, encoded: RecordVectors, checks: list[Array]) -> dict[str, Array]:
-    """Return `_find_targets` with `checks` as further detectors. `encoded` is without them."""
+def _narrow_window(circuit: Circuit, window: Window) -> Iterator[Window]:
+    """Yield `window`, and then windows with twice as many measurements outside as the last."""
+    yield window
+    measured = circuit.operations["argument"][circuit.operations["kind"] == model.MEASURE]
+    count = max(int((measured <= window[0]).sum()), int((measured > window[1]).sum()), 1)
+    max_count = min(_MAX_OUTER_ROUND_COUNT * count, len(measured))
+    while count < max_count:
+        count = min(2 * count, max_count)
+        yield int(measured[count - 1]), int(measured[-count]) - 1
+
+
+def _list_targets(
+    circuit: Circuit, encoded: RecordVectors, checks: list[Array]
+) -> Iterator[_Targets]:
+    """Yield the targets with `checks` as further detectors, until every flow is protected.
+
+    If some checks repeat before others begin, the first measurement of those lies inside the
+    window, and exposes a flow. A narrower window makes it a stabilizer, as it would a logical one.
+
+    Args:
+        encoded: `encode_records` of `circuit`, which is without `checks`.
+    """
     if checks:
         own = np.split(circuit.detectors.records, circuit.detectors.offsets[1:])[:-1]
         detectors = sort_detectors(create_parities(own + checks))
         circuit = dataclasses.replace(circuit, detectors=detectors)
         encoded = encode_records(circuit)
-    window = find_window(circuit)
-    finder = FlowFinder(circuit, encoded, window)
+    window, stabilizer_count = find_window(circuit), -1
     own = np.split(circuit.detectors.records, circuit.detectors.offsets[1:])[:-1]
-    detectors = create_parities(own + finder.list_stabilizers())
-    circuit = dataclasses.replace(circuit, detectors=detectors)
-    observables = create_parities(_list_protected_flows(circuit, list(finder.list_logical_flows())))
-    arrays = (detectors.offsets, detectors.records, observables.offsets, observables.records)
-    return {str(index): array for index, array in enumerate(arrays)} | {"window": np.array(window)}
+    for narrowing_count, narrowed in enumerate(_narrow_window(circuit, window)):
+        finder = FlowFinder(circuit, encoded, narrowed)
+        if len(stabilizers := finder.list_stabilizers()) == stabilizer_count:
+            continue
+        stabilizer_count, flows = len(stabilizers), list(finder.list_logical_flows())
+        detectors = create_parities(own + stabilizers)
+        protected = _list_protected_flows(dataclasses.replace(circuit, detectors=detectors), flows)
+        yield _Targets(detectors, create_parities(protected), window, narrowing_count)
+        if len(protected) == len(flows):
+            return
 
 
 def _is_typical(circuit: Circuit, window: Window) -> bool:

@@ -63,10 +63,29 @@ def renumber_qubits(circuit: Circuit) -> Circuit:
     )
 
 
+def _list_round_starts(operations: Array, starts: Array) -> list[int]:
+    """Return the indices in `starts` of the measured products that repeat one of their round."""
+    kinds = operations["kind"]
+    is_inner = (kinds == model.MEASURE) & (operations["flags"] & model.CONTINUES > 0)
+    products = np.searchsorted(starts, np.flatnonzero(is_inner), "right") - 1
+    if not len(products):
+        return []
+    seconds = np.where(kinds == model.GATE2, operations["b"], 0).astype(np.int64)
+    hashes = mix_bits(mix_bits(seconds << 32 | operations["a"] + 1) + operations["code"])
+    keys, seen_keys, round_starts = np.add.reduceat(hashes, starts)[products], set[int](), []
+    for product, key in zip(products.tolist(), keys.tolist(), strict=True):
+        if key in seen_keys:
+            round_starts.append(product)
+            seen_keys.clear()
+        seen_keys.add(key)
+    return round_starts
+
+
 def _order_operations(circuit: Circuit) -> Array:
     """Return the indices that sort each run of like native operations by their first qubits.
 
     Two-qubit gates of a run share no qubit. Other operations on one qubit keep their order.
+    A run stays within one round of measured products, which `find_window` could not tell apart.
     """
     operations, interactions = circuit.operations, extract_interactions(circuit)
     starts = np.flatnonzero(operations["flags"] & model.CONTINUES == 0)
@@ -75,6 +94,7 @@ def _order_operations(circuit: Circuit) -> Array:
     is_boundary[circuit.waits["start"]] = is_boundary[circuit.waits["stop"]] = True
     shapes = sizes << 8 | operations["kind"][starts]
     is_first = (np.diff(shapes, prepend=0) != 0) | is_boundary[starts]
+    is_first[_list_round_starts(operations, starts)] = True
     owners = np.searchsorted(starts, interactions.positions, "right") - 1
     layers = find_layers(interactions, np.cumsum(is_first)[owners])
     is_first[owners[np.diff(layers.indices, prepend=0) > 0]] = True
