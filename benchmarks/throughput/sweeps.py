@@ -12,6 +12,7 @@ from qpunet import LocalCluster, Sweep
 
 _BASES = {"circuit.generator": [f"surface_code:rotated_memory_{basis}" for basis in "xz"]}
 _FIDELITIES = [0.95, 0.96, 0.97, 0.98, 0.99]
+_PROBABILITIES = [0.02, 0.03, 0.04, 0.05, 0.07, 0.1, 0.15, 0.2]
 _PLANS = {"plan.partition": ["graph", "auto"], "plan.remote_gate": ["gate", "state", "auto"]}
 _SEEDED_CASES = [
     {"circuit.generator": generator, "link.fidelity": fidelity, "seed": 10 * i + j}
@@ -21,16 +22,17 @@ _SEEDED_CASES = [
 WORKLOADS = {
     "fifth": (1_000_000, _BASES | {"link.fidelity": _FIDELITIES} | _PLANS),
     "fidelities": (1_000_000, _BASES | {"link.fidelity": _FIDELITIES}),
+    "probabilities": (1_000_000, _BASES | {"link.success_probability": _PROBABILITIES}),
     "seeds": (1_000_000, {"case": _SEEDED_CASES}),
     "single": (262_144, {"case": _SEEDED_CASES[2:3]}),
 }
 """By name: the shots and the swept keys."""
 
 
-def build_sweep(name: str, qpu_count: int, max_shots: int) -> Sweep:
+def build_sweep(name: str, qpu_count: int, max_shots: int, distance: int = 31) -> Sweep:
     shots, axes = WORKLOADS[name]
     return Sweep(
-        circuit={"distance": 31, "rounds": 54, "noise": 0.001},
+        circuit={"distance": distance, "rounds": round(distance * 54 / 31), "noise": 0.001},
         shots=min(shots, max_shots),
         network={"qpu_count": qpu_count},
         qpu={"t2": "60 s"},
@@ -63,11 +65,13 @@ def time_sweep(name: str, sweep: Sweep) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="+", choices=WORKLOADS)
+    parser.add_argument("--distance", type=int, default=31)
     parser.add_argument("--qpu-count", type=int, default=52)
     parser.add_argument("--max-shots", type=int, default=1_000_000)
     options = parser.parse_args()
     for name in options.names:
-        time_sweep(name, build_sweep(name, options.qpu_count, options.max_shots))
+        sweep = build_sweep(name, options.qpu_count, options.max_shots, options.distance)
+        time_sweep(name, sweep)
 
 
 if __name__ == "__main__":
