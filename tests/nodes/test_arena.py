@@ -131,11 +131,11 @@ def test_sockets_copy_payloads_if_the_system_refuses_memory(tmp_path, monkeypatc
 
 
 @pytest.mark.parametrize("limited_kind", [resource.RLIMIT_AS, resource.RLIMIT_FSIZE])
-def test_arenas_share_an_eighth_of_the_memory_limit_and_yield_to_ulimits(monkeypatch, limited_kind):
+def test_arenas_share_a_quarter_of_the_memory_limit_and_yield_to_ulimits(monkeypatch, limited_kind):
     limits = {}
     monkeypatch.setattr(arena_module, "get_limit", lambda kind: limits.get(kind, float("inf")))
-    assert choose_arena_bytes(1 << 30, 64) == 2 << 20
-    assert choose_arena_bytes(1 << 40, 64) == 256 << 20
+    assert choose_arena_bytes(1 << 30, 64) == 4 << 20
+    assert choose_arena_bytes(1 << 40, 64) == 1 << 30
     limits[limited_kind] = 1 << 40
     assert choose_arena_bytes(1 << 30, 64) == 0
 

@@ -24,11 +24,12 @@ from qpunet.support.buffers import get_address
 from qpunet.support.processes.linux import create_memory_file
 from qpunet.support.resource_limits import get_limit
 
-_MAX_ARENA_BYTES = 1 << 28
+_MAX_ARENA_BYTES = 1 << 30
 """Only the pages that have been used take memory."""
-_MEMORY_LIMIT_FRACTION = 1 / 8
-"""The part of a host's memory limit for all of its arenas. `MemoryLimit` does not count them, but
-the resident size of each node that reads them does."""
+_MEMORY_LIMIT_FRACTION = 1 / 4
+"""The part of a host's memory limit for all of its arenas: the payloads of the batches in flight,
+which would otherwise be in the nodes' heaps. `MemoryLimit` does not count arenas, but the resident
+size of each node that reads them does."""
 
 _FLAG_COUNT = 1 << 16
 _REFERENCE = struct.Struct("<QQQ")
