@@ -2,7 +2,17 @@ import numpy as np
 import psutil
 import pytest
 
-from qpunet.support.arrays import map_arrays, pack_arrays, unpack_arrays
+from qpunet.support.arrays import map_arrays, pack_arrays, unpack_arrays, write_arrays
+
+
+@pytest.mark.parametrize(("size", "alignment"), [(0, 64), (3 << 20, 64), (9_000_001, 2 << 20)])
+def test_a_written_bundle_is_the_packed_one_and_its_padding(tmp_path, size, alignment):
+    values = np.random.default_rng(0).integers(0, 256, size, np.uint8)
+    arrays = {"first": values[:5], "empty": values[:0], "large": values, "last": np.arange(3)}
+    with (tmp_path / "bundle").open("wb") as file:
+        write_arrays(file, arrays)
+    packed = pack_arrays(arrays)
+    assert (tmp_path / "bundle").read_bytes() == packed + bytes(-len(packed) % alignment)
 
 
 def test_bundle_round_trips_through_a_file(tmp_path):

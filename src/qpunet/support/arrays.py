@@ -19,6 +19,8 @@ ArrayBundle = Mapping[str, Array]
 
 _MAGIC = b"QPUNETA1"
 _ALIGNMENT = 64
+_HUGE_PAGE_BYTES = 2 << 20
+_MIN_PADDED_BYTES = 4 * _HUGE_PAGE_BYTES
 _PREFIX_SIZE = len(_MAGIC) + 8
 
 
@@ -45,8 +47,22 @@ def pack_arrays(arrays: ArrayBundle) -> bytes:
 
 
 def write_arrays(file: BinaryIO, arrays: ArrayBundle) -> None:
-    """Write `pack_arrays(arrays)` without a copy in memory."""
-    file.writelines(_list_chunks(arrays))
+    """Write `pack_arrays(arrays)` to the empty `file`, without a copy of all of it in memory.
+
+    A large file is written in whole huge pages, and padded with zeros to fill the last. Linux then
+    caches it in huge pages, and random reads of its mapping miss the TLB less often.
+    """
+    chunks = _list_chunks(arrays)
+    if (size := sum(map(len, chunks))) < _MIN_PADDED_BYTES:
+        file.writelines(chunks)
+        return
+    page, stop = memoryview(bytearray(_HUGE_PAGE_BYTES)), 0
+    for chunk in [*chunks, bytes(-size % _HUGE_PAGE_BYTES)]:
+        while part := chunk[: _HUGE_PAGE_BYTES - stop]:
+            page[stop : stop + len(part)] = part
+            chunk, stop = chunk[len(part) :], (stop + len(part)) % _HUGE_PAGE_BYTES
+            if stop == 0:
+                file.write(page)
 
 
 def unpack_arrays(buffer: bytearray | mmap.mmap) -> dict[str, Array]:
