@@ -55,7 +55,7 @@ def measure_readout_seconds(tallier: Tallier, records: Array, shot_count: int) -
             record_slice.tally_shots(tallier, shot_count)
 
     total_s = measure_seconds(lambda: profile.runcall(tally_slice))
-    code = Matcher.decode.__code__
+    code = Matcher.decode_syndromes.__code__
     return total_s - sum(entry.totaltime for entry in profile.getstats() if entry.code is code)
 
 

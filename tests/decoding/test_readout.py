@@ -9,8 +9,9 @@ import stim
 from qpunet.simulation.circuit.parser import parse_circuit
 from qpunet.simulation.decoding import parity_checks
 from qpunet.simulation.decoding.packed_rows import (
-    convert_to_blocks,
+    RecordBlocks,
     convert_to_bytes,
+    list_defects,
     transpose_parities,
 )
 from qpunet.simulation.decoding.parity_checks import find_parity_checks
@@ -166,7 +167,17 @@ def test_loading_kernels_imports_no_decoder_library():
 @pytest.mark.parametrize("row_count", [511, 512, 513, 1200])
 def test_transposition_covers_full_and_partial_tiles(row_count):
     bits = np.random.default_rng(row_count).random((row_count, 640)) < 0.5
-    blocks = convert_to_blocks(np.packbits(bits, axis=1, bitorder="little").view(np.uint64), 640)
+    blocks = RecordBlocks.from_rows(
+        np.packbits(bits, axis=1, bitorder="little").view(np.uint64), 640
+    )
     rows = SetTable.from_sizes(np.ones(row_count, np.int32), np.arange(row_count, dtype=np.int32))
     shots = convert_to_bytes(transpose_parities(blocks, rows, 640), row_count)
     np.testing.assert_array_equal(shots, np.packbits(bits.T, axis=1, bitorder="little"))
+
+
+@pytest.mark.parametrize("density", [0, 0.02, 0.25, 1])
+def test_defect_lists_hold_the_set_bits_of_each_shot(density):
+    bits = np.random.default_rng(0).random((100, 320)) < density
+    offsets, defects = list_defects(np.packbits(bits, axis=1, bitorder="little").view(np.uint64))
+    assert offsets.tolist() == [0, *np.cumsum(bits.sum(axis=1))]
+    assert defects.tolist() == np.nonzero(bits)[1].tolist()

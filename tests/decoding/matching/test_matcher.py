@@ -15,6 +15,7 @@ from qpunet.simulation.decoding.matching import Matcher, build_matching_tables
 from qpunet.simulation.decoding.matching.contraction import ContractedGraph
 from qpunet.simulation.decoding.matching.paths import INFINITE_DISTANCE, MAX_EDGE_WEIGHT
 from qpunet.simulation.decoding.matching.shots import MAX_VERTEX_BASE
+from qpunet.simulation.decoding.packed_rows import convert_to_words
 from qpunet.support.errors import QpunetError
 from tests.support.decoding import generate_memory, store_and_load
 
@@ -149,6 +150,19 @@ def test_one_observable_per_edge_gives_an_edge_set_with_the_syndrome_and_weight(
     incidence = (graph.edge_nodes[:, :, None] == np.arange(graph.node_count)).sum(axis=1)
     np.testing.assert_array_equal(edge_sets @ incidence % 2, syndromes)
     np.testing.assert_array_equal(edge_sets @ graph.edge_weights, weights)
+
+
+@pytest.mark.parametrize("probability", [0.001, 0.05, 0.5])
+def test_packed_syndromes_give_the_results_of_their_defect_lists(probability):
+    graph, syndromes, _ = create_lattice_problem((15, 15), [probability] * 2, 50, is_periodic=False)
+    words = convert_to_words(np.packbits(syndromes, axis=1, bitorder="little"), graph.node_count)
+    matcher = create_matcher(graph)
+    np.testing.assert_equal(
+        matcher.decode_syndromes(words), matcher.decode(*list_defects(syndromes))
+    )
+    words[-1, -1] |= np.uint64(1 << 63)
+    with pytest.raises(ValueError, match="shot 49"):
+        matcher.decode_syndromes(words)
 
 
 def test_result_does_not_depend_on_other_shots():

@@ -14,10 +14,10 @@ from qpunet.compute.nodes.connection import retain_payload
 from qpunet.compute.nodes.messages import WORD_SHOTS, DecoderResult, Label, RunDecoder, ShotRange
 from qpunet.compute.nodes.task import AmortizingStepSizer, LoadedPrograms, StepSizer, Task
 from qpunet.compute.nodes.transport import Transport
+from qpunet.simulation.decoding.packed_rows import RecordBlocks
 from qpunet.simulation.decoding.plugins import StalePluginError
 from qpunet.simulation.decoding.tally import ScannedChunk, Tallier
 from qpunet.simulation.engine.frame_format import BLOCK_SHOTS, BLOCK_WORDS
-from qpunet.simulation.kernels.simd import allocate_aligned
 from qpunet.spec.batches import Tally
 from qpunet.support.arrays import Array, map_arrays
 
@@ -54,13 +54,15 @@ class RecordSlice:
             self._chunk = None
         return tally
 
+    @cached_property
+    def _blocks(self) -> RecordBlocks:
+        arrays = [self.qpu_blocks[qpu] for qpu in range(len(self.qpu_blocks))]
+        return RecordBlocks.from_arrays(arrays)
+
     def _scan_chunk(self, tallier: Tallier) -> ScannedChunk:
         first = self._chunk_start // BLOCK_SHOTS - self._first_block
-        selected = slice(first, first + tallier.chunk_block_count)
-        parts = [self.qpu_blocks[qpu][selected] for qpu in range(len(self.qpu_blocks))]
-        blocks = allocate_aligned(sum(part.size for part in parts), np.uint64)
-        blocks = np.concatenate(parts, axis=1, out=blocks.reshape(len(parts[0]), -1, BLOCK_WORDS))
-        shot_count = min(len(blocks) * BLOCK_SHOTS, self.shots.end_shot - self._chunk_start)
+        blocks = self._blocks.select_blocks(first, tallier.chunk_block_count)
+        shot_count = min(blocks.block_count * BLOCK_SHOTS, self.shots.end_shot - self._chunk_start)
         return tallier.scan_chunk(blocks, shot_count)
 
 

@@ -8,7 +8,6 @@ from qpunet.simulation.decoding.correlated.matcher import CorrelatedMatcher
 from qpunet.simulation.decoding.ensemble.decoder import BpEnsemble
 from qpunet.simulation.decoding.frozen_imports import use_frozen_imports
 from qpunet.simulation.decoding.matching import Matcher
-from qpunet.simulation.decoding.packed_rows import list_defects
 from qpunet.simulation.decoding.plugins import find_plugin, load_plugin
 from qpunet.simulation.decoding.syndrome_cache import MAX_NODE_COUNT, SyndromeCache
 from qpunet.spec.optional_decoders import OPTIONAL_MODULES, list_optional_decoders
@@ -64,7 +63,7 @@ def _count_words(bit_count: int) -> int:
 
 def _load_matcher(model: ArrayBundle, _observable_count: int) -> Predict:
     matcher = Matcher(model)
-    return lambda syndromes: matcher.decode(*list_defects(syndromes))[0]
+    return lambda syndromes: matcher.decode_syndromes(syndromes)[0]
 
 
 def _load_correlated_matcher(model: ArrayBundle, _observable_count: int) -> Predict:

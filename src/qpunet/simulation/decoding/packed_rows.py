@@ -5,19 +5,22 @@ uint64 `syndromes[shot, w]` is node 64 w + n. Viewed as bytes, that is Stim's b8
 padding. Unsigned indices spare Numba a test for negative ones.
 """
 
-from typing import Any
+from collections.abc import Sequence
+from typing import Any, NamedTuple, Self
 
 import numpy as np
 
 from qpunet.simulation.engine.frame_format import BLOCK_WORDS
+from qpunet.simulation.kernels.bit_lists import list_word_bits
+from qpunet.simulation.kernels.intrinsics import Pointer, get_pointers, to_pointer
 from qpunet.simulation.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.simulation.kernels.set_table import SetTable
 from qpunet.simulation.kernels.simd import (
     LINE_LANES,
+    SHORT_LANES,
     Vector,
     allocate_aligned,
     broadcast_line,
-    count_trailing_zeros,
     load_line,
     prefetch,
     store,
@@ -25,10 +28,42 @@ from qpunet.simulation.kernels.simd import (
 from qpunet.support.arrays import Array
 
 _ONE = np.uint64(1)
-_DEFECTS_PER_STEP = 8
+_LINE_BYTES = 8 * BLOCK_WORDS
 _PREFETCH_DISTANCE = 32
 _TILE_ROWS = 64 * LINE_LANES
 """This many rows are transposed together, so that each shot gets a cache line at a time."""
+
+
+class RecordBlocks(NamedTuple):
+    """Consecutive blocks of records, which kernels read in the arrays that they arrived in.
+
+    Attributes:
+        layout: int64, by array: the address of its first block, and its bytes in a block.
+        row_addresses: int64, by row of the stacked arrays: working memory for one block.
+    """
+
+    arrays: Sequence[Array]
+    layout: Array
+    row_addresses: Array
+    block_count: int
+
+    @classmethod
+    def from_arrays(cls, arrays: Sequence[Array]) -> Self:
+        """Stack the rows of C-contiguous `arrays`, which have equally many blocks."""
+        layout = np.array([(array.ctypes.data, array[:1].nbytes) for array in arrays])
+        row_addresses = np.empty(layout[:, 1].sum() // _LINE_BYTES, np.int64)
+        return cls(arrays, layout, row_addresses, len(arrays[0]))
+
+    @classmethod
+    def from_rows(cls, records: Array, shot_count: int) -> Self:
+        """Copy the first `shot_count` shots of the packed rows `records`."""
+        return cls.from_arrays([convert_to_blocks(records, shot_count)])
+
+    def select_blocks(self, first: int, max_count: int) -> Self:
+        """Return at most `max_count` blocks from index `first`."""
+        layout = self.layout.copy()
+        layout[:, 0] += first * layout[:, 1]
+        return self._replace(layout=layout, block_count=min(max_count, self.block_count - first))
 
 
 def create_shot_mask(start: int, stop: int, word_count: int) -> Array:
@@ -56,32 +91,47 @@ def convert_to_blocks(records: Array, shot_count: int) -> Array:
     return np.ascontiguousarray(lines.swapaxes(0, 1))
 
 
-def evaluate_parities(blocks: Array, parities: SetTable) -> Array:
+def evaluate_parities(blocks: RecordBlocks, parities: SetTable) -> Array:
     """Return one packed row for each set of record rows."""
-    rows = np.empty((parities.set_count, len(blocks) * BLOCK_WORDS), np.uint64)
-    _evaluate_parities(blocks, parities, rows)
+    rows = np.empty((parities.set_count, blocks.block_count * BLOCK_WORDS), np.uint64)
+    if len(rows):
+        _evaluate_parities(blocks.layout, blocks.row_addresses, *parities, rows)
     return rows
 
 
 @inline_kernel
-def _xor_members(block: Array, parities: SetTable, index: int) -> Vector:
-    members, line = parities.elements, broadcast_line(np.uint64(0))
-    position = np.uint64(parities.offsets[np.uint64(index)])
+def _locate_rows(layout: Array, block: int, row_addresses: Array) -> Pointer:
+    """Fill `row_addresses` for `block`, and return it."""
+    start = 0
+    for index in range(len(layout)):
+        address, size = layout[index, 0], layout[index, 1]
+        for row in range(size // _LINE_BYTES):
+            row_addresses[np.uint64(start + row)] = address + block * size + row * _LINE_BYTES
+        start += size // _LINE_BYTES
+    return get_pointers(row_addresses)
+
+
+@inline_kernel
+def _xor_members(row_addresses: Pointer, offsets: Array, members: Array, index: int) -> Vector:
+    line, position = broadcast_line(np.uint64(0)), np.uint64(offsets[np.uint64(index)])
     # Sets are too short to repay the unrolling that LLVM gives a counted loop.
-    while position < np.uint64(parities.offsets[np.uint64(index + 1)]):
+    while position < np.uint64(offsets[np.uint64(index + 1)]):
         upcoming = min(position + np.uint64(_PREFETCH_DISTANCE), np.uint64(len(members) - 1))
-        prefetch(block, members[upcoming] * BLOCK_WORDS)
-        line ^= load_line(block, members[position] * BLOCK_WORDS)
+        prefetch(to_pointer(row_addresses[members[upcoming]], np.uint64), 0)
+        line ^= load_line(to_pointer(row_addresses[members[position]], np.uint64), 0)
         position += _ONE
     return line
 
 
 @leaf_kernel
-def _evaluate_parities(blocks: Array, parities: SetTable, rows: Array) -> None:
-    for block_index, block in enumerate(blocks):
+def _evaluate_parities(
+    layout: Array, row_addresses: Array, offsets: Array, members: Array, rows: Array
+) -> None:
+    for block in range(rows.shape[1] // BLOCK_WORDS):
+        addresses = _locate_rows(layout, block, row_addresses)
         for index in range(len(rows)):
-            address = index * rows.shape[1] + block_index * BLOCK_WORDS
-            store(rows, address, _xor_members(block, parities, index))
+            line = _xor_members(addresses, offsets, members, index)
+            store(rows, index * rows.shape[1] + block * BLOCK_WORDS, line)
 
 
 def count_rows(rows: Array, mask: Array) -> Array:
@@ -116,7 +166,7 @@ def count_any(rows: Array, mask: Array) -> int:
 
 
 def scan_parities(
-    blocks: Array, parities: SetTable, shot_count: int, transposed_count: int, groups: Array
+    blocks: RecordBlocks, parities: SetTable, shot_count: int, transposed_count: int, groups: Array
 ) -> tuple[Array, Array]:
     """Evaluate `parities` in the first `shot_count` shots, without keeping the rows.
 
@@ -127,15 +177,16 @@ def scan_parities(
         The number of odd parities by group and word of shots (uint64), and the first
         `transposed_count` parities as syndromes.
     """
-    mask = create_shot_mask(0, shot_count, len(blocks) * BLOCK_WORDS)
+    mask = create_shot_mask(0, shot_count, blocks.block_count * BLOCK_WORDS)
     counts = np.zeros((groups.max(initial=0) + 1, len(mask)), np.uint64)
     syndromes = np.empty((64 * len(mask), -(-transposed_count // 64)), np.uint64)
     tile = allocate_aligned(_TILE_ROWS * BLOCK_WORDS, np.uint64)
-    _scan_parities(blocks, parities, (groups, mask), transposed_count, tile, (counts, syndromes))
+    sources = (blocks.layout, blocks.row_addresses, *parities)
+    _scan_parities(sources, (groups, mask), transposed_count, tile, (counts, syndromes))
     return counts, syndromes[:shot_count]
 
 
-def transpose_parities(blocks: Array, parities: SetTable, shot_count: int) -> Array:
+def transpose_parities(blocks: RecordBlocks, parities: SetTable, shot_count: int) -> Array:
     """Return `parities` in the first `shot_count` shots as syndromes."""
     groups = np.zeros(parities.set_count, np.int32)
     return scan_parities(blocks, parities, shot_count, parities.set_count, groups)[1]
@@ -143,21 +194,29 @@ def transpose_parities(blocks: Array, parities: SetTable, shot_count: int) -> Ar
 
 @leaf_kernel
 def _scan_parities(
-    blocks: Array,
-    parities: SetTable,
+    sources: tuple[Array, Array, Array, Array],
     counted: tuple[Array, Array],
     transposed_count: int,
     tile: Array,
     output: tuple[Array, Array],
 ) -> None:
     (groups, mask), (counts, syndromes) = counted, output
-    for block_index, block in enumerate(blocks):
-        first_word = block_index * BLOCK_WORDS
+    layout, row_addresses, offsets, members = sources
+    for first_word in range(0, len(mask), BLOCK_WORDS):
+        addresses = _locate_rows(layout, first_word // BLOCK_WORDS, row_addresses)
         for first in range(0, len(groups), 64):
             lines = tile[first % _TILE_ROWS * BLOCK_WORDS :]
             for index in range(first, min(first + 64, len(groups))):
-                line = _xor_members(block, parities, index)
+                line = _xor_members(addresses, offsets, members, index)
                 store(lines, (index - first) * BLOCK_WORDS, line)
+                if (
+                    index < transposed_count
+                ):  # A tile has as many rows as `_write_columns` has shots.
+                    shot, last_column = (
+                        64 * first_word + index % _TILE_ROWS,
+                        first // 64 | LINE_LANES - 1,
+                    )
+                    prefetch(syndromes, shot * syndromes.shape[1] + last_column)
                 address = groups[np.uint64(index)] * len(mask) + first_word
                 line_counts = _count_set_bits(line & load_line(mask, first_word))
                 store(counts, address, load_line(counts, address) + line_counts)
@@ -208,31 +267,35 @@ def convert_to_bytes(syndromes: Array, bit_count: int) -> Array:
     return np.ascontiguousarray(syndromes.view(np.uint8)[:, : -(-bit_count // 8)])
 
 
-def list_defects(syndromes: Array) -> tuple[Array, Array]:
-    """Return `shot_count + 1` offsets (int64), and each shot's set nodes (int32, ascending)."""
+def count_defects(syndromes: Array) -> Array:
+    """Return the `shot_count + 1` offsets (int64) of the shots' lists of defects."""
     offsets = np.zeros(len(syndromes) + 1, np.int64)
-    counts = count_rows(syndromes, np.full(syndromes.shape[1], ~np.uint64(0)))
-    np.cumsum(counts, out=offsets[1:])
-    defects = np.empty(offsets[-1] + _DEFECTS_PER_STEP, np.int32)
-    _list_defects(syndromes, defects)
+    _count_defects(syndromes, offsets)
+    return offsets
+
+
+@leaf_kernel
+def _count_defects(syndromes: Array, offsets: Array) -> None:
+    count = np.uint64(0)
+    for shot in range(len(syndromes)):
+        for word in range(syndromes.shape[1]):
+            count += _count_set_bits(syndromes[shot, word])
+        offsets[shot + 1] = count
+
+
+def list_defects(syndromes: Array) -> tuple[Array, Array]:
+    """Return `count_defects`, and each shot's set nodes (int32, ascending)."""
+    offsets = count_defects(syndromes)
+    defects = np.empty(offsets[-1] + SHORT_LANES, np.int32)
+    _list_defects(np.ascontiguousarray(syndromes), offsets, defects)
     return offsets, defects[: offsets[-1]]
 
 
 @leaf_kernel
-def _list_defects(syndromes: Array, defects: Array) -> None:
-    """Write whole steps, which keeps branches predictable. The next word overwrites the surplus."""
-    end = np.uint64(0)
+def _list_defects(syndromes: Array, offsets: Array, defects: Array) -> None:
+    words, word_count = get_pointers(syndromes), syndromes.shape[1]
     for shot in range(len(syndromes)):
-        for word in range(syndromes.shape[1]):
-            bits, index = syndromes[shot, word], end
-            end += _count_set_bits(bits)
-            while True:
-                for _ in range(_DEFECTS_PER_STEP):
-                    defects[index] = 64 * word + count_trailing_zeros(bits)
-                    bits &= bits - _ONE
-                    index += _ONE
-                if index >= end:
-                    break
+        list_word_bits(words, shot * word_count, word_count, get_pointers(defects[offsets[shot] :]))
 
 
 @leaf_kernel

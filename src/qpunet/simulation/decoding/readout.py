@@ -18,7 +18,7 @@ import numpy as np
 from qpunet.simulation.circuit.model import Circuit
 from qpunet.simulation.decoding.bundles import check_version, create_bundle
 from qpunet.simulation.decoding.packed_rows import (
-    convert_to_blocks,
+    RecordBlocks,
     convert_to_bytes,
     transpose_parities,
 )
@@ -135,7 +135,7 @@ def extract_samples(
     """
     if kind not in SAMPLE_KINDS:
         raise InvalidInputError(f"kind is {kind!r}, expected one of {SAMPLE_KINDS}")
-    blocks, parities = convert_to_blocks(records, shot_count), get_parities(readout, kind)
+    blocks, parities = RecordBlocks.from_rows(records, shot_count), get_parities(readout, kind)
     samples = convert_to_bytes(transpose_parities(blocks, parities, shot_count), parities.set_count)
     if kind == "measurements":
         reference = readout["reference_sample"] if reference_sample is None else reference_sample

@@ -8,6 +8,7 @@ from qpunet.simulation.decoding import packed_rows
 from qpunet.simulation.decoding.bundles import check_version, create_bundle, encode_text
 from qpunet.simulation.decoding.decoders import load_decoder
 from qpunet.simulation.decoding.matching import build_matching_tables
+from qpunet.simulation.decoding.packed_rows import RecordBlocks
 from qpunet.simulation.decoding.readout import get_bit_count, get_parities
 from qpunet.simulation.engine.frame_format import BLOCK_SHOTS
 from qpunet.spec.batches import Tally
@@ -75,11 +76,11 @@ class Tallier:
         total, chunk_shots = Tally(), self.chunk_block_count * BLOCK_SHOTS
         for start in range(0, shot_count, chunk_shots):
             count = min(chunk_shots, shot_count - start)
-            blocks = packed_rows.convert_to_blocks(records[:, start // 64 :], count)
+            blocks = RecordBlocks.from_rows(records[:, start // 64 :], count)
             total = total.merge(self.tally_range(self.scan_chunk(blocks, count), 0, count))
         return total
 
-    def scan_chunk(self, blocks: Array, shot_count: int) -> ScannedChunk:
+    def scan_chunk(self, blocks: RecordBlocks, shot_count: int) -> ScannedChunk:
         """Do all the work on the first `shot_count` shots of `blocks` that needs no decoder."""
         event_counts, syndromes = packed_rows.scan_parities(
             blocks, self._detectors, shot_count, self._node_count, self._detector_qpus

@@ -15,7 +15,7 @@ from qpunet.simulation.decoding.bundles import Predict
 from qpunet.simulation.decoding.cost import estimate_decoder_cost
 from qpunet.simulation.decoding.decoders import check_installed, load_decoder
 from qpunet.simulation.decoding.models import get_decoder_name
-from qpunet.simulation.decoding.packed_rows import convert_to_blocks
+from qpunet.simulation.decoding.packed_rows import RecordBlocks
 from qpunet.simulation.decoding.tally import Tallier
 from qpunet.simulation.engine.local import run_batch
 from qpunet.support.arrays import Array, ArrayBundle, map_arrays
@@ -63,4 +63,4 @@ def _sample_syndromes(model: ArrayBundle, write_programs: Callable[[Path], None]
         write_programs(directory := Path(name))
         records, _, _ = run_batch(directory, 0, shot_count)
         tallier = Tallier(map_arrays(directory / "readout.bin"), model)
-        return tallier.scan_chunk(convert_to_blocks(records, shot_count), shot_count).syndromes
+        return tallier.scan_chunk(RecordBlocks.from_rows(records, shot_count), shot_count).syndromes

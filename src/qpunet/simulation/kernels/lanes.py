@@ -112,6 +112,12 @@ def has_avx512(_: Any) -> Any:
 
 
 @intrinsic
+def can_compress_bytes(_: Any) -> Any:
+    """Like `has_avx512`: whether `compress_lanes` is one instruction for 8-bit lanes too."""
+    return types.boolean(), lambda context, *_: ir.IntType(1)(_has_feature(context, "avx512vbmi2"))
+
+
+@intrinsic
 def compress_lanes(_: Any, value: Any, mask: Any, padding: Any) -> Any:
     """Move the lanes that a comparison selects to the front of `padding`. Slow without AVX-512."""
 

@@ -11,8 +11,11 @@ from qpunet.simulation.decoding.matching.paths import allocate_search
 from qpunet.simulation.decoding.matching.shots import UNSOLVED, Shots, decode_shots
 from qpunet.simulation.decoding.matching.state import allocate_state, allocate_syndrome
 from qpunet.simulation.decoding.matching.tables import build_matching_tables, load_tables
+from qpunet.simulation.decoding.packed_rows import count_defects, list_defects
 from qpunet.simulation.kernels.simd import LINE_LANES
 from qpunet.support.arrays import Array, ArrayBundle
+
+_NO_DEFECTS, _NO_SYNDROMES = np.zeros(0, np.int32), np.zeros((0, 0), np.uint64)
 
 
 class Matcher:
@@ -48,7 +51,18 @@ class Matcher:
         sizes = np.diff(defect_offsets, prepend=0, append=len(defects))
         if not len(defect_offsets) or sizes.min() < 0:
             raise ValueError(f"defect_offsets must ascend from 0 to at most {len(defects)}")
-        max_size = int(sizes[1:-1].max(initial=0))
+        offsets = np.require(defect_offsets, np.int64, ["C", "W"])
+        return self._decode_shots(offsets, np.require(defects, np.int32, ["C", "W"]), _NO_SYNDROMES)
+
+    def decode_syndromes(self, syndromes: Array) -> tuple[Array, Array]:
+        """Like `decode` for `list_defects(syndromes)`, without writing those lists to memory."""
+        syndromes = np.require(syndromes, np.uint64, ["C", "W"])
+        return self._decode_shots(count_defects(syndromes), _NO_DEFECTS, syndromes)
+
+    def _decode_shots(
+        self, defect_offsets: Array, defects: Array, syndromes: Array
+    ) -> tuple[Array, Array]:
+        max_size = int((defect_offsets[1:] - defect_offsets[:-1]).max(initial=0))
         if max_size > len(self._state.lists):
             self._state = allocate_state(max_size + max_size // 8, len(self._tables.near_rows))
             self._syndrome.vertices[:] = 0
@@ -56,8 +70,10 @@ class Matcher:
         shots = Shots(
             shot_count=shot_count,
             word_count=word_count,
-            defect_offsets=np.require(defect_offsets, np.int64, ["C", "W"]),
-            defects=np.require(defects, np.int32, ["C", "W"]),
+            defect_offsets=defect_offsets,
+            defects=defects,
+            syndrome_word_count=syndromes.shape[1],
+            syndromes=syndromes,
             predictions=np.zeros((shot_count, word_count), np.uint64),
             weights=np.empty(shot_count, np.int64),
             roots=np.empty(max_size + LINE_LANES, np.int32),
@@ -66,7 +82,10 @@ class Matcher:
         self._state.counters["level_count"] = len(self._tables.far_rows)
         decode_shots(self._state, self._syndrome, shots)
         for shot in np.flatnonzero(shots.weights == UNSOLVED).tolist():
-            nodes = shots.defects[defect_offsets[shot] : defect_offsets[shot + 1]]
+            if shots.syndrome_word_count:
+                nodes = list_defects(syndromes[shot : shot + 1])[1]
+            else:
+                nodes = defects[defect_offsets[shot] : defect_offsets[shot + 1]]
             self._fallback.check_shot(shot, nodes)
             shots.predictions[shot], shots.weights[shot] = self._decode_over_budget(nodes)
         return shots.predictions, shots.weights

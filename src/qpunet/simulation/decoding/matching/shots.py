@@ -16,6 +16,7 @@ from qpunet.simulation.decoding.matching.paths import (
 )
 from qpunet.simulation.decoding.matching.state import BOUNDARY, State, Syndrome
 from qpunet.simulation.decoding.matching.trees import grow_trees
+from qpunet.simulation.kernels.bit_lists import list_word_bits
 from qpunet.simulation.kernels.hints import keep_code_compact
 from qpunet.simulation.kernels.intrinsics import cast_pointer, get_pointers
 from qpunet.simulation.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
@@ -34,12 +35,14 @@ _MIN_SEARCHED_NODES = 1 << 14
 
 
 class Shots(NamedTuple):
-    """The arguments and results of `Matcher.decode`."""
+    """The arguments and results of `Matcher.decode`, or of `Matcher.decode_syndromes`."""
 
     shot_count: int
     word_count: int
     defect_offsets: Array
     defects: Array
+    syndrome_word_count: int  # 0 if `defects` has the lists
+    syndromes: Array
     predictions: Array
     weights: Array
     roots: Array  # int32: working memory for the largest shot
@@ -47,8 +50,9 @@ class Shots(NamedTuple):
 
 
 @inline_int64_kernel
-def _load_defects(syndrome: Syndrome, defects: Array, start: int, stop: int, counters: Any) -> bool:
+def _load_defects(syndrome: Syndrome, shots: Shots, shot: int, counters: Any) -> bool:
     """Start a shot, and return whether its defects are ascending nodes."""
+    start, stop = shots.defect_offsets[shot], shots.defect_offsets[shot + 1]
     if stop - start > counters.node_count:
         return False
     counters.vertex_base += counters.vertex_count
@@ -57,8 +61,12 @@ def _load_defects(syndrome: Syndrome, defects: Array, start: int, stop: int, cou
         for node in range(counters.node_count):
             syndrome.vertices[node] = 0
     counters.vertex_count, invalid_count, previous = stop - start, 0, np.int32(-1)
+    word_count = shots.syndrome_word_count
+    if word_count:
+        list_word_bits(shots.syndromes, shot * word_count, word_count, syndrome.nodes)
+        return bool(syndrome.nodes[stop - start - 1] < counters.node_count)
     for vertex in range(stop - start):
-        node = syndrome.nodes[vertex] = defects[start + vertex]
+        node = syndrome.nodes[vertex] = shots.defects[start + vertex]
         invalid_count |= node <= previous
         previous = node
     return bool(invalid_count == 0 and previous < counters.node_count)
@@ -109,7 +117,7 @@ def decode_shots(state_arrays: State, syndrome_arrays: Syndrome, shot_arrays: Sh
     for shot in range(shots.shot_count):
         start, stop = shots.defect_offsets[shot], shots.defect_offsets[shot + 1]
         shots.weights[shot] = UNSOLVED if start < stop else 0
-        if start < stop and _load_defects(syndrome, shots.defects, start, stop, counters):
+        if start < stop and _load_defects(syndrome, shots, shot, counters):
             counters.search_budget = graph_budget + _SEARCHED_NODES_PER_DEFECT * (stop - start)
             collect_candidates(state, syndrome, shots.near_edges)
             root_count = match_mutual_neighbors(state, shots.roots)
