@@ -93,7 +93,7 @@ class AuditedCluster:
         self.ledger, self.now, self.error_count, self.decoder = ledger, 0.0, 0, decoder
         self.machines, self.holds, self.audits, self.exclusions = {}, {}, [], {}
         self.get_reuse_key, self.timeline, self.batch_seconds = str, None, 0.01
-        self._hold_times = {}
+        self._start_times, self._hold_times = {}, {}
         self.hosts = [f"host-{index}" for index in range(host_count)]
         self.elect_leader()
         for name in (*self.hosts, *worker_ids):
@@ -283,6 +283,7 @@ class AuditedCluster:
             event = ResultsHeld(
                 hold_id, machine.identity, lease.phase, *options, counts=counts or {}
             )
+            event = replace(event, elapsed_s=self.now - self._start_times[lease.lease_id])
             self.holds[hold_id], self._hold_times[hold_id] = (
                 (machine.host, event, entries),
                 self.now,
@@ -340,6 +341,7 @@ class AuditedCluster:
         for session_id, assignment in grant.assignments:
             if session_id in sessions:
                 sessions[session_id].leases.append(assignment)
+                self._start_times[assignment.lease_id] = self.now
         for session_id, lease_id in grant.revocations:
             if machine := sessions.get(session_id):
                 machine.leases[:] = [x for x in machine.leases if x.lease_id != lease_id]

@@ -9,14 +9,14 @@ from sortedcontainers import SortedSet
 
 from qpunet.control.scheduler.failures import is_lasting_span
 from qpunet.control.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
+from qpunet.control.scheduler.protocol import get_hostname, is_same_machine
 from qpunet.control.scheduler.trust import Trust
+from qpunet.control.scheduler.window_pairs import find_dependents
 from qpunet.control.scheduler.windows import Window
 from qpunet.control.scheduler.work import Work
 
 _NEIGHBOR_COUNT, _MAX_RING_DISTANCE = 8, 64
-_PEER_COUNT, _IDLE_COUNT = 16, 4
-_COLD_COMPILE_FACTOR = 2
-"""A machine's first compilation for a family takes this many times as long as a further one."""
+_PEER_COUNT = 16
 
 _MAX_SIZE_RATIO = 4
 """A worker prefers auditors with at least its own cores divided by this."""
@@ -42,16 +42,6 @@ _MIN_SPINNING_S, _SPINNING_FACTOR = 480.0, 100
 """So is one that decodes no shot for this time, and this multiple of the worker's time."""
 
 
-def get_hostname(worker_id: str) -> str:
-    """Return the part of a worker's ID that names its machine."""
-    return worker_id.partition(":")[0]
-
-
-def is_same_machine(first_id: str, second_id: str) -> bool:
-    """Return whether two workers' IDs have one hostname."""
-    return get_hostname(first_id) == get_hostname(second_id)
-
-
 def has_timed_out(lease: ActiveLease, window: Window, now: float) -> bool:
     """Return whether the audit `lease` takes far longer than the worker did.
 
@@ -72,11 +62,6 @@ def can_audit(executor: Executor, work: Work, now: float) -> bool:
         and not (restriction and restriction.has_other_version(executor))
         and (work.audit_restriction is None or work.audit_restriction.allows(executor, now))
     )
-
-
-def has_programs(executor: Executor, work: Work) -> bool:
-    """Return whether `executor` can run a batch of `work` without a compilation."""
-    return work in executor.prepared or executor.identity == work.plan_auditor_id
 
 
 def _can_overtake(window: Window, lease: ActiveLease, now: float) -> bool:
@@ -107,7 +92,7 @@ def _has_capacity(machine: Machine, window: Window, allows_extra: bool, now: flo
         if lease.assignment.is_audit and lease.running_count and not lease.has_timed_out
     ]
     used_count = sum(
-        max(sum(not has_programs(lease.executor, work) for work in lease.works), 1)
+        max(sum(not lease.executor.has_programs(work) for work in lease.works), 1)
         for lease in leases
         if not (allows_extra and _can_overtake(window, lease, now))
     )
@@ -126,7 +111,11 @@ def _is_prepared(executor: Executor, window: Window) -> bool:
     """Return whether the audit needs no compilation that `executor` would not do in any case."""
     if lease := window.plan_lease:
         return not lease.has_search and executor.machine in window.work.family.machines
-    return has_programs(executor, window.work)
+    return executor.has_programs(window.work)
+
+
+def _is_slow(executor: Executor, now: float) -> bool:
+    return executor.machine.is_hung or now < executor.slow_until
 
 
 def _get_ring_item(worker_id: str) -> tuple[int, str]:
@@ -176,6 +165,8 @@ class Auditors:
             allows_extra = machine.is_worker or needs_host
             if can_audit(executor, work, now) and _has_capacity(machine, window, allows_extra, now):
                 if not (machine.is_worker or window.is_from_host):
+                    is_due = _is_first_sample(window) or now >= executor.next_audit_time
+                    window.is_host_check = is_due and not window.plan_lease
                     executor.next_audit_time = now + _HOST_AUDIT_INTERVAL_S
                     work.sweep.audits.host_capabilities.add(window.capability)
                 return executor
@@ -234,8 +225,37 @@ class Auditors:
         if window.is_urgent:
             workers = trusted + workers
         elif now < window.started_at + _PREFERENCE_TIMEOUT_S:
-            workers[1:] = [x for x in workers[1:] if _is_prepared(x, window)]
+            workers[1:] = [
+                x for x in workers[1:] if _is_prepared(x, window) and not _is_slow(x, now)
+            ]
         return first_hosts + workers + computing_hosts or self._list_last_candidates(window, now)
+
+    def needs_second_auditor(self, window: Window, executor: Executor) -> bool:
+        """Return whether a worker should repeat the search of `window` beside the host `executor`.
+
+        A family waits for its search, and any other host's audit may verify both workers sooner.
+        """
+        has_search = window.plan_lease is not None and window.plan_lease.has_search
+        return has_search and not (
+            executor.machine.is_worker
+            or window.is_from_host
+            or window.votes
+            or self._trust.is_verified(window.worker_id, window.capability)
+        )
+
+    def list_deciding_auditors(self, window: Window, now: float) -> list[Executor]:
+        """Return the computing candidates of other machines whose agreement ends the round."""
+        is_verified, capability = self._trust.is_verified, window.capability
+        return [
+            x
+            for x in self.list_candidates(window, now) or ()
+            if x.accepts_runs
+            and not (_is_slow(x, now) or is_same_machine(x.identity, window.worker_id))
+            if window.is_from_host
+            or not x.machine.is_worker
+            or is_verified(window.worker_id, capability)
+            or is_verified(x.identity, capability)
+        ]
 
     def _list_host_auditors(
         self, window: Window, hosts: list[Executor], now: float
@@ -248,8 +268,10 @@ class Auditors:
 
         workers = filter_remote(self._list_near_workers(window, now))
         candidates = workers + [x for x in hosts if x.accepts_runs]
+        dependents = find_dependents(window)
+        candidates.sort(key=lambda x: (x.identity not in dependents, not _is_prepared(x, window)))
         return (
-            sorted(candidates, key=lambda x: (x.machine.is_hung, not _is_prepared(x, window)))
+            sorted(candidates, key=lambda x: _is_slow(x, now))
             or hosts
             or filter_remote(self._filter_usable(window, self._machines.by_worker_id.values(), now))
             or None
@@ -321,10 +343,7 @@ class Auditors:
         return lease is next(leases, None)
 
     def _list_near_workers(self, window: Window, now: float) -> list[Executor]:
-        """Return workers of other hostnames: prepared ones, the least busy first, then neighbors.
-
-        An idle worker comes first if it would compile the programs before the best one is free.
-        """
+        """Return workers of other hostnames: first the prepared ones, then the neighbors."""
 
         def list_usable(machines: Iterable[Machine]) -> list[Executor]:
             workers = (x for x in machines if not is_same_machine(x.worker_id or own_id, own_id))
@@ -333,15 +352,14 @@ class Auditors:
         own_id, work, neighbors = window.worker_id, window.work, self._list_neighbors(window)
         peers = islice(work.family.machines, 0 if self._needs_ring_audit(window) else _PEER_COUNT)
         plan_auditor = self._machines.by_worker_id.get(work.plan_auditor_id or "")
-        workers = list_usable(dict.fromkeys(filter(None, [*neighbors, *peers, plan_auditor])))
+        dependents = find_dependents(window)
+        holders = [plan_auditor, *map(self._machines.by_worker_id.get, dependents)]
+        workers = list_usable(dict.fromkeys(filter(None, [*neighbors, *peers, *holders])))
         prepared = [x for x in workers if _is_prepared(x, window)]
         others = [x for x in workers if x.machine in neighbors and x not in prepared]
-        workers = sorted(prepared, key=lambda x: x.machine.estimate_backlog_s()) + others
-        if workers and not window.plan_lease and (idle := self._machines.list_idle(_IDLE_COUNT)):
-            compile_s = _COLD_COMPILE_FACTOR * work.sweep.estimate_compile_seconds()
-            if workers[0].machine.estimate_backlog_s() > compile_s:
-                workers[:0] = list_usable(idle)[:1]
-        return sorted(workers, key=lambda x: x.machine.is_hung)
+        prepared.sort(key=lambda x: (x.identity not in dependents, x.machine.estimate_backlog_s()))
+        workers = prepared + others
+        return sorted(workers, key=lambda x: _is_slow(x, now))
 
     def _list_neighbors(self, window: Window) -> list[Machine]:
         """Return the worker's successors of other hostnames, in the order for its sweep."""

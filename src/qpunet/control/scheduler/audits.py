@@ -7,6 +7,8 @@ window, it repeats the latest full batch and a short last batch, or the latest r
 worker's windows at a time also has one chosen at random: always above 32 batches, and in proportion
 below. That batch has a lease of its own on the same auditor, whose vote needs both. It also repeats
 each batch whose errors or discards are outliers in its configuration, and a new largest run.
+An auditor's agreeing repetition also stands for the latest batch of its own closed window of that
+configuration: see `window_pairs`.
 
 A window closes at 64 batches, or 5 minutes after its first result, whoever led then. It also closes
 when its configuration has no batch left to start, or an equal one has none and needs these. So does
@@ -31,17 +33,23 @@ work, results count only if the worker or its auditor is verified, or the audito
 auditor is the first of these that can run the work and has room:
 
 1. A host, if neither the worker nor any of the workers in step 2 is verified.
-2. A worker with another hostname: the least busy one that has the programs or works on the family,
-   or else one of its 8 successors in a fixed order of all workers. Within a sweep that is the same
-   one, so it compiles each configuration once. An idle worker takes batches if it would compile
-   sooner than that one becomes free. An unverified worker's first plan goes to a successor. Two
-   workers that are not verified yet keep their agreement until one of them is.
+2. A worker with another hostname: one whose own window the audit confirms too, then the least busy
+   one that has the programs or works on the family, or else one of its 8 successors in a fixed
+   order of all workers. Within a sweep that is the same one, so it compiles each configuration
+   once. An unverified worker's first plan goes to a successor, and its search does so even while a
+   host repeats it. Two workers that are not verified yet keep their agreement until one of them is.
 3. A computing host. One with `--cores 0`, or a drained one, only if step 2 has no verified worker.
 4. Another worker with the same hostname, and last the worker itself. The configuration's `reason`
    then says so, for good.
 
 Workers may all get the same fault later. So a host that has room also takes each sweep's first
 batch and run, and one audit a minute of a sweep that has work left.
+
+A machine has room for one audit for each compile slot, and each program that an audit must build
+takes a slot. A first result or a much smaller sweep does not wait for other users' audits.
+
+Once an audit has taken 2 s longer than the worker's lease, a second machine runs it too, if that
+should need under half of the remaining time. The first auditor is then the last choice for 60 s.
 
 An auditor is passed over if it lacks the decoder or the memory, fails, or has had transient
 failures for 15 s. So is one that *blocks*:
@@ -112,6 +120,7 @@ from qpunet.control.scheduler.votes import (
     is_undecidable,
     spans_machines,
 )
+from qpunet.control.scheduler.window_pairs import awaits_pair, end_pair
 from qpunet.control.scheduler.windows import Vote, Window, WindowTable
 from qpunet.control.scheduler.work import Work
 from qpunet.spec.plans import ConfigurationKey
@@ -347,11 +356,14 @@ class AuditTable:
             if not lease.has_timed_out and has_timed_out(lease, window, now):
                 self.auditors.record_timeout(lease, now)
         self._wait_reasons.pop(window, None)
+        if not window.rounds or awaits_pair(window, now):
+            return
         if window.work.audit_restriction:
             window.work.audit_restriction.expire_failures(now)
         if window.is_unanimous and (self._count_votes(window) or self._has_anchor_audit(window)):
             return
         if any(not lease.has_timed_out for lease in window.audit_leases):
+            self._leases.repeat_slow_audit(window, now)
             return
         if window.votes and not window.fingerprints:  # The worker is still planning.
             return
@@ -488,12 +500,20 @@ class AuditTable:
             self._end_repetition(window, [window.get_claim()])
             return
         self._leases.revoke_audits(window)
-        indices, window.votes = window.rounds.pop(0), {}
+        self._end_pair(window, is_confirmed=True)
+        indices, window.votes, window.latest_index = window.rounds.pop(0), {}, None
         if not window.is_self_audited:
             window.audited_indices += indices
+        self._advance_window(window)
+
+    def _end_pair(self, window: Window, is_confirmed: bool) -> None:
+        if (dependent := end_pair(window, is_confirmed)) and dependent in self.windows.closed:
+            self._advance_window(dependent)
+
+    def _advance_window(self, window: Window) -> None:
         if window.rounds:
             self.windows.changed[window] = None
-        else:
+        elif window.deferred_index is None:
             self._release_window(window)
 
     def _release_window(self, window: Window, is_contested: bool = False) -> None:
@@ -569,4 +589,5 @@ class AuditTable:
 
     def _remove_window(self, window: Window) -> None:
         self.windows.remove_window(window)
+        self._end_pair(window, is_confirmed=False)
         self._wait_reasons.pop(window, None)

@@ -89,7 +89,7 @@ class LeaseTable:
             load = _get_member_load(machine, works, seconds)
             seconds *= len(assignment.indices)
             if assignment.is_audit:  # Its machine may first have to build the programs.
-                missing_count = sum(work not in executor.prepared for work in works)
+                missing_count = sum(not executor.has_programs(work) for work in works)
                 seconds += missing_count * sweep.estimate_compile_seconds()
             memory_bytes = machine.held[works[0]].memory_bytes if works[0] in machine.held else 0
         elif assignment.kind != "reuse":

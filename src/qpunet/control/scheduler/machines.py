@@ -50,6 +50,7 @@ class Executor:
         prepared: its open programs. Its machine holds them only while it `accepts_runs`, and
             unless they are only for audits.
         next_audit_time: when a host next takes an audit that a worker could run.
+        slow_until: before then it is the last choice for audits, since one was repeated elsewhere.
         failure_counts: by sweep ID, the works that have failed on it since its last result.
         suspended_until: by sweep ID, the time before which it starts no work of that sweep.
     """
@@ -67,6 +68,7 @@ class Executor:
     prepared: dict[Work, Prepared] = field(default_factory=dict)
     compile_count: float = 0
     next_audit_time: float = -math.inf
+    slow_until: float = -math.inf
     failure_counts: dict[str, int] = field(default_factory=dict)
     suspended_until: dict[str, float] = field(default_factory=dict)
 
@@ -74,6 +76,10 @@ class Executor:
         """Forget its failures, because it has been shown to work."""
         self.failure_counts.clear()
         self.suspended_until.clear()
+
+    def has_programs(self, work: Work) -> bool:
+        """Return whether it can run a batch of `work` without a compilation."""
+        return work in self.prepared or self.identity == work.plan_auditor_id
 
     def can_run(self, work: Work, now: float) -> bool:
         """Return whether nothing is known that keeps `work` from running here."""
@@ -232,10 +238,6 @@ class Machine:
         counts = work.held_counts
         held_count = sum(counts.get(x.identity, 0) for x in self.executors) if counts else 0
         return work in self.held and held_count < _MAX_HELD_BATCH_COUNT
-
-    def has_programs(self, work: Work) -> bool:
-        """Return whether it has the programs of `work` open, if only for audits."""
-        return any(work in executor.prepared for executor in self.executors)
 
     def get_batch_load(self, work: Work) -> float:
         """Return what one batch of the held `work` adds to `load`."""

@@ -4,6 +4,7 @@ A gateway numbers its updates. After any failed call it starts a new stream with
 so a lost message, a restarted host and a new leader need no code of their own.
 """
 
+import math
 import sys
 from typing import Literal, NamedTuple
 
@@ -74,6 +75,16 @@ def format_host_id(machine: str, host: str, process_token: str) -> str:
 def is_host_id(executor_id: str) -> bool:
     """Return whether `executor_id` is from `format_host_id`, and not a worker's."""
     return executor_id.startswith(_HOST_ID_PREFIX)
+
+
+def get_hostname(worker_id: str) -> str:
+    """Return the part of a worker's ID that names its machine."""
+    return worker_id.partition(":")[0]
+
+
+def is_same_machine(first_id: str, second_id: str) -> bool:
+    """Return whether two workers' IDs have one hostname."""
+    return get_hostname(first_id) == get_hostname(second_id)
 
 
 def format_executor_name(executor_id: str) -> str:
@@ -195,6 +206,7 @@ class ResultsHeld(_Event, frozen=True):
         conflicting_indices: the results that differ from committed ones.
         is_released: the host is committing them.
         counts: by index.
+        elapsed_s: from the start of their lease until the host held them, if that is known.
         age_s: for how long the host had held them when it told this leader.
     """
 
@@ -208,6 +220,7 @@ class ResultsHeld(_Event, frozen=True):
     conflicting_indices: tuple[int, ...] = ()
     is_released: bool = False
     counts: dict[int, ResultCounts] = {}
+    elapsed_s: float = math.inf
     age_s: float = 0.0
 
     @property

@@ -5,6 +5,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
 from functools import partial
@@ -178,7 +179,7 @@ class SessionLease:
         self._progress: dict[ConfigurationKey, reports.Progress] = {}
         self._costs: list[ShotCost] = []
         self._is_starting, self._is_running = True, False
-        self._run_count = 0
+        self._started_at, self._run_count = time.monotonic(), 0
         self.usage_sent_at = session.reported_at
         self._pending_count = 0
         """The tasks and commits that must end before the lease does."""
@@ -525,6 +526,7 @@ class SessionLease:
             discard_count,
             fingerprints,
             bool(session.credential and session.credential.audits_all),
+            elapsed_s=time.monotonic() - self._started_at,
         )
 
     def _handle_commit(self, key: ConfigurationKey, rejection: str | None) -> None:

@@ -3,9 +3,8 @@
 from collections import defaultdict
 from typing import NamedTuple
 
-from qpunet.control.scheduler.auditors import get_hostname
 from qpunet.control.scheduler.fingerprints import REFUSAL
-from qpunet.control.scheduler.protocol import Fingerprint, is_host_id
+from qpunet.control.scheduler.protocol import Fingerprint, get_hostname, is_host_id
 from qpunet.control.scheduler.windows import Window
 
 _MAX_VOTE_COUNT = 3

@@ -75,6 +75,11 @@ class Window:
         audit_leases: the running leases for the first of `rounds`.
         partial_votes: the results of each auditor that has yet to end another of those leases.
         sampled_index: the one in `rounds` that is chosen at random.
+        latest_index: the one in the first of `rounds` that is there only as the latest result.
+        dependent: the auditor's own window, which its audit confirms too. See `window_pairs`.
+        deferred_index: its `latest_index`, while it is the `dependent` of another window.
+        is_host_check: a host audits it only because all workers may have one fault.
+        next_review_time: when the speed of its running audit is next compared with other auditors.
         is_self_audited: a process of the worker's own machine has confirmed a round.
         audited_indices: those that another machine has confirmed.
         search_digests: by `Executor.identity`, of the searches for a plan.
@@ -98,6 +103,11 @@ class Window:
     audit_leases: dict[ActiveLease, None] = field(default_factory=dict)
     partial_votes: dict[Executor, dict[int, Fingerprint]] = field(default_factory=dict)
     sampled_index: int | None = None
+    latest_index: int | None = None
+    dependent: Window | None = None
+    deferred_index: int | None = None
+    is_host_check: bool = False
+    next_review_time: float = -math.inf
     is_self_audited: bool = False
     audited_indices: tuple[int, ...] = ()
     search_digests: dict[str, str] = field(default_factory=dict)
@@ -418,12 +428,15 @@ class WindowTable:
         is_suspect = any(
             (window.worker_id, x) in self._suspects for x in (None, work.traits.decoder)
         )
-        if len(full) > 1 and not (is_suspect or any(event.audits_all for event in holds)):
-            earlier, full = sorted(full[:-1]), full[-1:]
+        window.latest_index = None
+        if full and not (is_suspect or any(event.audits_all for event in holds)):
+            latest_index, earlier, full = full[-1], sorted(full[:-1]), []
             closed = self.closed_by_worker.get(window.worker_id, ())
-            if all(other.sampled_index is None for other in closed):
-                full += sample_indices(self._seed, earlier)
-                window.sampled_index = full[1] if len(full) > 1 else None
+            if earlier and all(other.sampled_index is None for other in closed):
+                full = sample_indices(self._seed, earlier)
+                window.sampled_index = full[0] if full else None
             full += [index for event in window.holds for index in event.conflicting_indices]
             full += (self.histories.get(work) or ResultHistory()).list_outliers(window.get_counts())
+            window.latest_index = latest_index if earlier and latest_index not in full else None
+            full.append(latest_index)
         return [tuple(sorted(indices)) for indices in (set(full) - short, short) if indices]
