@@ -1,19 +1,19 @@
-"""An open bug: a subprocess with priority that sleeps keeps a core from other users."""
+"""A subprocess with priority that sleeps keeps no core from other users."""
 
 import asyncio
 import subprocess
 from unittest.mock import Mock
 
 import psutil
+import pytest
 
 from qpunet.compute.nodes.core_arbiter import CoreArbiter
 from qpunet.compute.worker.preemption import SubprocessPreemptor
 from qpunet.compute.worker.subprocesses import CpuAccount
-from tests.support.known_issues import parametrize_trigger
 from tests.support.ledger_cluster import run_async
 
 
-@parametrize_trigger("has_priority", "priority claims a core without a runnable thread")
+@pytest.mark.parametrize("has_priority", [False, True])
 @run_async
 async def test_a_blocked_subprocess_preempts_nothing(has_priority):
     arbiter = Mock(CoreArbiter)

@@ -107,7 +107,6 @@ def test_only_the_hosts_of_a_machine_with_the_plans_decoder_version_run_it():
     assert job.finished_at
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="nothing bounds the time of one shot")
 def test_a_shot_that_never_ends_on_any_machine_gets_a_reason():
     simulation = Simulation(2, hosts_per_machine=1, core_count=1)
     [job] = simulation.submit("ada", 1, 1, 1e12, 0.5, predicted_fraction=1e-12)

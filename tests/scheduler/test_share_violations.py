@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from qpunet.control.scheduler.work import WorkTraits
 from tests.support.known_issues import parametrize_trigger
 from tests.support.scheduling import STEP_S, Simulation, create_reference_jobs
@@ -28,7 +30,7 @@ def list_machines_with_batches(simulation, job):
     ]
 
 
-@parametrize_trigger("has_heartbeat", "any CPU time counts as the progress of a lease")
+@pytest.mark.parametrize("has_heartbeat", [False, True])
 def test_a_blocked_lease_is_repeated_on_a_busy_machine(has_heartbeat):
     simulation = Simulation(machine_count=2, hosts_per_machine=1, core_count=2)
     submit_endless_sweep(simulation, "ada")
@@ -41,7 +43,7 @@ def test_a_blocked_lease_is_repeated_on_a_busy_machine(has_heartbeat):
     assert job.finished_at
 
 
-@parametrize_trigger("has_waiting_user", "a returning user starts level with one who cannot run")
+@pytest.mark.parametrize("has_waiting_user", [False, True])
 def test_a_sweep_that_waits_for_a_decoder_gives_no_credit_to_other_users(has_waiting_user):
     simulation = Simulation(hosts_per_machine=1, core_count=2)
     [[executor]] = simulation.machines.values()
@@ -58,7 +60,7 @@ def test_a_sweep_that_waits_for_a_decoder_gives_no_credit_to_other_users(has_wai
     assert get_share(simulation, "ada") > 0.35
 
 
-@parametrize_trigger("submits_often", "first results start whatever their user's share")
+@pytest.mark.parametrize("submits_often", [False, True])
 def test_a_user_who_submits_twice_a_second_gets_an_equal_share(submits_often):
     simulation = Simulation(hosts_per_machine=1, core_count=3)
     for user in ("ada", "hedy", "mary", "grace"):
@@ -72,7 +74,7 @@ def test_a_user_who_submits_twice_a_second_gets_an_equal_share(submits_often):
     assert get_share(simulation, "grace") < 1.5 / 4
 
 
-@parametrize_trigger("has_many_sweeps", "a sweep without a result keeps its priority")
+@pytest.mark.parametrize("has_many_sweeps", [False, True])
 def test_refused_configurations_get_only_their_users_share(has_many_sweeps):
     simulation = Simulation(hosts_per_machine=1, core_count=4)
     [[executor]] = simulation.machines.values()

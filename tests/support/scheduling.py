@@ -38,6 +38,8 @@ class Job:
     batch_core_count: int = 1
     batch_bytes: int = 0
     predicted_fraction: float = 1 / 3
+    phase: str = "sample"
+    batch_speed: float = 1.0
     committed: Counter = field(default_factory=Counter)
     prefix_length: int = 0
     later_batches: set = field(default_factory=set)
@@ -158,8 +160,13 @@ class Simulation:
         for index, job in enumerate(jobs):
             key, job.submitted_at = ConfigurationKey(sweep_id, index), self.now
             self.jobs[key] = job
-            self.scheduler.add_work(key, job.batch_count * BATCH_SIZE, "sample", job.traits)
+            self.scheduler.add_work(key, job.batch_count * BATCH_SIZE, job.phase, job.traits)
         return jobs
+
+    def cancel(self, jobs):
+        for work in list(self.scheduler.queue.works.values()):
+            if self.jobs[work.key] in jobs:
+                self.scheduler.remove_work(work)
 
     def run(self, seconds):
         for _ in range(round(seconds / STEP_S)):
@@ -186,9 +193,11 @@ class Simulation:
         while self.scheduler.queue.works and self.now < timeout:
             self.run(STEP_S)
 
+    def count_cores(self):
+        return sum(executors[0].info.core_count for executors in self.machines.values())
+
     def get_utilization(self, seconds):
-        core_count = sum(executors[0].info.core_count for executors in self.machines.values())
-        return self.cpu_seconds.total() / seconds / core_count
+        return self.cpu_seconds.total() / seconds / self.count_cores()
 
     def _send(self, executor, *events):
         for event in events:
@@ -221,6 +230,9 @@ class Simulation:
             for executor in executors
             for lease in executor.leases.values()
         }
+        for executor, lease in demands:  # A batch that sleeps leaves its cores to others.
+            if lease.assignment.indices:
+                demands[executor, lease] *= self.jobs[lease.assignment.keys[0]].batch_speed
         core_count = executors[0].info.core_count if executors else 0
         runs = [key for key in demands if key[1].assignment.indices]
         node_scale = min(core_count / max(sum(demands[key] for key in runs), 1), 1)
@@ -271,7 +283,7 @@ class Simulation:
                 if assignment.kind == "prepare":
                     count = executor.info.compile_slot_count * self._oversubscription
                     executor.prepared[work.key] = Prepared(
-                        work.key, "sample", count, job.batch_bytes
+                        work.key, job.phase, count, job.batch_bytes
                     )
                     self._send(executor, executor.prepared[work.key])
                 elif not job.has_plan:

@@ -42,6 +42,7 @@ class BatchCostModel:
         shot_ns: CPU time per shot by role. For links it is the share in a group like the latest.
         measured_roles: the roles for which `shot_ns` is no longer a guess.
         has_blocked_node: whether a decoder node has been seen in a long step of the program.
+        has_hung_node: whether such a step was so long that it overrules any measurement.
     """
 
     def __init__(self, program: BatchProgram, link_group_size: int = 1) -> None:
@@ -51,7 +52,7 @@ class BatchCostModel:
         if program.decoder_shot_s:
             self.shot_ns["decoder"] = 1e9 * program.decoder_shot_s
         self.measured_roles: set[Role] = set()
-        self.has_blocked_node = False
+        self.has_blocked_node = self.has_hung_node = False
         required_ns = min(_MIN_SLICE_NS_PER_QPU * program.qpu_count, _MAX_REQUIRED_SLICE_NS)
         self.min_slice_ns = max(_MIN_SLICE_NS, required_ns)
         self._batch_size = program.batch_size
@@ -62,7 +63,8 @@ class BatchCostModel:
     @property
     def may_have_long_steps(self) -> bool:
         """Whether the decoder is unmeasured, or takes long for even one shot."""
-        return "decoder" not in self.measured_roles or self.shot_ns["decoder"] > _LONG_STEP_NS
+        is_unknown = self.has_hung_node or "decoder" not in self.measured_roles
+        return is_unknown or self.shot_ns["decoder"] > _LONG_STEP_NS
 
     @property
     def has_long_steps(self) -> bool:

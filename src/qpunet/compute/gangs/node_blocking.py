@@ -17,7 +17,7 @@ from qpunet.compute.gangs.batch import get_batch_token
 from qpunet.compute.gangs.node_handle import NodeHandle
 from qpunet.compute.nodes.task_marker import get_program_tag, read_marker
 
-_BLOCKED_TICKS = 10
+_BLOCKED_TICKS, _HUNG_TICKS = 10, 75
 _RESERVED_FRACTION = 1 / 8
 _logger = logging.getLogger(__name__)
 
@@ -55,7 +55,7 @@ def _select_reserved_ids(node_ids: Collection[str]) -> list[str]:
 
 
 def vacate_reserved_nodes(decoder_nodes: Sequence[NodeHandle], node_ids: Collection[str]) -> None:
-    """After `resolve_long_steps`, kill each reserved node that a new slow program has blocked.
+    """After `resolve_long_steps`, kill each reserved node that a slow program has blocked.
 
     Args:
         node_ids: also those of nodes that are restarting, which keep their reservation.
@@ -63,6 +63,8 @@ def vacate_reserved_nodes(decoder_nodes: Sequence[NodeHandle], node_ids: Collect
     for node in decoder_nodes:
         if node.long_step and (attempt := node.attempts.get(node.long_step.attempt_id)):
             attempt.cost_model.has_blocked_node = True
+            if (node.health.unanswered_ticks or 0) >= _HUNG_TICKS:
+                attempt.cost_model.has_hung_node = True
             is_slow = attempt.cost_model.has_long_steps
             if is_slow and node.address.id in _select_reserved_ids(node_ids):
                 kill_node(node, "is reserved for fast decoders")

@@ -178,7 +178,7 @@ class Node:
                 task.fail(error)
             self._marker.clear()
             # The I/O since the previous step is charged too, so that costs add up to all CPU time.
-            cpu_ns = time.process_time_ns() - self._charged_cpu_ns
+            cpu_ns = self._clock.get_charged_ns() - self._charged_cpu_ns
             self._charged_cpu_ns += cpu_ns
             for index, member in enumerate(members):
                 share_ns = (cpu_ns + index) // len(members)

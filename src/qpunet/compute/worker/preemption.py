@@ -70,7 +70,10 @@ class SubprocessPreemptor:
             return True
         thread_count = 1
         if account.seconds < account.priority_seconds:
-            thread_count = max(_count_runnable_threads(account.pid), 1)
+            thread_count = 1 if account.is_suspended else _count_runnable_threads(account.pid)
+            if not thread_count:  # It sleeps, so its CPU time would never end its priority.
+                self._arbiter.release(slot)
+                return True
             if account.seconds < _SHORT_TASK_SECONDS:
                 self._arbiter.claim_priority(slot, thread_count)
                 return True

@@ -38,9 +38,14 @@ TaskHandler = Callable[[bytes], msgspec.Struct]
 """Returns the result of an encoded task."""
 
 
+def _get_cpu_seconds() -> float:
+    times = os.times()
+    return time.process_time() + times.children_user + times.children_system
+
+
 def _run_task(handle_task: TaskHandler, task: bytes) -> SubprocessReply[msgspec.Struct]:
     try:
-        return SubprocessReply(handle_task(task), time.process_time())
+        return SubprocessReply(handle_task(task), _get_cpu_seconds())
     except (RefusalError, InvalidInputError) as error:
         failure = Failure("refusal", str(error))
     except LOCAL_ERRORS as error:
@@ -52,7 +57,7 @@ def _run_task(handle_task: TaskHandler, task: bytes) -> SubprocessReply[msgspec.
     except Exception as error:
         traceback.print_exc()
         failure = Failure("error", f"{type(error).__name__}: {error}")
-    return SubprocessReply(failure, time.process_time())
+    return SubprocessReply(failure, _get_cpu_seconds())
 
 
 def _run_subprocess(

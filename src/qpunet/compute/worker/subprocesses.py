@@ -106,6 +106,10 @@ class _Subprocess:
         self.account.seconds += cpu_seconds - self.cpu_seconds
         self.cpu_seconds = self.claim.cpu_seconds = cpu_seconds
 
+    def measure_cpu_time(self) -> None:
+        """Include its ended children, such as a plug-in's external program."""
+        self.update_cpu_time(sum(psutil.Process(self.pid).cpu_times()[:4]))
+
     def lower_priority(self) -> None:
         self.keeps_priority = False
         with contextlib.suppress(psutil.Error, OSError):
@@ -283,6 +287,8 @@ class SubprocessPool:
         finally:
             subprocess.account.pid = None
             if subprocess.pid in server.running:
+                with contextlib.suppress(psutil.Error):  # Cancelling must not make a task free.
+                    subprocess.measure_cpu_time()
                 subprocess.kill()
 
     async def _run_server(self) -> None:
@@ -344,7 +350,7 @@ class SubprocessPool:
     def _enforce_limits(self, subprocess: _Subprocess, subprocesses: list[_Subprocess]) -> None:
         """Most long tasks lose priority, so that agents and short tasks get a core at once."""
         process = psutil.Process(subprocess.pid)
-        subprocess.update_cpu_time(sum(process.cpu_times()[:2]))
+        subprocess.measure_cpu_time()
         max_seconds = max(_SHORT_TASK_SECONDS, subprocess.account.priority_seconds)
         if subprocess.keeps_priority is None and subprocess.cpu_seconds > max_seconds:
             if sum(bool(other.keeps_priority) for other in subprocesses) < self._max_urgent_count:

@@ -5,12 +5,13 @@ import math
 from collections import defaultdict
 from collections.abc import Callable
 
+from qpunet.control.scheduler.fair_share import PriorityBudget
 from qpunet.control.scheduler.lease_table import PRIORITY_SECONDS, LeaseTable
 from qpunet.control.scheduler.machines import ActiveLease, Executor, Machine, MachineTable, Task
 from qpunet.control.scheduler.placement import Placement
 from qpunet.control.scheduler.protocol import Assignment, Grant
 from qpunet.control.scheduler.searches import SearchTable
-from qpunet.control.scheduler.user_queue import MAX_PRIORITY_SWEEPS, SweepQueue, UserQueue
+from qpunet.control.scheduler.user_queue import SweepQueue, UserQueue
 from qpunet.control.scheduler.work_queue import WorkQueue
 
 _PRIORITY_INTERVAL_S = 0.5
@@ -38,10 +39,11 @@ _OVERLOAD_CHECKS_PER_SECOND = 100
 _URGENT_THREAD_COUNT, _MAX_THREAD_COUNT = 4, 8
 
 
-def _rank_for_priority(machine: Machine) -> tuple[float, float, float]:
+def _rank_for_priority(machine: Machine) -> tuple[float, ...]:
     """An urgent lease competes mainly with other urgent ones, so the load only breaks ties."""
     excess_load = (machine.load - 1) * machine.core_count
-    return machine.urgent_count / machine.core_count, excess_load, machine.compile_count
+    urgent_load = machine.urgent_count / machine.core_count
+    return machine.is_hung, urgent_load, excess_load, machine.compile_count
 
 
 class Granter:
@@ -79,11 +81,9 @@ class Granter:
         placement.has_idle_machines = bool(machines.list_idle(1))
         placement.invalidate_order()
         users = [user for user in self._queue.users.values() if user.priority_sweeps]
+        mean_time = self._queue.compute_mean_time() if users else 0.0
         for user in sorted(users, key=self._queue.get_virtual_time):
-            user.update_indices()
-            for sweep in user.priority_sweeps[:]:
-                if not sweep.run_count and not self._run_priority(sweep) and not sweep.lease_count:
-                    self._compile_priority(sweep)
+            self._serve_priority_sweeps(user, mean_time)
         is_scan_due = placement.now >= self._next_scan_time
         placement.refusal_count = 0 if is_scan_due else _SAMPLE_SIZE
         while machines.changed:
@@ -91,6 +91,18 @@ class Granter:
             if not has_time():
                 break
         self._fill_waiting_machines(has_time)
+
+    def _serve_priority_sweeps(self, user: UserQueue, mean_time: float) -> None:
+        """A user who lags needs no budget, unless that would starve the user's own other sweeps."""
+        has_background = len(user.list_foreground()) < user.sweep_count
+        for sweep in user.priority_sweeps[:]:
+            if sweep.run_count:
+                continue
+            budget = self._drain_budget(sweep)
+            if not has_background and self._queue.get_virtual_time(user) <= mean_time:
+                budget.refill_half()
+            if not self._run_priority(sweep) and not sweep.lease_count:
+                self._compile_priority(sweep)
 
     def _fill_waiting_machines(self, has_time: Callable[[], bool]) -> None:
         """Many machines without work share a few scans of the queue in each `_SCAN_INTERVAL_S`."""
@@ -121,9 +133,8 @@ class Granter:
                 grant.search_results[search_key] = self._searches.results[search_key]
         priority_seconds = 0.0
         if is_urgent:
-            priority_seconds = work.sweep.user.priority_budget.compute_allowance(
-                self._placement.now, self._machines.core_count, max(len(self._queue.users), 1)
-            )
+            budget = self._drain_budget(work.sweep)
+            priority_seconds = budget.compute_allowance(work.sweep.cpu_seconds)
         assignment = Assignment(
             next(self._lease_ids),
             task.kind,
@@ -148,6 +159,11 @@ class Granter:
         )
         self._leases.remove_lease(lease)
         self._machines.changed[executor.machine] = None
+
+    def _drain_budget(self, sweep: SweepQueue) -> PriorityBudget:
+        placement, budget = self._placement, sweep.priority_budget
+        budget.drain(placement.now, placement.core_count, placement.cores_per_user)
+        return budget
 
     def _count_threads(self, machine: Machine, sweep: SweepQueue, is_urgent: bool) -> int:
         """A search gets the cores of its user's share that no other family can use."""
@@ -220,16 +236,15 @@ class Granter:
         return True
 
     def _admit_priority(self, machine: Machine, task: Task) -> bool:
-        """A full machine takes a cheap batch, and a costly one of a user who does not fill it."""
-        user, leases = task.works[0].sweep.user, machine.list_leases()
-        own_load = sum(lease.load for lease in leases if lease.sweep.user is user)
-        is_cheap = task.works[0].batch_seconds < PRIORITY_SECONDS
-        has_other = sum(lease.sweep in user.priority_sweeps for lease in leases) > 1
-        if has_other and own_load >= 1 and not is_cheap:
+        """Return whether `task` fits `machine` and its budget. A costly one needs half of it."""
+        sweep, is_costly = task.works[0].sweep, task.works[0].batch_seconds >= PRIORITY_SECONDS
+        if sweep.priority_budget.get_free_fraction(sweep.cpu_seconds) < is_costly / 2:
             return False
+        if not machine.is_full:
+            return True
         urgent_bytes = len(task.works) * machine.held[task.works[0]].memory_bytes + sum(
             lease.member_bytes * lease.running_count
-            for lease in leases
+            for lease in machine.list_leases()
             if lease.assignment.is_urgent
         )
         if urgent_bytes <= _PRIORITY_MEMORY_FRACTION * machine.memory_bytes:
@@ -242,16 +257,19 @@ class Granter:
                 if not machine.accepts_leases(sweep.user):
                     continue
                 task = self._placement.choose_batches(machine, family.works)
-                if task and (not machine.is_full or self._admit_priority(machine, task)):
+                if task and self._admit_priority(machine, task):
                     self._assign_task(machine, task, is_urgent=True)
                     self._machines.requeue_machine(machine)
                     return True
         return False
 
     def _compile_priority(self, sweep: SweepQueue) -> None:
-        """Start a priority sweep whatever its user's share: its cost is unknown until then."""
-        placement, now = self._placement, self._placement.now
-        if sweep.user.urgent_count >= placement.cores_per_user + MAX_PRIORITY_SWEEPS:
+        """Start a priority sweep, on at most one core more than its user's share."""
+        placement, now, budget = self._placement, self._placement.now, sweep.priority_budget
+        if (
+            budget.compilation_count >= placement.cores_per_user + 1
+            or budget.get_free_fraction() < 0
+        ):
             return
         machines = self._machines.sample_machines(_PRIORITY_SAMPLE_SIZE) if sweep.waiting else []
         machines.sort(key=_rank_for_priority)

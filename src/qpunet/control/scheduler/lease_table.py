@@ -1,16 +1,23 @@
 """The leader's leases: the work that each withholds, its load, and what its user is charged."""
 
 import math
+from itertools import accumulate, chain
 
+from qpunet.control.scheduler.blocked_leases import BlockedLeases
 from qpunet.control.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
 from qpunet.control.scheduler.protocol import Assignment, LeaseUsage
 from qpunet.control.scheduler.searches import SearchTable
+from qpunet.control.scheduler.stragglers import record_progress
+from qpunet.control.scheduler.user_queue import SweepQueue
 from qpunet.control.scheduler.work import LONG_BATCH_SECONDS, Work, add_count
 from qpunet.control.scheduler.work_queue import WorkQueue
 from qpunet.support.leases.cpu_costs import update_cost_estimate
 
 PRIORITY_SECONDS = 2.0
-"""A sweep keeps its priority until it has a result and has used this much CPU time."""
+"""A sweep with a result keeps its priority while it has used less CPU time."""
+
+_SMALL_SWEEP_SECONDS = 10.0
+"""So does one of its user's main sweeps that needs less, so that no debt delays a small job."""
 
 _COMPILE_LOAD = 0.75
 """Of a machine whose every core compiles. The rest covers the pauses between compilations."""
@@ -54,6 +61,28 @@ def _get_member_load(machine: Machine, works: tuple[Work, ...], seconds: float) 
     return sum(loads) / len(loads)
 
 
+def _has_priority(sweep: SweepQueue) -> bool:
+    if not sweep.has_result or sweep.cpu_seconds < PRIORITY_SECONDS:
+        return True
+    families = chain(sweep.active, sweep.waiting)
+    seconds = accumulate(x.estimate_pending_seconds() for family in families for x in family.works)
+    is_main = sweep in sweep.user.list_main_sweeps()
+    return is_main and all(total < _SMALL_SWEEP_SECONDS for total in seconds)
+
+
+def _counts_for_sweep(lease: ActiveLease) -> bool:
+    """A straggler must not keep its sweep from the priority lease that replaces it."""
+    return lease.is_claiming or lease.assignment.is_audit
+
+
+def _count_in_sweep(lease: ActiveLease, change: int) -> None:
+    if _counts_for_sweep(lease):
+        sweep, is_urgent = lease.sweep, lease.assignment.is_urgent and lease.is_claiming
+        sweep.lease_count += change
+        sweep.run_count += change * bool(lease.running_count and not lease.is_compilation)
+        sweep.priority_budget.compilation_count += change * (is_urgent and lease.is_compilation)
+
+
 class LeaseTable:
     """Keeps the queue, the machines and the searches consistent with the leases.
 
@@ -74,6 +103,7 @@ class LeaseTable:
         self._queue = queue
         self._machines = machines
         self._searches = searches
+        self.blocked = BlockedLeases()
 
     def add_lease(
         self, executor: Executor, assignment: Assignment, works: tuple[Work, ...], now: float
@@ -126,17 +156,17 @@ class LeaseTable:
     def record_usage(self, lease: ActiveLease, usage: LeaseUsage, now: float) -> None:
         """Charge the CPU time that `lease` has used so far, and refine the estimates."""
         sweep, works = lease.sweep, self._queue.works
-        budget, priority_seconds = sweep.user.priority_budget, lease.remaining_priority_seconds
+        budget, priority_seconds = sweep.priority_budget, lease.remaining_priority_seconds
         if lease.is_adopted:
             lease.is_adopted, lease.cpu_seconds = False, usage.cpu_seconds
             lease.charged_seconds += usage.cpu_seconds
+            lease.progressed_seconds = usage.cpu_seconds
         if (seconds := usage.cpu_seconds - lease.cpu_seconds) > 0:
-            lease.cpu_seconds, lease.progressed_at = usage.cpu_seconds, now
-            lease.executor.machine.is_hung = False
+            lease.cpu_seconds = usage.cpu_seconds
+            record_progress(lease, now)
             sweep.cpu_seconds += seconds
             is_overhead = lease.assignment.is_audit or lease.assignment.kind == "prepare"
             self.productive_seconds += 0.0 if is_overhead else seconds
-            budget.used_seconds += seconds * lease.assignment.is_urgent
             for totals in (self.cpu_seconds, self.recent_cpu_seconds):
                 totals[sweep.user.name] = totals.get(sweep.user.name, 0) + seconds
         budget.reserved_seconds -= priority_seconds - lease.remaining_priority_seconds
@@ -157,18 +187,21 @@ class LeaseTable:
         (self.decoding.add if usage.decoded_shots else self.decoding.discard)(lease)
         self._set_running_count(lease, min(usage.running_count, lease.running_count))
         self._charge_lease(lease)
-        if sweep.has_result and sweep.cpu_seconds >= PRIORITY_SECONDS:
+        if sweep in sweep.user.priority_sweeps and not _has_priority(sweep):
             sweep.user.end_priority(sweep)
+        if lease.assignment.kind == "run":
+            self.blocked.review_lease(lease, now)
 
     def remove_lease(self, lease: ActiveLease) -> None:
         """Forget `lease`. What it has not committed becomes pending again."""
         del lease.executor.leases[lease.assignment.lease_id]
         self.release_work(lease)
-        self._count_lease(lease, -1)
         self.decoding.discard(lease)
+        self.blocked.remove_lease(lease)
         if lease.running_count:
             self._set_running_count(lease, 0)
             self._charge_lease(lease)
+        self._count_lease(lease, -1)
         if lease.is_compilation:
             del lease.executor.machine.compilations[lease]
             self.compilations.remove(lease)
@@ -189,6 +222,7 @@ class LeaseTable:
         """Let other leases have the work of `lease`, which may keep running."""
         if not lease.is_claiming:
             return
+        _count_in_sweep(lease, -1)
         lease.is_claiming, work = False, lease.works[0]
         if lease.is_compilation:
             lease.executor.machine.attach_work(work, -1)
@@ -210,12 +244,12 @@ class LeaseTable:
     def _count_lease(self, lease: ActiveLease, change: int) -> None:
         if not lease.is_compilation:
             add_count(lease.executor.machine.uncommitted_counts, lease.sweep.user, change)
-        lease.sweep.lease_count += change
+        _count_in_sweep(lease, change)
         if lease.assignment.is_urgent:
-            user = lease.sweep.user
             lease.executor.machine.urgent_count += change
-            user.urgent_count += change * (lease.is_compilation and not lease.assignment.is_audit)
-            user.priority_budget.reserved_seconds += change * lease.remaining_priority_seconds
+            lease.sweep.priority_budget.reserved_seconds += (
+                change * lease.remaining_priority_seconds
+            )
         name, batch_count = lease.sweep.user.name, len(lease.assignment.indices) * len(lease.works)
         self.batch_counts[name] = self.batch_counts.get(name, 0) + change * batch_count
 
@@ -233,7 +267,7 @@ class LeaseTable:
             machine.compile_count += lease_change * lease.slot_fraction
             lease.executor.compile_count += lease_change
         else:
-            lease.sweep.run_count += lease_change
+            lease.sweep.run_count += lease_change * _counts_for_sweep(lease)
             if lease.assignment.kind == "run":
                 add_count(machine.uncommitted_counts, lease.sweep.user, -lease_change)
 
@@ -249,6 +283,8 @@ class LeaseTable:
             max_seconds = LONG_BATCH_SECONDS * len(lease.works)
             seconds = max(seconds, min(lease.expected_seconds, max_seconds))
         new_seconds, user_count = seconds - lease.charged_seconds, len(self._queue.users)
+        if lease.assignment.is_urgent:
+            lease.sweep.priority_budget.used_seconds += new_seconds
         is_discounted = lease.is_compilation and lease.charged_seconds <= LONG_BATCH_SECONDS
         if is_discounted and lease.user_count < user_count:
             new_seconds *= lease.user_count / user_count

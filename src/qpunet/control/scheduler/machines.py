@@ -85,6 +85,8 @@ class Executor:
         """Return whether nothing is known that keeps `work` from running here."""
         if now < self.suspended_until.get(work.key.sweep_id, now):
             return False
+        if self.machine.blocked_decoders and work.user_decoder in self.machine.blocked_decoders:
+            return False
         return work.restriction is None or work.restriction.allows(self, now)
 
 
@@ -95,6 +97,7 @@ class ActiveLease:
     Attributes:
         works: those of its members that the queue had at the start.
         member_load, member_bytes: what each running member takes of the machine.
+        blocked_load: replaces `member_load` while its decoder is blocked.
         max_resident_count: at most this many members hold `member_bytes` at once.
         expected_seconds: its estimated CPU time.
         user_count: the number of users at the start.
@@ -105,6 +108,7 @@ class ActiveLease:
         is_adopted: it began under another leader, and its first usage is not charged again.
         decoding_start: when its current batches first had `decoded_shots`, and their sum then.
         projected_end: when they will end, at their rate of decoding since then.
+        progressed_at, progressed_seconds: the time and `cpu_seconds` of its last progress.
         decoded_at: when `decoded_shots` last changed.
         windows: those that an audit repeats, or the one with a worker's plan.
         has_timed_out: it is an audit that another machine may now run too.
@@ -134,6 +138,8 @@ class ActiveLease:
     decoding_start: tuple[float, int] = (0.0, 0)
     projected_end: float = -math.inf
     decoded_at: float = -math.inf
+    progressed_seconds: float = 0.0
+    blocked_load: float = 0.0
     windows: dict[ConfigurationKey, Window] = field(default_factory=dict)
     has_timed_out: bool = False
 
@@ -173,7 +179,8 @@ class Machine:
         has_run: whether it has ever had a lease of batches.
         has_window: whether this leader has seen any held batch or run of it.
         is_returning: its worker has had another session under this leader.
-        is_hung: all of its leases have stalled, and none has used CPU time since.
+        is_hung: all of its leases have stalled, and none has made progress since.
+        blocked_decoders: each `Work.user_decoder` whose blocked leases would fill it.
     """
 
     name: str
@@ -198,6 +205,7 @@ class Machine:
     has_window: bool = False
     is_returning: bool = False
     is_hung: bool = False
+    blocked_decoders: set[tuple[str, str | None]] = field(default_factory=set)
     next_priority_time: float = -math.inf
     next_overload_time: float = -math.inf
     overloaded_at: float = -math.inf

@@ -238,7 +238,7 @@ class Scheduler:
         Those that were requested by `membership_index` wait for a former host's successor instead.
         """
         machines, hosts = self._machines.by_name.values(), self._machines.hosts
-        self._wait_reasons = self.audits.describe_waits()
+        self._wait_reasons = self._leases.blocked.describe_waits() | self.audits.describe_waits()
         runnable: dict[object, bool] = {}
         for work, restriction in self._restrictions.items():
             if restriction.is_retrying:

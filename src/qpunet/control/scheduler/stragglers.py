@@ -3,7 +3,13 @@
 from qpunet.control.scheduler.machines import ActiveLease, MachineTable
 
 _STALL_TIMEOUT_S = 30.0
-"""A lease that uses no CPU time for this long is repeated, even if no machine is idle."""
+"""A lease without progress for this long is repeated, even if no machine is idle."""
+
+_MIN_PROGRESS_CORES = 0.01
+"""A lower rate of CPU time is no progress. A blocked decoder's timer uses a hundredth of it."""
+
+_RESULT_TIMEOUT_S = 600.0
+"""Batches and runs that use CPU time but decode no shot for this long are repeated once."""
 
 _HUNG_STALL_TIMEOUT_S = 3.0
 """The same on a hung machine. It still gets leases, since only they can show its recovery."""
@@ -23,10 +29,39 @@ def get_first_index(lease: ActiveLease) -> int:
     return min(lease.assignment.indices, default=-1)
 
 
+def record_progress(lease: ActiveLease, now: float) -> None:
+    """Record whether `lease.cpu_seconds` has grown fast enough since its last progress.
+
+    A plug-in's wait for another program counts as CPU time only once it ends. The timeout of its
+    sweep therefore follows such waits.
+    """
+    wait_s = now - lease.progressed_at
+    if lease.cpu_seconds - lease.progressed_seconds > _MIN_PROGRESS_CORES * wait_s:
+        lease.progressed_at, lease.progressed_seconds = now, lease.cpu_seconds
+        lease.executor.machine.is_hung = False
+        if lease.works[0].traits.decoder:
+            lease.sweep.plugin_wait_s = max(lease.sweep.plugin_wait_s, wait_s)
+
+
 def has_stalled(lease: ActiveLease, now: float) -> bool:
-    """Return whether `lease` has used no CPU time for too long."""
+    """Return whether `lease` has made no progress for too long."""
     timeout_s = _HUNG_STALL_TIMEOUT_S if lease.executor.machine.is_hung else _STALL_TIMEOUT_S
-    return now > lease.progressed_at + timeout_s
+    return now > lease.progressed_at + max(timeout_s, 2 * lease.sweep.plugin_wait_s)
+
+
+def get_undecoded_s(lease: ActiveLease, now: float) -> float:
+    """Return for how long `lease` has decoded no shot, and finished no run."""
+    return now - max(lease.started_at, lease.decoded_at)
+
+
+def is_spinning(lease: ActiveLease, now: float) -> bool:
+    """Return whether the batches or runs of `lease` have decoded no shot for too long."""
+    timeout_s = _RESULT_TIMEOUT_S
+    if lease.works[0].is_measured:
+        timeout_s += _OVERRUN_FACTOR * lease.expected_seconds
+        if lease.assignment.phase == "sample" and _has_overrun(lease):
+            timeout_s = _STALL_TIMEOUT_S
+    return lease.assignment.kind == "run" and get_undecoded_s(lease, now) > timeout_s
 
 
 def _has_overrun(lease: ActiveLease) -> bool:
@@ -51,6 +86,8 @@ def is_straggler(lease: ActiveLease, machines: MachineTable, now: float) -> bool
         return False
     if has_stalled(lease, now):
         return lease.assignment.kind != "reuse"
+    if is_spinning(lease, now) and not _is_repeated(lease):
+        return True
     works = [work for work in lease.works if not work.has_ended] if machines.idle else []
     if not works or lease.assignment.kind == "reuse" or _is_repeated(lease):
         return False

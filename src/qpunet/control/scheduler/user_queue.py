@@ -44,18 +44,21 @@ class SweepQueue:
             another's search is absent until that ends.
         active: the families with a machine.
         size_seconds: the estimated CPU time of `shot_count`, as of `UserQueue.update_indices`.
-        lease_count: its leases, including those that await their commits.
-        run_count: its leases whose batches use cores.
+        lease_count: its leases, including those that await their commits, but no stragglers.
+        run_count: those whose batches use cores.
         cpu_seconds: the total that hosts have reported.
         search_seconds: the smoothed cost of a compilation with a search, None before the first.
         compile_seconds, shot_seconds: the same for one without a search, and for a shot.
         searched_at: when its last search began.
+        plugin_wait_s: the longest time without progress from which an optional decoder returned.
+        priority_budget: the one of its user's that pays for its urgent leases.
     """
 
     sweep_id: str
     user: UserQueue
     sequence_number: int
     priority: int = 0
+    priority_budget: PriorityBudget = field(default_factory=PriorityBudget)
     audits: SweepAudits = field(default_factory=SweepAudits)
     waiting: OrderedDict[Family, None] = field(default_factory=OrderedDict)
     active: dict[Family, None] = field(default_factory=dict)
@@ -73,6 +76,7 @@ class SweepQueue:
     shot_seconds: float | None = None
     predicted_shot_seconds: float = 0.0
     searched_at: float = -math.inf
+    plugin_wait_s: float = 0.0
     _last_families: dict[str, Family] = field(default_factory=dict)
     _joinable: list[Family] = field(default_factory=list)
     _joinable_deadline: float = -math.inf
@@ -148,7 +152,6 @@ class UserQueue:
 
     Attributes:
         priority_sweeps: new sweeps that await a first result: the smallest, then the newest.
-        urgent_count: the compilations that were started for `priority_sweeps`.
         core_count: of the machines that hold or compile any of the user's programs.
         next_start_time: until then, a busy machine does not look for new work of this user.
         shot_seconds: the latest measured or predicted cost of a shot; 0 before the first.
@@ -158,17 +161,18 @@ class UserQueue:
     def __init__(self, name: str) -> None:
         self.name = name
         self.priority_sweeps: list[SweepQueue] = []
-        self.priority_budget = PriorityBudget()
-        self.urgent_count = self.core_count = 0
+        self.core_count = 0
         self.next_start_time = -math.inf
         self.shot_seconds = self.family_compile_seconds = 0.0
         self._in_order = SortedKeyList(key=get_order_key)
         self._by_size = SortedKeyList(key=_get_size_key)
         self._waiting_in_order = SortedKeyList(key=get_order_key)
         self._stale_sweeps: set[SweepQueue] = set()
+        self._main_sweeps: list[SweepQueue] = []
         self._foreground: dict[SweepQueue, None] = {}
         self._is_foreground_stale = False
         self._shares = FairShare()
+        self._main_budget, self._small_budget = PriorityBudget(), PriorityBudget()
         self._waiting_offsets: dict[str, int] = {}
 
     @property
@@ -178,6 +182,7 @@ class UserQueue:
     def add_sweep(self, sweep: SweepQueue, has_priority: bool) -> None:
         """Add `sweep`. With `has_priority`, it may displace one of `priority_sweeps`."""
         self._in_order.add(sweep)
+        sweep.priority_budget = self._main_budget
         if has_priority:
             self.priority_sweeps.append(sweep)
         self.invalidate_sweep(sweep)
@@ -195,7 +200,8 @@ class UserQueue:
         for index in (self._in_order, self._by_size, self._waiting_in_order):
             index.discard(sweep)
         sweep.priority = priority
-        self.add_sweep(sweep, has_priority=False)
+        self._in_order.add(sweep)
+        self.invalidate_sweep(sweep)
 
     def end_priority(self, sweep: SweepQueue) -> None:
         """Remove `sweep` from `priority_sweeps`, if it is there."""
@@ -228,12 +234,18 @@ class UserQueue:
             self.priority_sweeps[half:], key=attrgetter("sequence_number"), reverse=True
         )
         self.priority_sweeps[half:] = others[:half]
-        foreground = dict.fromkeys([*self.priority_sweeps, *self._in_order[:1]])
+        self._main_sweeps = self._in_order[:1]
         for smallest in self._by_size[:1]:
             if smallest.size_seconds < MAX_SIZE_RATIO * self._in_order[0].size_seconds:
-                foreground[smallest] = None
+                self._main_sweeps.append(smallest)
+        foreground = dict.fromkeys([*self.priority_sweeps, *self._main_sweeps])
+        small_shot_count = MAX_SIZE_RATIO * max((x.shot_count for x in foreground), default=0)
+        for sweep in self.priority_sweeps:
+            if not (sweep.lease_count or sweep.cpu_seconds):
+                is_small = sweep.shot_count < small_shot_count
+                sweep.priority_budget = self._small_budget if is_small else self._main_budget
         for sweep in foreground.keys() - self._foreground.keys():
-            self._shares.add_member(sweep)
+            self._shares.activate_member(sweep)
         for sweep in self._foreground.keys() - foreground.keys():
             self._shares.remove_member(sweep)
         self._foreground, self._is_foreground_stale = foreground, False
@@ -242,6 +254,11 @@ class UserQueue:
         """Return the foreground sweeps, the most due first."""
         self.update_indices()
         return sorted(self._foreground, key=self.get_rank)
+
+    def list_main_sweeps(self) -> list[SweepQueue]:
+        """Return the sweeps that would be in the foreground without a priority."""
+        self.update_indices()
+        return self._main_sweeps
 
     def list_first(self, count: int = _MAX_LISTED_SWEEP_COUNT) -> list[SweepQueue]:
         """Return a bounded number of sweeps, in order."""
@@ -270,8 +287,7 @@ class UserQueue:
 
     def charge(self, sweep: SweepQueue, cpu_seconds: float) -> None:
         """Add `cpu_seconds` to the virtual time of `sweep`, if it is in the foreground."""
-        if sweep in self._foreground:
-            self._shares.charge(sweep, cpu_seconds)
+        self._shares.charge(sweep, cpu_seconds)
 
     def limit_credit(self, sweep: SweepQueue, max_credit: float) -> None:
         """Apply `FairShare.limit_credit`, if `sweep` is in the foreground."""

@@ -155,6 +155,10 @@ class Work:
     def is_long(self) -> bool:
         return self.batch_seconds > LONG_BATCH_SECONDS
 
+    @property
+    def user_decoder(self) -> tuple[str, str | None]:
+        return self.sweep.user.name, self.traits.decoder
+
     def find_pending_batch(self) -> int | None:
         """Return the lowest batch index that is neither committed nor leased, or None."""
         index = max(self._cursor, self._prefix_length)

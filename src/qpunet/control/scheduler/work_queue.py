@@ -32,16 +32,19 @@ class WorkQueue:
         self.lost_works: OrderedDict[Work, float] = OrderedDict()
         self.measurements = deque[tuple[Work, bool, float]](maxlen=_MAX_MEASUREMENT_COUNT)
         self._shares = FairShare()
+        self._all_users: dict[str, UserQueue] = {}
+        """Also those without work, whose debts and budgets must outlast their sweeps."""
         self._reuse_groups: dict[str, ReuseGroup] = {}
         self.get_virtual_time = self._shares.get_virtual_time
+        self.compute_mean_time = self._shares.compute_mean_time
 
     def add_sweep(
         self, sweep_id: str, user_name: str, sequence_number: int, has_priority: bool = True
     ) -> None:
         """Add an empty sweep. The caller must add a configuration to it."""
         if user_name not in self.users:
-            self.users[user_name] = UserQueue(user_name)
-            self._shares.add_member(self.users[user_name])
+            self.users[user_name] = self._all_users.setdefault(user_name, UserQueue(user_name))
+            self._shares.activate_member(self.users[user_name])
         user = self.users[user_name]
         self.sweeps[sweep_id] = sweep = SweepQueue(sweep_id, user, sequence_number)
         sweep.audits.is_resumed = not has_priority
@@ -89,7 +92,7 @@ class WorkQueue:
             user.remove_sweep(self.sweeps.pop(sweep.sweep_id))
         if not user.sweep_count:
             del self.users[user.name]
-            self._shares.remove_member(user)
+            self._shares.deactivate_member(user)
 
     def move_work(self, work: Work, family: Family | None = None) -> None:
         """Move `work` to `family`, or to one of its own."""
@@ -129,9 +132,8 @@ class WorkQueue:
             self.lost_works[work] = now
 
     def charge(self, sweep: SweepQueue, cpu_seconds: float) -> None:
-        """Charge `sweep` and its user, as far as they still have work."""
-        if self.users.get(sweep.user.name) is sweep.user:
-            self._shares.charge(sweep.user, cpu_seconds)
+        """Charge `sweep` and its user, even if they have no work left."""
+        self._shares.charge(sweep.user, cpu_seconds)
         sweep.user.charge(sweep, cpu_seconds)
 
     def limit_credit(self, sweep: SweepQueue, max_credit: float) -> None:
