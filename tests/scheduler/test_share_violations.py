@@ -89,7 +89,7 @@ def test_refused_configurations_get_only_their_users_share(has_many_sweeps):
     assert get_share(simulation, "grace") < 1.5 / 4
 
 
-@parametrize_trigger("has_competitor", "no machine takes a short family from a contended one")
+@pytest.mark.parametrize("has_competitor", [False, True])
 def test_a_users_first_sweep_finishes_before_the_later_one(has_competitor):
     simulation = Simulation(machine_count=0)
     simulation.add_machine(1, decoders=["plugin"])
@@ -116,7 +116,7 @@ def test_a_higher_priority_applies_whatever_programs_are_open():
     assert all(job.finished_at for job in jobs)
 
 
-@parametrize_trigger("is_equal", "the equal configuration's batches count as this one's")
+@pytest.mark.parametrize("is_equal", [False, True])
 def test_a_configuration_uses_every_machine_after_an_equal_one_has_ended(is_equal):
     """The ledger has only the sums of the earlier one's batches, so none is reusable."""
     simulation = Simulation(machine_count=3, hosts_per_machine=1, core_count=1)
@@ -134,7 +134,7 @@ def test_a_configuration_uses_every_machine_after_an_equal_one_has_ended(is_equa
     assert len(list_machines_with_batches(simulation, second)) == 3
 
 
-@parametrize_trigger("has_many_users", "machines open new families before they finish others")
+@pytest.mark.parametrize("has_many_users", [False, True])
 def test_most_of_a_backlogs_batches_belong_to_finished_configurations(has_many_users):
     simulation = Simulation(machine_count=8, hosts_per_machine=1, core_count=4)
     for index in range(20 if has_many_users else 1):

@@ -12,7 +12,8 @@ from qpunet.spec.plans import ConfigurationKey
 
 
 def create_machine(name, runnable_key):
-    machine = Mock(families={}, can_run=lambda work, _: work.key == runnable_key)
+    machine = Mock(families={}, load=0, core_count=1, serial_family=None)
+    machine.can_run = lambda work, _: work.key == runnable_key
     machine.name = name
     return machine
 

@@ -171,6 +171,8 @@ class Machine:
         uncommitted_counts: by user, its leases whose batches have ended, and await their commits.
         held: the works whose programs it has open for their remaining batches.
         families: those of which it holds or compiles any work, the oldest first.
+        serial_family: the one that it finishes before another. See `serial_families`.
+        reservations: the pending fractions of that one, and of any that it has opened to follow it.
         program_counts: the number of those works.
         program_limit: how many fit on its disk. Each of its executors opens them all.
         compilations: its plan and prepare leases.
@@ -196,6 +198,8 @@ class Machine:
     uncommitted_counts: dict[UserQueue, int] = field(default_factory=dict)
     held: dict[Work, Prepared] = field(default_factory=dict)
     families: dict[UserQueue, dict[Family, None]] = field(default_factory=dict)
+    serial_family: Family | None = None
+    reservations: dict[Family, float] = field(default_factory=dict)
     program_counts: dict[UserQueue, int] = field(default_factory=dict)
     program_limit: float = math.inf
     compilations: dict[ActiveLease, None] = field(default_factory=dict)
@@ -287,6 +291,13 @@ class Machine:
             executor.prepared.pop(work, None)
         self.update_held(work)
 
+    def set_reservation(self, family: Family, fraction: float) -> None:
+        """Change the item of `family` in `reservations`, and the sum of its user."""
+        family.sweep.user.reserved_count += fraction - self.reservations.get(family, 0.0)
+        self.reservations[family] = fraction
+        if not fraction:
+            del self.reservations[family]
+
     def attach_work(self, work: Work, change: int) -> None:
         """Add `change` to the reasons for which it is one of `work.machines`."""
         if work.has_ended or not add_count(work.machines, self, change):
@@ -297,6 +308,8 @@ class Machine:
         if add_count(family.machines, self, sign):
             family.core_count += sign * self.core_count
             family.sweep.update_family(family)
+            if sign < 0:
+                self.set_reservation(family, 0.0)
             if sign > 0:
                 self.families.setdefault(user, {})[family] = None
             elif user in self.program_counts:

@@ -6,10 +6,11 @@ programs. A choice inspects only the machine's own families and each user's fore
 other machines.
 """
 
+import enum
 import math
 import random
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from itertools import islice
 from operator import attrgetter
 
@@ -17,6 +18,14 @@ from qpunet.control.scheduler.batch_policy import IsReusable, build_batch_task
 from qpunet.control.scheduler.group_size import LifetimeEstimate, needs_another_member
 from qpunet.control.scheduler.machines import FULL_LOAD, Machine, Task
 from qpunet.control.scheduler.searches import SearchTable
+from qpunet.control.scheduler.serial_families import (
+    Role,
+    SerialOrder,
+    Turn,
+    get_serial_seconds,
+    is_ending,
+    is_serial,
+)
 from qpunet.control.scheduler.user_queue import SweepQueue, UserQueue
 from qpunet.control.scheduler.work import Family, Work
 from qpunet.control.scheduler.work_queue import WorkQueue
@@ -32,6 +41,9 @@ _MIN_SWITCH_LAG_SECONDS, _SWITCH_LAG_WALL_SECONDS = 60.0, 5.0
 
 _SWITCH_COST_FACTOR, _MAX_SWITCH_COST_SECONDS = 5, 100.0
 """The user must also lag by this many times the CPU time of compiling a family, up to a limit."""
+
+_SERIAL_CREDIT_COUNT = 2
+"""A user may be a serial family behind the mean, while the one who is served is one ahead."""
 
 _MAX_PROGRAM_COUNT = 120
 """For each executor, which keeps 128 open."""
@@ -80,6 +92,39 @@ _START_RETRY_S = 0.1
 _OVERLOAD_AGE_S = 1.0
 
 
+class _Kinds(enum.Enum):
+    """The kinds of families that a choice may take. See `is_serial`.
+
+    `NEXT` is `SERIAL` without copies, for a machine that still has work.
+    """
+
+    SERIAL = enum.auto()
+    INTERLEAVED = enum.auto()
+    NEXT = enum.auto()
+    ALL = enum.auto()
+
+    def includes(self, machine: Machine, family: Family) -> bool:
+        if self is _Kinds.ALL or self is _Kinds.INTERLEAVED:
+            return self is _Kinds.ALL or not is_serial(machine, family)
+        # A prediction is no reason to displace several families.
+        is_known = family.sweep.has_result or not family.sweep.active
+        return is_known and is_serial(machine, family)
+
+
+def _get_advance(user: UserQueue) -> float:
+    """Return the part of the virtual time of `user` that does not delay its other sweeps."""
+    return get_serial_seconds(user) if user.sweep_count > 1 else 0.0
+
+
+def _list_serial_families(machine: Machine) -> list[Family]:
+    return [x for families in machine.families.values() for x in families if is_serial(machine, x)]
+
+
+def _has_excluded_family(machine: Machine, sweep: SweepQueue, kinds: _Kinds) -> bool:
+    """Return whether the next family of `sweep` must wait, because it is not one of `kinds`."""
+    return any(not kinds.includes(machine, family) for family in islice(sweep.waiting, 1))
+
+
 def _has_idle_cores(machine: Machine) -> bool:
     """Return whether its batches are too few for the cores that its compilations leave."""
     if any(lease.is_cached for lease in machine.compilations):  # That member is about to join.
@@ -109,7 +154,15 @@ class Placement:
         self._searches = searches
         self._is_reusable = is_reusable
         self._random = random.Random(0)
-        self._starters: list[UserQueue] | None = None
+        self._serial_order = SerialOrder(queue)
+        self._starters: dict[_Kinds, list[UserQueue]] = {}
+        self._retry_times: dict[_Kinds, dict[UserQueue, float]] = defaultdict(dict)
+        self._start_keys: dict[_Kinds, Callable[[UserQueue], float]] = {
+            _Kinds.ALL: self._get_start_time,
+            _Kinds.INTERLEAVED: lambda user: self._get_start_time(user) - _get_advance(user),
+            _Kinds.SERIAL: self._serial_order.get_reserved_time,
+            _Kinds.NEXT: self._serial_order.get_reserved_time,
+        }
 
     @property
     def cores_per_user(self) -> float:
@@ -122,7 +175,8 @@ class Placement:
         seconds = max(
             map(attrgetter("family_compile_seconds"), self._queue.users.values()), default=0
         )
-        return max(credit, MIN_CREDIT_SECONDS + self._get_switch_lag(seconds))
+        credit = max(credit, MIN_CREDIT_SECONDS + self._get_switch_lag(seconds))
+        return credit + _SERIAL_CREDIT_COUNT * self._serial_order.unit_seconds
 
     def _get_switch_lag(self, compile_seconds: float) -> float:
         if self.machine_count == 1:
@@ -135,7 +189,8 @@ class Placement:
 
     def invalidate_order(self) -> None:
         """Sort the users again before the next choice."""
-        self._starters = None
+        self._starters.clear()
+        self._serial_order.update_unit()
 
     def _get_start_time(self, user: UserQueue) -> float:
         """Return the virtual time with which `user` competes for a further machine."""
@@ -152,27 +207,76 @@ class Placement:
         """
         if task := self._resume_lost_work(machine):
             return task
-        users = sorted(machine.families, key=self._queue.get_virtual_time)
+        serial_families = _list_serial_families(machine)
+        turns = self._serial_order.sort_families(machine, serial_families)
+        first_user = turns[0].family.sweep.user if turns else None
+        get_time = self._queue.get_virtual_time
+        times = {x: get_time(x) - _get_advance(x) * (x is not first_user) for x in machine.families}
+        users = sorted(times, key=times.__getitem__)
+        kinds = _Kinds.INTERLEAVED if serial_families else _Kinds.ALL
         for user in users:
-            task = self._start_due_user(machine, self._queue.get_virtual_time(user))
-            if task := task or self._continue_user(machine, user):
-                return task
+            task = self._start_due_user(machine, times[user], kinds)
+            if task is None and user is first_user:
+                if task := self._compile_next_family(machine, turns):
+                    return self._record_task(machine, task, "next")
+                task = self._take_turn(machine, turns[0])
+            elif task is None:
+                task = self._continue_user(machine, user, kinds)
+            if task:
+                return self._record_task(machine, task, "current")
+        for turn in turns[1:]:
+            if task := self._take_turn(machine, turn):
+                return self._record_task(machine, task, "filler")
         if scans_users and machine.has_free_slot and not self._awaits_searches(machine):
             if task := self._scan_users(machine):
-                return task
+                return self._record_task(machine, task, "filler")
             self.refusal_count += 1
         if users and _has_idle_cores(machine):
             for user in users:
                 for family in machine.families[user]:
                     if task := self.choose_batches(machine, family.works):
-                        return task
+                        return self._record_task(machine, task, "filler")
         return None
 
+    def _take_turn(self, machine: Machine, turn: Turn) -> Task | None:
+        task = self._start_due_user(machine, turn.max_time, _Kinds.SERIAL)
+        return task or self._continue_user(machine, turn.family.sweep.user, _Kinds.ALL)
+
+    def _compile_next_family(self, machine: Machine, turns: list[Turn]) -> Task | None:
+        """The last batches of a serial family fill the cores that the next one's plans leave."""
+        current = turns[0].family
+        if current is not machine.serial_family or self.has_idle_machines:
+            return None
+        if not (machine.has_free_slot and is_ending(current)):
+            return None
+        family, max_time = turns[1] if turns[1:] else (None, math.inf)
+        if family not in machine.reservations and (
+            task := self._start_due_user(machine, max_time, _Kinds.NEXT)
+        ):
+            return task
+        if family and self._can_compile(machine, family.sweep.user):
+            return self._add_member(machine, family)
+        return None
+
+    def _record_task(self, machine: Machine, task: Task, role: Role) -> Task:
+        family = task.works[0].family
+        family.leased_at = self.now
+        if is_serial(machine, family):
+            self._serial_order.record_task(machine, family, role)
+        else:
+            machine.set_reservation(family, 0.0)
+        return task
+
     def _scan_users(self, machine: Machine) -> Task | None:
-        users = sorted(self._queue.users.values(), key=self._get_start_time)
+        def get_scan_time(user: UserQueue) -> float:
+            if get_serial_seconds(user):
+                return self._serial_order.get_reserved_time(user)
+            return self._get_start_time(user)
+
+        users = sorted(self._queue.users.values(), key=get_scan_time)
         for copy_ratio in (_MIN_COPY_RATIO, 1):
             for user in users:
-                if task := self._start_user(machine, user, copy_ratio):
+                if task := self._start_user(machine, user, copy_ratio, _Kinds.ALL):
                     return task
         return None
 
@@ -212,7 +316,10 @@ class Placement:
             (get_time(u) - MIN_CREDIT_SECONDS * (total_load - loads[u]) for u in old_users),
             default=-math.inf,
         )
-        for user in sorted({*machine.families, *self._list_starters()[-1:]}, key=get_time):
+        serial_families = _list_serial_families(machine)
+        turns = self._serial_order.sort_families(machine, serial_families)
+        kinds = _Kinds.INTERLEAVED if serial_families else _Kinds.ALL
+        for user in sorted({*machine.families, *self._list_starters(kinds)[-1:]}, key=get_time):
             own_load = loads.get(user, 0.0)
             any_time = (
                 max_time + MIN_CREDIT_SECONDS * own_load if own_load < FULL_LOAD else -math.inf
@@ -221,13 +328,16 @@ class Placement:
             allows_long = get_time(user) < any_time - 1e-6
             if not (allows_long or get_time(user) <= short_time):
                 continue
-            task = self._continue_user(machine, user, allows_long)
+            user_kinds = _Kinds.ALL if turns and user is turns[0].family.sweep.user else kinds
+            task = self._continue_user(machine, user, user_kinds, allows_long)
             is_due = self._get_start_time(user) <= max(any_time, short_time)
             is_due = is_due and not self._is_short_lived(machine)
             if task is None and is_due and self._can_compile(machine, user):
-                task = self._start_user(machine, user, _MIN_COPY_RATIO)
+                task = self._start_user(machine, user, _MIN_COPY_RATIO, kinds)
             if task:
-                return self._resume_lost_work(machine) or task
+                return self._resume_lost_work(machine) or self._record_task(
+                    machine, task, "current"
+                )
         return None
 
     def choose_batches(
@@ -314,7 +424,12 @@ class Placement:
         """
         count = machine.program_counts.get(user, 0) if count is None else count
         max_count = min(_MAX_PROGRAM_COUNT * len(machine.executors), machine.program_limit)
-        return count * len(machine.families) < max_count and self._has_slot(machine, user)
+        has_space = count * len(machine.families) < max_count
+        if not has_space and any(family.sweep.user is user for family in machine.reservations):
+            # Other users' serial families wait, so an executor may close their programs.
+            total_count = sum(machine.program_counts.values())
+            has_space = count < max_count and total_count < machine.program_limit
+        return has_space and self._has_slot(machine, user)
 
     def _has_slot(self, machine: Machine, user: UserQueue) -> bool:
         """Long compilations of users who are ahead do not keep `user` from a share of the slots."""
@@ -340,28 +455,31 @@ class Placement:
         lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
         return lifetime_s < _SHORT_LIFETIME_S and self.lifetime.expects_arrival(self.now)
 
-    def _list_starters(self) -> list[UserQueue]:
-        """Return the users who may have work for a further machine, the most due last."""
-        if self._starters is None:
-            users = (u for u in self._queue.users.values() if u.next_start_time <= self.now)
-            self._starters = sorted(users, key=self._get_start_time, reverse=True)
-        return self._starters
+    def _list_starters(self, kinds: _Kinds) -> list[UserQueue]:
+        """Return the users who may have such work for a further machine, the most due last."""
+        if kinds not in self._starters:
+            retry_times, now = self._retry_times[kinds], self.now
+            users = (x for x in self._queue.users.values() if retry_times.get(x, now) <= now)
+            self._starters[kinds] = sorted(users, key=self._start_keys[kinds], reverse=True)
+        return self._starters[kinds]
 
-    def _start_due_user(self, machine: Machine, max_time: float) -> Task | None:
+    def _start_due_user(self, machine: Machine, max_time: float, kinds: _Kinds) -> Task | None:
         if self._is_short_lived(machine) or self._awaits_searches(machine):
             return None
-        starters = self._list_starters()
-        while starters and self._get_start_time(user := starters[-1]) < max_time:
+        starters = self._list_starters(kinds)
+        while starters and self._start_keys[kinds](user := starters[-1]) < max_time:
             if not self._has_slot(machine, user):
                 break
             if self._can_compile(machine, user) and (
-                task := self._start_user(machine, user, _MIN_COPY_RATIO)
+                task := self._start_user(machine, user, _MIN_COPY_RATIO, kinds)
             ):
                 return task
-            starters.pop().next_start_time = self.now + _START_RETRY_S
+            self._retry_times[kinds][starters.pop()] = self.now + _START_RETRY_S
         return None
 
-    def _start_user(self, machine: Machine, user: UserQueue, copy_ratio: float) -> Task | None:
+    def _start_user(
+        self, machine: Machine, user: UserQueue, copy_ratio: float, kinds: _Kinds
+    ) -> Task | None:
         if not (machine.accepts_leases(user) and machine.has_disk_share(user)):
             return None
         sweeps = user.list_foreground()
@@ -370,26 +488,60 @@ class Placement:
             is_speculative = not sweep.has_plan and sweep.lease_count >= self.cores_per_user
             if is_speculative and sweep.active and copy_ratio == _MIN_COPY_RATIO:
                 continue
-            if task := self.start_family(machine, sweep):
+            if task := self._add_family(machine, sweep, kinds):
                 return task
         for sweep in sweeps:
-            if task := self._join_family(machine, sweep, _CHEAP_COPY_RATIO):
+            if task := self._join_family(machine, sweep, _CHEAP_COPY_RATIO, kinds):
                 return task
+        if any(_has_excluded_family(machine, sweep, kinds) for sweep in sweeps):
+            return None
         while background := user.find_background_sweep():
-            if task := self.start_family(machine, background):
+            if task := self._add_family(machine, background, kinds):
                 return task
             if background.waiting:  # This machine cannot run it, which must not block the others.
                 break
         for sweep in user.sample_waiting_sweeps(machine.name) if background else ():
-            if sweep not in sweeps and (task := self.start_family(machine, sweep)):
+            if sweep not in sweeps and (task := self._add_family(machine, sweep, kinds)):
                 return task
         for sweep in (*sweeps, *user.list_first()) if copy_ratio < _MIN_COPY_RATIO else sweeps:
-            if task := self._join_family(machine, sweep, copy_ratio):
+            if task := self._join_family(machine, sweep, copy_ratio, kinds):
                 return task
         return None
 
+    def _add_family(self, machine: Machine, sweep: SweepQueue, kinds: _Kinds) -> Task | None:
+        """Return a task of the next family of `sweep`, preferably of one that has started."""
+        for family in islice(sweep.active, _MAX_SKIPPED_FAMILY_COUNT):
+            if self._is_movable(machine, family) and kinds.includes(machine, family):
+                for work in family.works:
+                    for holder in list(work.machines):
+                        holder.forget_programs(work)
+                return self.choose_compilation(machine, family)
+        if not sweep.waiting or _has_excluded_family(machine, sweep, kinds):
+            return None
+        if machine.load and not is_serial(machine, next(iter(sweep.waiting))):
+            task = self._join_family(machine, sweep, _CHEAP_COPY_RATIO, _Kinds.INTERLEAVED)
+            return task or self.start_family(machine, sweep)
+        return self.start_family(machine, sweep)
+
+    def _is_movable(self, machine: Machine, family: Family) -> bool:
+        """Whether other users have kept `family` waiting for longer than its rebuild would take."""
+        sweep, user = family.sweep, family.sweep.user
+        rebuild_seconds = max(family.machines.values()) * sweep.estimate_compile_seconds()
+        if machine in family.machines or self.now < family.leased_at + rebuild_seconds:
+            return False
+        if any(family in x.reservations and x.serial_family is not family for x in family.machines):
+            return False
+        leases = (lease for holder in family.machines for lease in holder.list_leases())
+        return (
+            sweep not in user.priority_sweeps
+            and not any(x.sweep.user is user and x.is_claiming for x in leases)
+            and any(
+                x.count_pending_batches() and machine.can_run(x, self.now) for x in family.works
+            )
+        )
+
     def _continue_user(
-        self, machine: Machine, user: UserQueue, allows_long: bool = True
+        self, machine: Machine, user: UserQueue, kinds: _Kinds, allows_long: bool = True
     ) -> Task | None:
         """Return a task of a family that `machine` has, unless another sweep of `user` is due."""
         if not machine.accepts_leases(user):
@@ -401,18 +553,29 @@ class Placement:
         if user.sweep_count > 1 and not can_compile:  # Later sweeps' programs yield their space.
             count = sum(x.machines[machine] for x in families if not user.get_rank(x.sweep)[0])
             can_compile_first = self._can_compile(machine, user, count)
+        has_excluded = False
         for family in families:
+            if not kinds.includes(machine, family):
+                has_excluded = has_excluded or family.estimate_pending_fraction() > 0
+                continue
+            if has_excluded and user.get_rank(family.sweep)[0]:
+                break
             is_first = can_compile_first and not can_compile and not user.get_rank(family.sweep)[0]
             if task := self._continue_family(machine, family, can_compile or is_first, allows_long):
                 if can_compile_first and user.sweep_count > 1 and not self._is_short_lived(machine):
-                    return self._start_due_sweep(machine, family.sweep, can_compile) or task
+                    return self._start_due_sweep(machine, task, can_compile, kinds)
                 return task
         return None
 
     def _start_due_sweep(
-        self, machine: Machine, held_sweep: SweepQueue, allows_background: bool
+        self, machine: Machine, held_task: Task, allows_background: bool, kinds: _Kinds
     ) -> Task | None:
-        """A sweep that is out of turn yields even to a costly copy of an earlier one."""
+        """Return a task of a sweep that is due before that of `held_task`, or else `held_task`.
+
+        A sweep that is out of turn yields even to a costly copy of an earlier one. It gets no task
+        while an earlier one waits for its turn as a serial family.
+        """
+        held_sweep = held_task.works[0].sweep
         user = held_sweep.user
         is_background, _ = max_rank = user.get_rank(held_sweep)
         sweeps = [
@@ -424,12 +587,14 @@ class Placement:
             rank = user.get_rank(sweep)
             has_lag = sweep.active and not is_background
             lag = self._get_switch_lag(user.family_compile_seconds) if has_lag else 0.0
-            if (rank[0], rank[1] + lag) < max_rank and (
-                task := self.start_family(machine, sweep)
-                or self._join_family(machine, sweep, copy_ratio)
-            ):
+            if (rank[0], rank[1] + lag) >= max_rank:
+                continue
+            task = self._add_family(machine, sweep, kinds)
+            if task := task or self._join_family(machine, sweep, copy_ratio, kinds):
                 return task
-        return None
+            if is_background and _has_excluded_family(machine, sweep, kinds):
+                return None
+        return held_task
 
     def _continue_family(
         self, machine: Machine, family: Family, can_compile: bool, allows_long: bool
@@ -444,13 +609,8 @@ class Placement:
             and (task := self.choose_batches(machine, family.works, allows_long))
         ):
             return task
-        if can_compile and family.machines[machine] < len(family.works):
-            lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
-            task = self.choose_compilation(machine, family) or self._copy_member(machine, family)
-            if task and task.kind == "plan" and self._awaits_machines(machine, family):
-                return None
-            if task and needs_another_member(machine, family, lifetime_s):
-                return task
+        if can_compile and (task := self._add_member(machine, family)):
+            return None if task.kind == "plan" and self._awaits_machines(machine, family) else task
         if any(
             lease.is_claiming and lease.works[0].family is family and not lease.is_long
             for lease in machine.compilations
@@ -458,6 +618,14 @@ class Placement:
         ):
             return None
         return self.choose_batches(machine, family.works, allows_long)
+
+    def _add_member(self, machine: Machine, family: Family) -> Task | None:
+        """Return the compilation of a further work of `family`, which `machine` has."""
+        if family.machines[machine] == len(family.works):
+            return None
+        lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
+        task = self.choose_compilation(machine, family) or self._copy_member(machine, family)
+        return task if task and needs_another_member(machine, family, lifetime_s) else None
 
     def _awaits_machines(self, machine: Machine, family: Family) -> bool:
         """Whether idle machines are about to join `family`, and share its plans and audits."""
@@ -496,10 +664,12 @@ class Placement:
                 return Task("prepare", (work,))
         return None
 
-    def _join_family(self, machine: Machine, sweep: SweepQueue, copy_ratio: float) -> Task | None:
+    def _join_family(
+        self, machine: Machine, sweep: SweepQueue, copy_ratio: float, kinds: _Kinds
+    ) -> Task | None:
         """Return a compilation for the family of `sweep` that would finish last."""
         is_speculative = copy_ratio >= _MIN_COPY_RATIO and not sweep.estimate_shot_seconds()
-        if self.machine_count == 1 or is_speculative:
+        if self.machine_count == 1 or is_speculative or kinds is _Kinds.NEXT:
             return None
         max_age_s = _JOINABLE_AGE_S + _JOINABLE_AGE_S_PER_MACHINE * self.machine_count
         families = sweep.list_joinable(self.now, max_age_s, self._is_available)
@@ -507,6 +677,8 @@ class Placement:
             return None
         for family in families[:_MAX_SKIPPED_FAMILY_COUNT]:
             if not self._needs_machine(family, machine, copy_ratio, family.pending_seconds):
+                continue
+            if not kinds.includes(machine, family):
                 continue
             families.remove(family)
             if task := self.choose_compilation(machine, family) or self._copy_work(machine, family):

@@ -25,6 +25,7 @@ MAX_PRIORITY_SWEEPS = 8
 MAX_SIZE_RATIO = 0.02
 """Below this ratio, a sweep runs beside its user's first, which it thus hardly delays."""
 
+PREDICTED_LINK_FRACTION = 0.3
 _UNMEASURED_COMPILE_SECONDS = 2.0
 _MAX_FAMILY_SIZE = 12
 """With this many on one timeline, a further configuration would save under 1% of a shot's time."""
@@ -52,6 +53,8 @@ class SweepQueue:
         searched_at: when its last search began.
         plugin_wait_s: the longest time without progress from which an optional decoder returned.
         priority_budget: the one of its user's that pays for its urgent leases.
+        link_fraction: the part of the latest measured shot that a shared timeline saves.
+        serial_seconds: the CPU time of its latest serial family. See `serial_families`.
     """
 
     sweep_id: str
@@ -77,6 +80,8 @@ class SweepQueue:
     predicted_shot_seconds: float = 0.0
     searched_at: float = -math.inf
     plugin_wait_s: float = 0.0
+    link_fraction: float = PREDICTED_LINK_FRACTION
+    serial_seconds: float = 0.0
     _last_families: dict[str, Family] = field(default_factory=dict)
     _joinable: list[Family] = field(default_factory=list)
     _joinable_deadline: float = -math.inf
@@ -153,7 +158,8 @@ class UserQueue:
     Attributes:
         priority_sweeps: new sweeps that await a first result: the smallest, then the newest.
         core_count: of the machines that hold or compile any of the user's programs.
-        next_start_time: until then, a busy machine does not look for new work of this user.
+        reserved_count: the sum of its families' `Machine.reservations`.
+        serial_sweep: the one with its latest serial family.
         shot_seconds: the latest measured or predicted cost of a shot; 0 before the first.
         family_compile_seconds: the latest estimate of the compilations of a whole family.
     """
@@ -162,7 +168,8 @@ class UserQueue:
         self.name = name
         self.priority_sweeps: list[SweepQueue] = []
         self.core_count = 0
-        self.next_start_time = -math.inf
+        self.reserved_count = 0.0
+        self.serial_sweep: SweepQueue | None = None
         self.shot_seconds = self.family_compile_seconds = 0.0
         self._in_order = SortedKeyList(key=get_order_key)
         self._by_size = SortedKeyList(key=_get_size_key)

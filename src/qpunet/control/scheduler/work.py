@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
@@ -55,6 +56,8 @@ class Family:
         machines: by machine, the number of `works` that it holds or compiles.
         core_count: the sum over `machines`.
         pending_seconds: as of the last `SweepQueue.list_joinable`.
+        shot_count: of all works that it has had.
+        leased_at: when it last got a task in its user's turn.
     """
 
     sweep: SweepQueue
@@ -62,6 +65,27 @@ class Family:
     machines: dict[Machine, int] = field(default_factory=dict)
     core_count: int = 0
     pending_seconds: float = 0.0
+    shot_count: int = 0
+    leased_at: float = -math.inf
+
+    def estimate_total_seconds(self) -> float:
+        """Return the CPU time of `shot_count`, on one timeline; 0 if it is unknown."""
+        seconds, shot_count = 0.0, 0
+        for work in self.works:
+            if work.is_measured:
+                seconds += work.batch_seconds
+                shot_count += work.get_shot_count(0)
+        shot_seconds = seconds / shot_count if shot_count else self.sweep.estimate_shot_seconds()
+        shared_fraction = self.sweep.link_fraction * (1 - 1 / max(len(self.works), 1))
+        return self.shot_count * shot_seconds * (1 - shared_fraction)
+
+    def estimate_pending_fraction(self) -> float:
+        """Return the part of `shot_count` that can be leased, now or once there is a plan."""
+        pending_count = sum(
+            work.count_pending_batches() * work.batch_size if work.batch_size else work.shot_count
+            for work in self.works
+        )
+        return min(pending_count / max(self.shot_count, 1), 1.0)
 
     def estimate_pending_seconds(self) -> float:
         """Return the CPU time of what can be leased, if each timeline is computed once."""
@@ -89,6 +113,12 @@ class ReuseGroup:
     reuse_key: str | None = None
     lease_counts: dict[int, int] = field(default_factory=dict)
     committed_count: int = 0
+
+    def remove_work(self, work: Work) -> None:
+        """Remove `work`. Its batches may no longer be reusable, so they count for no other."""
+        self.works.remove(work)
+        if work.committed_count >= self.committed_count:
+            self.committed_count = max((x.committed_count for x in self.works), default=0)
 
 
 @dataclass(eq=False, slots=True)
@@ -143,6 +173,7 @@ class Work:
     plan_auditor_id: str | None = None
     held_counts: dict[str, int] = field(default_factory=dict)
     group: ReuseGroup = field(init=False)
+    committed_count: int = 0
     _prefix_length: int = 0
     _later_batches: frozenset[int] = frozenset()
     _cursor: int = 0
@@ -201,8 +232,8 @@ class Work:
     def set_committed(self, prefix_length: int, later_batches: Iterable[int]) -> None:
         """Record that the batches below `prefix_length`, and `later_batches`, are in the ledger."""
         self._prefix_length, self._later_batches = prefix_length, frozenset(later_batches)
-        committed_count = prefix_length + len(self._later_batches)
-        self.group.committed_count = max(self.group.committed_count, committed_count)
+        self.committed_count = prefix_length + len(self._later_batches)
+        self.group.committed_count = max(self.group.committed_count, self.committed_count)
 
     def claim_batches(self, indices: tuple[int, ...]) -> None:
         """Record a lease of the batches `indices`."""

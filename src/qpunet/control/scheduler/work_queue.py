@@ -6,12 +6,11 @@ from collections.abc import Iterable
 
 from qpunet.control.scheduler.fair_share import FairShare
 from qpunet.control.scheduler.protocol import ShotCost
-from qpunet.control.scheduler.user_queue import SweepQueue, UserQueue
+from qpunet.control.scheduler.user_queue import PREDICTED_LINK_FRACTION, SweepQueue, UserQueue
 from qpunet.control.scheduler.work import Family, ReuseGroup, Work, WorkTraits
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.support.leases.cpu_costs import update_cost_estimate
 
-_PREDICTED_LINK_FRACTION = 0.3
 _MAX_MEASUREMENT_COUNT = 256
 
 
@@ -63,6 +62,7 @@ class WorkQueue:
         family = sweep.choose_family(traits.family_key)
         self.works[key] = work = Work(key, sweep, family, shot_count, phase, traits)
         family.works.append(work)
+        family.shot_count += shot_count
         sweep.work_count += 1
         sweep.shot_count += shot_count
         sweep.unplanned_count += 1
@@ -79,7 +79,7 @@ class WorkQueue:
         self.lost_works.pop(work, None)
         if work.is_measured:
             self.measurements.append((work, False, 0.0))
-        work.group.works.remove(work)
+        work.group.remove_work(work)
         if work.group.reuse_key and not work.group.works:
             del self._reuse_groups[work.group.reuse_key]
         sweep.work_count -= 1
@@ -102,6 +102,8 @@ class WorkQueue:
         previous.works.remove(work)
         work.family, work.former_family = family or Family(work.sweep), None
         work.family.works.append(work)
+        work.family.shot_count += work.shot_count
+        previous.shot_count -= work.shot_count
         work.sweep.update_family(previous)
         work.sweep.update_family(work.family)
         for machine, count in machines.items():
@@ -114,7 +116,7 @@ class WorkQueue:
         sweep = work.sweep
         work.batch_size, sweep.has_plan = batch_size, True
         work.batch_seconds = shot_seconds * work.get_shot_count(0)
-        work.link_seconds = _PREDICTED_LINK_FRACTION * work.batch_seconds
+        work.link_seconds = PREDICTED_LINK_FRACTION * work.batch_seconds
         sweep.unplanned_count -= 1
         if work.phase == "sample":
             if not sweep.predicted_shot_seconds:
@@ -154,6 +156,7 @@ class WorkQueue:
                 sweep.user.invalidate_sweep(sweep)
             sweep.shot_seconds = update_cost_estimate(sweep.shot_seconds, cost.seconds)
             sweep.user.shot_seconds = sweep.shot_seconds
+            sweep.link_fraction = cost.link_seconds / max(cost.seconds, 1e-12)
 
     def estimate_pending_seconds(self) -> float:
         """Return the CPU time of all that is not leased. This visits every configuration."""
