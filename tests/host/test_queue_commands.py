@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import math
 import time
 
 import pytest
@@ -155,6 +156,20 @@ def test_waiting_sweeps_and_dry_runs_have_forecasts(shared_cluster, tmp_path):
     assert "Expected CPU time" in process.stderr
     assert json.loads(process.stdout)["remaining_seconds"] > 0
     assert len(client.list_sweeps(name=user)) == 2
+
+
+def test_a_dry_run_finds_the_decoder_that_auto_selects_for_a_file(shared_cluster):
+    circuit = stim.Circuit.generated(
+        "color_code:memory_xyz", distance=7, rounds=7, after_clifford_depolarization=0.003
+    )
+    seconds = {
+        decoder: shared_cluster.client.dry_run(
+            Sweep(circuit=circuit, network={"qpu_count": 2}, shots=10**9, decoder=decoder)
+        )["cpu_seconds"]
+        for decoder in ("auto", "bp-ensemble", "matching")
+    }
+    errors = {name: abs(math.log(x / seconds["auto"])) for name, x in seconds.items()}
+    assert errors["bp-ensemble"] < errors["matching"]
 
 
 def test_a_filter_that_exceeds_a_url_is_invalid_input(shared_cluster):

@@ -32,3 +32,15 @@ class Analysis(msgspec.Struct, frozen=True, tag=True):
     """The result of an `AnalysisTask`: the body of an HTTP reply."""
 
     content: memoryview
+
+
+class DecoderChoiceTask(msgspec.Struct, frozen=True, tag=True):
+    """Finds the decoder that `auto` selects for a circuit on hardware without heralds."""
+
+    circuit_text: bytes
+
+
+class DecoderChoice(msgspec.Struct, frozen=True, tag=True):
+    """The result of a `DecoderChoiceTask`."""
+
+    name: str

@@ -14,12 +14,13 @@ from typing import NamedTuple
 import cachetools
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
+from qpunet.control.forecasts.circuit_profiles import CircuitProfile, build_file_profile
 from qpunet.control.forecasts.costs import (
     Cost,
     CostInputs,
     CostModel,
-    measure_circuit_size,
     read_cost_inputs,
     select_sample,
     sum_costs,
@@ -28,10 +29,12 @@ from qpunet.control.forecasts.queue_model import COMMIT_LATENCY_S, UserBacklog, 
 from qpunet.control.ledger.model import ConfigurationKey, EstimateStatus
 from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.replication.host import LedgerHost
+from qpunet.control.scheduler.lease_table import PRIORITY_SECONDS, SMALL_SWEEP_SECONDS
 from qpunet.control.scheduler.scheduler import Scheduler
+from qpunet.control.scheduler.traits import get_decoder_name
 from qpunet.control.scheduler.user_queue import (
+    MAX_SIZE_RATIO,
     SweepQueue,
-    UserQueue,
     get_order_key,
 )
 from qpunet.control.scheduler.work import UNMEASURED_SHOT_SECONDS, Work
@@ -55,6 +58,10 @@ _UPDATE_COUNT = 200
 _MAX_USED_FRACTION = 0.8
 """Of its predicted cost, unfinished work has used at most this."""
 
+_ROUNDING_SECONDS = 0.01
+_AUDIT_CORE_COUNT = 2
+"""The cores that the audit of one batch typically uses."""
+
 _MIN_MEASURED_NS = 50_000_000
 """The cost of less than a batch is mostly overhead, unless it is this high."""
 
@@ -73,9 +80,9 @@ class Forecast(msgspec.Struct, frozen=True, array_like=True, gc=False):
     preceding_count: int
 
     def advance(self, seconds: float) -> "Forecast":
-        """Return the forecast `seconds` later, for a sweep that has not ended by then."""
+        """Return the forecast `seconds` later. A sweep that is overdue needs as long again."""
         start_seconds = max(self.start_seconds - seconds, min(self.start_seconds, COMMIT_LATENCY_S))
-        finish_seconds = max(self.finish_seconds - seconds, COMMIT_LATENCY_S)
+        finish_seconds = max(abs(self.finish_seconds - seconds), COMMIT_LATENCY_S)
         return Forecast(start_seconds, finish_seconds, self.preceding_count)
 
 
@@ -96,16 +103,37 @@ FORECAST_DRY_RUN = Method("forecast_dry_run", DryRun, tuple[float, Forecast | No
 
 
 class _SweepCost(NamedTuple):
-    """`cost` remained when the sweep's leases had used `used_seconds`."""
+    """`cost` remained when the sweep's leases had used `used_seconds`.
+
+    They have used none since `progressed_at`, which is infinite outside the foreground.
+    """
 
     cost: Cost
     used_seconds: float
+    progressed_at: float
 
     def deduct_usage(self, used_seconds: float) -> Cost:
-        if used_seconds == self.used_seconds:
-            return self.cost
         seconds = min(used_seconds - self.used_seconds, _MAX_USED_FRACTION * self.cost.cpu_seconds)
-        return Cost(self.cost.cpu_seconds - seconds, self.cost.latency_seconds)
+        return self.cost._replace(cpu_seconds=self.cost.cpu_seconds - seconds)
+
+    def get_stalled_seconds(self, used_seconds: float, now: float) -> float:
+        return max(now - self.progressed_at, 0.0) if used_seconds == self.used_seconds else 0.0
+
+
+def _get_efficiency(scheduler: Scheduler) -> float:
+    """Return the part of a core that a serial step gets. Audits and other processes lower it."""
+    core_count = scheduler.capacity.effective_core_count
+    return core_count / max(scheduler.core_count, core_count)
+
+
+def _is_urgent(sweep: SweepQueue, cost: Cost, first_sweep: SweepQueue) -> bool:
+    """Return whether a new sweep ends before it loses its priority."""
+    is_main = sweep is first_sweep or sweep.size_seconds < MAX_SIZE_RATIO * first_sweep.size_seconds
+    later_seconds = cost.cpu_seconds - cost.first_result_seconds
+    return sweep.priority_budget.get_free_fraction(sweep.cpu_seconds) >= 0 and (
+        cost.cpu_seconds < PRIORITY_SECONDS
+        or later_seconds < (SMALL_SWEEP_SECONDS if is_main else _ROUNDING_SECONDS)
+    )
 
 
 def _predict_final_run_count(estimate: EstimateStatus) -> float:
@@ -127,7 +155,9 @@ class Forecaster:
         self._host, self._get_scheduler = host, get_scheduler
         self._model = CostModel()
         self._inputs = cachetools.LRUCache[ConfigurationKey, CostInputs](_INPUT_CACHE_SIZE)
-        self._circuit_sizes = cachetools.LRUCache[str, float](_INPUT_CACHE_SIZE)
+        self._file_profiles = cachetools.LRUCache[str, CircuitProfile](_INPUT_CACHE_SIZE)
+        self._file_decoders = cachetools.LRUCache[str, str](_INPUT_CACHE_SIZE)
+        """By sweep ID, what `auto` has last selected for one of its stored circuits."""
         self._costs: dict[SweepQueue, _SweepCost] = {}
         self._forecasts: dict[str, Forecast] = {}
         self._predicted_at, self._prediction_s = -math.inf, 0.0
@@ -168,9 +198,7 @@ class Forecaster:
                 self._learn_shots(work.key, inputs)
                 self._learn_estimate(work, inputs)
             await self._pause(_DUTY_CYCLE)
-        for regression in self._model.regressions:
-            regression.fit()
-            await self._pause(_DUTY_CYCLE)
+        await self._fit_regressions(_DUTY_CYCLE)
         for sweep in [s for s in self._costs if queue.sweeps.get(s.sweep_id) is not s]:
             del self._costs[sweep]
         new_sweeps = (s for s in queue.sweeps.values() if s not in self._costs)
@@ -193,18 +221,40 @@ class Forecaster:
                 if inputs := await self._get_inputs(key := ConfigurationKey(sweep.sweep_id, index)):
                     self._learn_shots(key, inputs)
                 await self._pause(1)
+        await self._fit_regressions(1)
+
+    async def _fit_regressions(self, duty_cycle: float) -> None:
+        for regression in self._model.regressions:
+            regression.fit()
+            await self._pause(duty_cycle)
 
     async def _get_inputs(self, key: ConfigurationKey) -> CostInputs | None:
         """Return None for a configuration that is deleted, or too malformed to run."""
-        if key not in self._inputs:
-            with contextlib.suppress(QpunetError, KeyError, TypeError, ValueError):
-                spec = self._host.state.get_spec(key)
-                if (digest := spec.circuit_digest or "") and digest not in self._circuit_sizes:
+        state = self._host.state
+        with contextlib.suppress(QpunetError, ArithmeticError, KeyError, TypeError, ValueError):
+            if (inputs := self._inputs.get(key)) is None:
+                spec = state.get_spec(key)
+                if (digest := spec.circuit_digest or "") and digest not in self._file_profiles:
                     text = await self._host.get_blob(digest)
-                    self._circuit_sizes[digest] = measure_circuit_size(text)
-                size = self._circuit_sizes.get(digest, 0.0)
-                self._inputs[key] = read_cost_inputs(self._host.state, key, spec, size)
+                    self._file_profiles[digest] = await asyncio.to_thread(build_file_profile, text)
+                inputs = read_cost_inputs(state, key, spec, self._file_profiles.get(digest))
+            self._inputs[key] = self._resolve_decoder(key, inputs)
         return self._inputs.get(key)
+
+    def _resolve_decoder(self, key: ConfigurationKey, inputs: CostInputs) -> CostInputs:
+        """Apply the choice of `auto` from the plan. Until then, a file is like its sweep's last."""
+        if inputs.requested_decoder != "auto":
+            return inputs
+        state, is_file = self._host.state, inputs.circuit.code == "file"
+        decoder = self._file_decoders.get(key.sweep_id) if is_file else None
+        if state.get_existing_status(key).batch_size and (plan := state.get_stored_plan(key)):
+            decoder = get_decoder_name(plan.summary_json) or inputs.decoder
+            inputs = replace(inputs, requested_decoder=decoder)
+            if is_file:
+                self._file_decoders[key.sweep_id] = decoder
+        if decoder in (None, inputs.circuit.auto_decoder):
+            return inputs
+        return replace(inputs, circuit=inputs.circuit._replace(auto_decoder=decoder))
 
     def _learn_shots(self, key: ConfigurationKey, inputs: CostInputs) -> tuple[int, int, float]:
         """Return the errors, the shots, and the CPU time of a shot or 0, that the ledger has."""
@@ -227,33 +277,48 @@ class Forecaster:
                 seconds = work.batch_seconds * _predict_final_run_count(estimate)
                 self._model.record_estimate(work.key, inputs, estimate.precision, seconds)
 
-    def _predict_cost(self, work: Work, inputs: CostInputs, search_fraction: float) -> Cost:
-        model, estimate = self._model, self._host.state.active_estimates.get(work.key)
+    def _predict_sampling_cost(self, work: Work, inputs: CostInputs, is_audited: bool) -> Cost:
+        """A held batch costs nothing more, and a running one is half done."""
+        model, batch_size = self._model, work.get_shot_count(0)
         errors, shots, shot_seconds = self._learn_shots(work.key, inputs)
-        seconds = latency_s = 0.0
+        if not shot_seconds and work.is_measured:  # Its first results may be held for minutes.
+            member_count = sum(x.timeline == work.timeline for x in work.family.works)
+            shot_seconds = work.batch_seconds - work.link_seconds * (1 - 1 / max(member_count, 1))
+            model.record_shots(work.key, inputs, shot_seconds := shot_seconds / batch_size)
+        shot_seconds = shot_seconds or max(
+            model.predict_shot_seconds(inputs), work.batch_seconds / batch_size
+        )
+        uncommitted_count = model.predict_shot_count(inputs, errors, shots) - shots
+        started_count = (len(work.group.lease_counts) + sum(work.held_counts.values())) / 2
+        batch_s = min(uncommitted_count, batch_size) * shot_seconds
+        seconds = max((uncommitted_count - started_count * batch_size) * shot_seconds, batch_s / 2)
+        return Cost(seconds, is_audited * batch_s / _AUDIT_CORE_COUNT, batch_s)
+
+    def _predict_cost(
+        self, work: Work, inputs: CostInputs, search_fraction: float, is_audited: bool
+    ) -> Cost:
+        model, estimate = self._model, self._host.state.active_estimates.get(work.key)
+        cost = Cost()
         if work.phase == "sample" and work.batch_size:
-            shot_seconds = shot_seconds or max(
-                model.predict_shot_seconds(inputs), work.batch_seconds / work.get_shot_count(0)
-            )
-            seconds = (model.predict_shot_count(inputs, errors, shots) - shots) * shot_seconds
+            cost = self._predict_sampling_cost(work, inputs, is_audited)
         elif work.phase == "sample":
-            seconds, latency_s = model.predict_unplanned_cost(inputs, search_fraction)
             leases = (x for machine in work.machines for x in machine.compilations)
             used_s = max((x.cpu_seconds for x in leases if x.works[0] is work), default=0.0)
-            used_s = min(used_s, _MAX_USED_FRACTION * latency_s)
-            seconds, latency_s = seconds - used_s, latency_s - used_s
-        if estimate and work.phase == "estimate" and work.is_measured:
+            cost = model.predict_unplanned_cost(inputs, search_fraction, is_audited, used_s)
+        if not estimate:
+            return cost
+        seconds, (errors, shots, _) = cost.cpu_seconds, self._learn_shots(work.key, inputs)
+        if work.phase == "estimate" and work.is_measured:
             self._learn_estimate(work, inputs)
             run_count = _predict_final_run_count(estimate) - work.group.committed_count
             return Cost(max(run_count, 1) * work.batch_seconds, work.batch_seconds)
-        if estimate and (
-            not estimate.is_conditional
-            or model.is_estimate_needed(inputs, estimate.precision, errors, shots)
+        if not estimate.is_conditional or model.is_estimate_needed(
+            inputs, estimate.precision, errors, shots
         ):
             seconds += model.predict_estimate_seconds(inputs, estimate.precision)
         if work.phase == "estimate":  # The scheduler notices first runs that take long.
             seconds = max(seconds, MIN_RUN_COUNT * work.batch_seconds)
-        return Cost(seconds, latency_s)
+        return cost._replace(cpu_seconds=seconds)
 
     async def _update_cost(
         self, scheduler: Scheduler, sweep: SweepQueue, duty_cycle: float
@@ -262,6 +327,7 @@ class Forecaster:
         if (stored := self._host.state.sweeps.active.get(sweep.sweep_id)) is None:
             return
         used_seconds, indices = sweep.cpu_seconds, range(stored.configuration_count)
+        is_audited = scheduler.has_auditor
         keys = (ConfigurationKey(sweep.sweep_id, index) for index in indices)
         works = list(filter(None, map(scheduler.queue.works.get, keys)))
         unplanned = [work for work in works if not work.batch_size]
@@ -273,19 +339,23 @@ class Forecaster:
             costs = []
             for work in select_sample(stratum):
                 if inputs := await self._get_inputs(work.key):
-                    costs.append(self._predict_cost(work, inputs, search_fraction))
+                    costs.append(self._predict_cost(work, inputs, search_fraction, is_audited))
                 await self._pause(duty_cycle)
             parts.append(sum_costs(costs, count))
-        self._costs.pop(sweep, None)
-        self._costs[sweep] = _SweepCost(sum_costs(parts, len(parts)), used_seconds)
+        progressed_at, known = time.monotonic(), self._costs.pop(sweep, None)
+        if sweep not in sweep.user.list_foreground():
+            progressed_at = math.inf
+        elif known and known.used_seconds == used_seconds:
+            progressed_at = min(progressed_at, known.progressed_at)
+        self._costs[sweep] = _SweepCost(sum_costs(parts, len(parts)), used_seconds, progressed_at)
 
-    def _get_cost(self, sweep: SweepQueue, mean_cost: Cost) -> Cost:
-        known = self._costs.get(sweep)
-        return (
-            known.deduct_usage(sweep.cpu_seconds)
-            if known
-            else sum_costs([mean_cost], sweep.work_count)
-        )
+    def _get_cost(self, sweep: SweepQueue, mean_cost: Cost, efficiency: float) -> Cost:
+        """A sweep that has had no CPU time for a while, for any reason, waits as long again."""
+        if (known := self._costs.get(sweep)) is None:
+            return sum_costs([mean_cost], sweep.work_count)
+        cost = known.deduct_usage(sweep.cpu_seconds)
+        stalled_s = known.get_stalled_seconds(sweep.cpu_seconds, time.monotonic())
+        return cost._replace(latency_seconds=max(cost.latency_seconds / efficiency, stalled_s))
 
     def _compute_mean_cost(self) -> Cost:
         """Return that of a configuration, for the sweeps that have no cost yet."""
@@ -300,33 +370,42 @@ class Forecaster:
         queue, core_count = scheduler.queue, scheduler.capacity.effective_core_count
         users = {name: (user, queue.get_virtual_time(user)) for name, user in queue.users.items()}
         if dry_run and dry_run.owner not in users:
-            first_time = min((virtual_time for _, virtual_time in users.values()), default=0.0)
-            users[dry_run.owner] = UserQueue(dry_run.owner), first_time
-        mean_cost = self._compute_mean_cost()
+            users[dry_run.owner] = queue.preview_user(dry_run.owner)
+        if not core_count:
+            return {}
+        mean_cost, efficiency = self._compute_mean_cost(), _get_efficiency(scheduler)
         ids, preceding_counts, backlogs = [], list[int](), []
         for user, virtual_time in users.values():
             sweeps = user.list_first(user.sweep_count)
-            costs = [self._get_cost(sweep, mean_cost) for sweep in sweeps]
+            costs = [self._get_cost(sweep, mean_cost, efficiency) for sweep in sweeps]
             new_sweeps = set(user.priority_sweeps)
             if dry_run and dry_run.owner == user.name:
                 sweep = SweepQueue("", user, sys.maxsize, dry_run.priority)
                 sweep.size_seconds = dry_run.shot_count * UNMEASURED_SHOT_SECONDS
                 index = bisect.bisect(sweeps, get_order_key(sweep), key=get_order_key)
                 sweeps.insert(index, sweep)
-                costs.insert(index, self._predict_dry_run_cost(dry_run))
+                cost = self._predict_dry_run_cost(dry_run, scheduler.has_auditor)
+                costs.insert(
+                    index, cost._replace(latency_seconds=cost.latency_seconds / efficiency)
+                )
                 new_sweeps.add(sweep)
             if sweeps:
                 ids += [sweep.sweep_id for sweep in sweeps]
                 preceding_counts += itertools.accumulate(
                     (s.unplanned_count for s in sweeps[:-1]), initial=0
                 )
-                columns = zip(
-                    *((s.priority, s.size_seconds, s in new_sweeps) for s in sweeps), strict=True
+                rows = (
+                    (
+                        s.priority,
+                        s.size_seconds,
+                        s in new_sweeps and _is_urgent(s, x, sweeps[0]),
+                        *x[:2],
+                    )
+                    for s, x in zip(sweeps, costs, strict=True)
                 )
-                arrays = map(np.array, (*columns, *zip(*costs, strict=True)))
-                backlogs.append(UserBacklog(virtual_time, *arrays))
+                backlogs.append(UserBacklog(virtual_time, *map(np.array, zip(*rows, strict=True))))
             await self._pause(1)
-        if not (core_count and backlogs):
+        if not backlogs:
             return {}
         starts, finishes = predict_times(backlogs, core_count)
         return dict(
@@ -339,6 +418,7 @@ class Forecaster:
 
     async def _add_missing_costs(self, scheduler: Scheduler, first: list[SweepQueue]) -> None:
         """Compute the costs that no update has yet, of `first` and then of the other sweeps."""
+        await self._learn_history()
         deadline = time.monotonic() + _MAX_REQUEST_S
         for sweep in [*first, *scheduler.queue.sweeps.values()]:
             if sweep not in self._costs:
@@ -363,10 +443,10 @@ class Forecaster:
         forecasts = ((i, self._forecasts.get(i)) for i in sweep_ids)
         return {i: forecast.advance(age_s) for i, forecast in forecasts if forecast}
 
-    def _predict_dry_run_cost(self, dry_run: DryRun) -> Cost:
+    def _predict_dry_run_cost(self, dry_run: DryRun, is_audited: bool) -> Cost:
         costs = []
         for inputs in dry_run.sample:
-            cost = self._model.predict_unplanned_cost(inputs, dry_run.search_fraction)
+            cost = self._model.predict_unplanned_cost(inputs, dry_run.search_fraction, is_audited)
             if inputs.estimate_precision:
                 seconds = self._model.predict_estimate_seconds(inputs, inputs.estimate_precision)
                 cost = cost._replace(cpu_seconds=cost.cpu_seconds + seconds)
@@ -378,4 +458,5 @@ class Forecaster:
             scheduler, self._slice_started_at = self._get_scheduler(), time.thread_time()
             await self._add_missing_costs(scheduler, [])
             forecasts = await self._predict_queue(scheduler, dry_run)
-        return self._predict_dry_run_cost(dry_run).cpu_seconds, forecasts.get("")
+        cost = self._predict_dry_run_cost(dry_run, scheduler.has_auditor)
+        return cost.cpu_seconds, forecasts.get("")

@@ -7,15 +7,12 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from qpunet.control.scheduler.lease_table import PRIORITY_SECONDS
 from qpunet.control.scheduler.user_queue import MAX_SIZE_RATIO
 
 COMMIT_LATENCY_S = 0.3
 
 _Array = NDArray[np.float64]
 _LOG_SIZE_RANGE = 200.0
-_BATCH_SECONDS = 0.3
-"""A new sweep with less work after its compilation ends with its first result."""
 
 
 class UserBacklog(NamedTuple):
@@ -24,14 +21,14 @@ class UserBacklog(NamedTuple):
     Attributes:
         virtual_time: the user's, in CPU seconds.
         sizes: the `SweepQueue.size_seconds`, by which a far smaller sweep runs beside an earlier.
-        is_new: whether a sweep awaits its first result, which preempts other work.
+        is_urgent: whether a sweep ends while it has the priority of a new one.
         cpu_seconds, latency_seconds: the remaining `Cost`.
     """
 
     virtual_time: float
     priorities: _Array
     sizes: _Array
-    is_new: NDArray[np.bool_]
+    is_urgent: NDArray[np.bool_]
     cpu_seconds: _Array
     latency_seconds: _Array
 
@@ -82,9 +79,7 @@ def predict_times(backlogs: Sequence[UserBacklog], core_count: float) -> tuple[_
             np.interp(backlog.virtual_time + x, virtual_times, wall_times) for x in service
         )
         parallel_seconds = np.maximum(backlog.cpu_seconds - backlog.latency_seconds, 0)
-        is_one_batch = parallel_seconds < _BATCH_SECONDS
-        is_urgent = backlog.is_new & (is_one_batch | (backlog.cpu_seconds < PRIORITY_SECONDS))
-        starts[is_urgent | (service[0] < 1e-6)] = finishes[is_urgent] = 0
+        starts[backlog.is_urgent | (service[0] < 1e-6)] = finishes[backlog.is_urgent] = 0
         min_durations = backlog.latency_seconds + parallel_seconds / core_count
         times.append((starts, np.maximum(finishes, starts + min_durations) + COMMIT_LATENCY_S))
     starts, finishes = np.concatenate(times, axis=1)

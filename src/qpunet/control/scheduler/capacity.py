@@ -15,7 +15,7 @@ _PRIOR_EFFICIENCY, _PRIOR_WEIGHT_S = 0.85, 3.0
 class CapacityEstimate:
     """Compares the leases' CPU time with the time of the cores that they occupy.
 
-    The difference goes to audits, copies of programs, the hosts and unrelated processes.
+    The difference goes to audits of batches, copies of programs, the hosts and unrelated processes.
     `--cores` pins nothing, so the leases may also use more cores than their machines state.
     """
 

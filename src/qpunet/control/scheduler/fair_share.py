@@ -28,10 +28,14 @@ class FairShare:
         self._floor = -math.inf
 
     def activate_member(self, member: Hashable) -> None:
-        """Add `member`, no lower than the lowest active member that can use its share."""
-        start_time = min(self._list_competing_times())
-        self._virtual_times[member] = max(self._virtual_times.get(member, start_time), start_time)
+        """Add `member` at its `compute_start_time`."""
+        self._virtual_times[member] = self.compute_start_time(member)
         self._active_members.add(member)
+
+    def compute_start_time(self, member: Hashable) -> float:
+        """Return its own time, or if higher, the lowest of a member that can use its share."""
+        start_time = min(self._list_competing_times())
+        return max(self._virtual_times.get(member, start_time), start_time)
 
     def compute_mean_time(self) -> float:
         """Return the mean virtual time of the active members that can use their shares."""

@@ -16,7 +16,7 @@ from qpunet.support.leases.cpu_costs import update_cost_estimate
 PRIORITY_SECONDS = 2.0
 """A sweep with a result keeps its priority while it has used less CPU time."""
 
-_SMALL_SWEEP_SECONDS = 10.0
+SMALL_SWEEP_SECONDS = 10.0
 """So does one of its user's main sweeps that needs less, so that no debt delays a small job."""
 
 _COMPILE_LOAD = 0.75
@@ -67,7 +67,7 @@ def _has_priority(sweep: SweepQueue) -> bool:
     families = chain(sweep.active, sweep.waiting)
     seconds = accumulate(x.estimate_pending_seconds() for family in families for x in family.works)
     is_main = sweep in sweep.user.list_main_sweeps()
-    return is_main and all(total < _SMALL_SWEEP_SECONDS for total in seconds)
+    return is_main and all(total < SMALL_SWEEP_SECONDS for total in seconds)
 
 
 def _counts_for_sweep(lease: ActiveLease) -> bool:
@@ -90,7 +90,7 @@ class LeaseTable:
         compilations: the plan and prepare leases.
         decoding: the leases with `decoded_shots`.
         batch_counts, cpu_seconds, recent_cpu_seconds: by user name.
-        productive_seconds: the CPU time of all leases but audits and copies. The owner resets it.
+        productive_seconds: the CPU time but for copies and audits of batches. The owner resets it.
     """
 
     def __init__(self, queue: WorkQueue, machines: MachineTable, searches: SearchTable) -> None:
@@ -165,7 +165,8 @@ class LeaseTable:
             lease.cpu_seconds = usage.cpu_seconds
             record_progress(lease, now)
             sweep.cpu_seconds += seconds
-            is_overhead = lease.assignment.is_audit or lease.assignment.kind == "prepare"
+            kind = lease.assignment.kind
+            is_overhead = kind == "prepare" or (lease.assignment.is_audit and kind != "plan")
             self.productive_seconds += 0.0 if is_overhead else seconds
             for totals in (self.cpu_seconds, self.recent_cpu_seconds):
                 totals[sweep.user.name] = totals.get(sweep.user.name, 0) + seconds

@@ -98,6 +98,17 @@ class Scheduler:
         self._queued_seconds = 0.0
 
     @property
+    def core_count(self) -> int:
+        """The stated cores of the connected machines."""
+        return self._machines.core_count
+
+    @property
+    def has_auditor(self) -> bool:
+        """Whether results are audited, since a worker or a second machine is connected."""
+        host_machines = {executor.info.machine for executor in self._machines.by_host_id.values()}
+        return len(host_machines) > 1 or bool(self._machines.by_worker_id)
+
+    @property
     def has_changes(self) -> bool:
         """Whether a grant is unsent, or a machine may get one because of a change."""
         return bool(self.grants or self._machines.changed)

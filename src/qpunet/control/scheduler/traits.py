@@ -23,7 +23,7 @@ _NOISE_KEYS = {
 
 
 class _DecoderChoice(msgspec.Struct):
-    decoder: str = ""
+    decoder: str | None = None
 
 
 def predict_shot_seconds(plan: Plan) -> float:
@@ -31,9 +31,9 @@ def predict_shot_seconds(plan: Plan) -> float:
     return sum(filter(None, get_shot_costs(plan).values()))
 
 
-def get_decoder_name(configuration_json: str) -> str:
-    """Return the value of the key `decoder`."""
-    return msgspec.json.decode(configuration_json, type=_DecoderChoice).decoder
+def get_decoder_name(document_json: str) -> str:
+    """Return the value of the key `decoder` of a configuration or a plan's summary."""
+    return msgspec.json.decode(document_json, type=_DecoderChoice).decoder or ""
 
 
 def is_plan_shareable(status: ConfigurationStatus) -> bool:

@@ -37,6 +37,11 @@ class WorkQueue:
         self.get_virtual_time = self._shares.get_virtual_time
         self.compute_mean_time = self._shares.compute_mean_time
 
+    def preview_user(self, name: str) -> tuple[UserQueue, float]:
+        """Return the queue and the virtual time that the idle user `name` gets with a sweep."""
+        user = self._all_users.get(name) or UserQueue(name)
+        return user, self._shares.compute_start_time(user)
+
     def add_sweep(
         self, sweep_id: str, user_name: str, sequence_number: int, has_priority: bool = True
     ) -> None:

@@ -1,5 +1,6 @@
 """Assembles the HTTP API of one agent."""
 
+import asyncio
 import json
 from importlib.metadata import version
 from typing import Any
@@ -109,6 +110,7 @@ def create_app(agent: Agent) -> FastAPI:
     app.state.views = SweepViews(agent.host)
     app.state.metrics = Metrics(agent)
     app.state.submission_locks = {}
+    app.state.decoder_choice_lock = asyncio.Lock()
     app.state.replay_slots = ReplaySlots()
     register_replays(agent)
     app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)

@@ -1,31 +1,65 @@
 """The route that forecasts a submission without adding it."""
 
 import asyncio
+import contextlib
 
 import msgspec
 from fastapi import APIRouter, Request, Response
 
-from qpunet.control.forecasts.costs import measure_circuit_size, read_cost_inputs, select_sample
+from qpunet.compute.worker.subprocesses import CpuAccount
+from qpunet.control.forecasts.circuit_profiles import CircuitProfile, build_file_profile
+from qpunet.control.forecasts.costs import read_cost_inputs, select_sample
 from qpunet.control.forecasts.forecaster import FORECAST_DRY_RUN, DryRun
 from qpunet.control.ledger.model import ConfigurationKey
 from qpunet.control.ledger.shared_values import insert_shared_values
+from qpunet.host.agent import Agent
 from qpunet.host.server import models
 from qpunet.host.server.bodies import JsonResponse, describe_body
 from qpunet.host.server.context import AgentDependency, CurrentUser, require_user
 from qpunet.host.server.cooperation import iterate_cooperatively
 from qpunet.host.server.sweep_forecasts import describe_forecast
 from qpunet.host.server.sweep_routes import read_submission
+from qpunet.host.subprocess_tasks import DecoderChoice, DecoderChoiceTask
 from qpunet.spec.configuration import hash_circuit_text
 from qpunet.spec.search_keys import compute_search_key
 from qpunet.spec.submission import Submission
+from qpunet.support.errors import QpunetError
 
-_LEADER_TIMEOUT_S = 10.0
+_LEADER_TIMEOUT_S, _ANALYSIS_TIMEOUT_S = 10.0, 5.0
 
 router = APIRouter(prefix="/v1/sweeps", tags=["sweeps"], dependencies=[require_user])
 
 
-def _measure_circuits(blobs: list[bytes]) -> dict[str | None, float]:
-    return {hash_circuit_text(text): measure_circuit_size(text) for text in blobs}
+def _profile_files(texts: dict[str, bytes]) -> dict[str | None, CircuitProfile]:
+    return {digest: build_file_profile(text) for digest, text in texts.items()}
+
+
+def _index_by_digest(blobs: list[bytes], digests: set[str | None]) -> dict[str, bytes]:
+    return {digest: text for text in blobs if (digest := hash_circuit_text(text)) in digests}
+
+
+async def _analyze_files(
+    request: Request, agent: Agent, texts: dict[str, bytes]
+) -> dict[str | None, CircuitProfile]:
+    """Return the profiles of `texts`, with the decoders that `auto` selects.
+
+    That takes an error model, so a host analyzes one file at a time, the smallest first. Those
+    that remain after `_ANALYSIS_TIMEOUT_S` get the last one's decoder.
+    """
+    profiles, decoders = await asyncio.to_thread(_profile_files, texts), dict[str | None, str]()
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_ANALYSIS_TIMEOUT_S):
+            for digest in sorted(texts, key=lambda digest: profiles[digest].size):
+                task, account = DecoderChoiceTask(texts[digest]), CpuAccount()
+                with contextlib.suppress(QpunetError):
+                    async with request.app.state.decoder_choice_lock:
+                        choice = await agent.subprocesses.run(task, DecoderChoice, account)
+                    decoders[digest] = choice.name
+    last_decoder = next(reversed(decoders.values()), None)
+    return {
+        digest: x._replace(auto_decoder=decoders.get(digest, last_decoder or x.auto_decoder))
+        for digest, x in profiles.items()
+    }
 
 
 @router.post("/dry-run", response_model=models.DryRunReply, openapi_extra=describe_body(Submission))
@@ -34,18 +68,19 @@ async def forecast_submission(
 ) -> Response:
     """Return what a sweep would cost, and when it would end if it were submitted now."""
     async with read_submission(request, agent, user) as parsed:
-        entry, sizes = parsed.entry, await asyncio.to_thread(_measure_circuits, parsed.blobs)
-        specs, shared_values = entry.configurations, entry.shared_values or {}
-        search_keys, sample, sample_indices = set(), [], set(select_sample(range(len(specs))))
+        entry, specs, search_keys, sample = parsed.entry, parsed.entry.configurations, set(), []
+        sample_indices = set(select_sample(range(len(specs))))
+        digests = {specs[index].circuit_digest for index in sample_indices}
+        texts = await asyncio.to_thread(_index_by_digest, parsed.blobs, digests)
+        profiles = await _analyze_files(request, agent, texts)
+        shared_values, state = entry.shared_values or {}, agent.host.state
         async for index, spec in iterate_cooperatively(enumerate(specs)):
             text = insert_shared_values(spec.configuration_json, shared_values.__getitem__)
             search_keys.add(compute_search_key(msgspec.json.decode(text)))
             if index in sample_indices:
                 spec = msgspec.structs.replace(spec, configuration_json=text)
-                size = sizes.get(spec.circuit_digest, 0.0)
-                sample.append(
-                    read_cost_inputs(agent.host.state, ConfigurationKey("", index), spec, size)
-                )
+                profile = profiles.get(spec.circuit_digest)
+                sample.append(read_cost_inputs(state, ConfigurationKey("", index), spec, profile))
     shot_count, search_fraction = (
         sum(s.shots for s in specs),
         len(search_keys - {None}) / len(specs),
