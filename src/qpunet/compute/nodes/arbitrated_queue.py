@@ -16,12 +16,12 @@ class ArbitratedQueue(FairQueue):
         self.is_deferred = False
         self._arbiter = arbiter
         self._slot = slot
+        self._has_claim = True  # The process that this one replaces may have left one.
 
     def discard(self, task: Task) -> None:
-        if task in self:
-            super().discard(task)
-            if not self:
-                self._arbiter.release(self._slot)
+        self._tasks.pop(task, None)
+        if self._has_claim and not self._tasks:
+            self._release_claim()
 
     def acquire_task(self) -> Task | None:
         """Return the task whose step may run now, or None.
@@ -31,9 +31,15 @@ class ArbitratedQueue(FairQueue):
         task = self.get_next()
         self.is_deferred = False
         if task.has_priority:
+            self._has_claim = True
             self._arbiter.claim_priority(self._slot)
-        elif task.role == "qpu":
-            self._arbiter.release(self._slot)
-        else:
+        elif task.role != "qpu":
+            self._has_claim = True
             self.is_deferred = not self._arbiter.request_turn(self._slot)
+        elif self._has_claim:
+            self._release_claim()
         return None if self.is_deferred else task
+
+    def _release_claim(self) -> None:
+        self._has_claim = False
+        self._arbiter.release(self._slot)

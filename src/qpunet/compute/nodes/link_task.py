@@ -9,8 +9,16 @@ import time
 from collections import defaultdict
 from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
-from qpunet.compute.nodes.messages import EVENT_FRAME, LinkAttempt, LinkResult, RunLinks, ShotRange
+from qpunet.compute.nodes.messages import (
+    EVENT_FRAME,
+    LinkAttempt,
+    LinkResult,
+    NodeAddress,
+    RunLinks,
+    ShotRange,
+)
 from qpunet.compute.nodes.task import LoadedPrograms, StepSizer, Task
 from qpunet.compute.nodes.transport import Transport
 from qpunet.simulation.engine.links import (
@@ -22,7 +30,14 @@ from qpunet.simulation.engine.links import (
 )
 from qpunet.simulation.engine.streams import TILE_SHOTS, derive_batch_key
 from qpunet.spec.batches import LinkStatistics
-from qpunet.support.arrays import map_arrays
+from qpunet.support.arrays import Array, map_arrays
+
+
+class _EventFrame(NamedTuple):
+    task: "LinkTask"
+    node: NodeAddress
+    qpu: int
+    events: Array
 
 
 class LinkTask(Task):
@@ -57,15 +72,19 @@ class LinkTask(Task):
     def close(self) -> None:
         self._group.remove_task(self)
 
-    def send_output(self, member: LinkMember, shots: ShotRange, is_last: bool) -> None:
-        """Send the results of a finished run of `shots`."""
+    def take_output(self, member: LinkMember, is_last: bool) -> list[_EventFrame]:
+        """Return the frames of a finished run, and keep its statistics."""
         events, statistics = member.take_output()
-        for qpu, (node, buffer) in enumerate(zip(self._qpu_nodes, events, strict=True)):
-            self._send(node, (EVENT_FRAME, qpu, shots.first_shot, shots.shot_count), buffer, "link")
         self._statistics = self._statistics.merge(statistics)
         if is_last:
             self.results.append(LinkResult(self._statistics))
             self.is_finished = True
+        frames = enumerate(zip(self._qpu_nodes, events, strict=True))
+        return [_EventFrame(self, node, qpu, buffer) for qpu, (node, buffer) in frames]
+
+    def send_events(self, frame: _EventFrame, shots: ShotRange) -> None:
+        label = (EVENT_FRAME, frame.qpu, shots.first_shot, shots.shot_count)
+        self._send(frame.node, label, frame.events, "link")
 
 
 class LinkGroup:
@@ -141,8 +160,14 @@ class LinkGroup:
             self._run, self._next_shot = None, shots.end_shot
             if shots.end_shot == end_shot and not self._can_share_timeline():
                 raise OSError(errno.EBADMSG, "A link.bin changed during a shared batch")
-            for task, member in self._members.items():
-                task.send_output(member, shots, shots.end_shot == end_shot)
+            self._send_output(shots, shots.end_shot == end_shot)
+
+    def _send_output(self, shots: ShotRange, is_last: bool) -> None:
+        """Send node by node, so that each wakes once for all members."""
+        members = self._members.items()
+        frames = [frame for task, member in members for frame in task.take_output(member, is_last)]
+        for frame in sorted(frames, key=lambda frame: frame.node.socket_name):
+            frame.task.send_events(frame, shots)
 
 
 def _load_program(path: Path) -> tuple[LinkProgram, defaultdict[int, StepSizer]]:

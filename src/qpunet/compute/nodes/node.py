@@ -125,7 +125,7 @@ class Node:
             self._transport.flush()
             task = self._run_steps()
             self._transport.flush()
-            if isinstance(task, LinkTask) and self._queue:
+            if task and task.role == "link" and self._queue:
                 self._drain_output(
                     [member.header.attempt_id for member in task.list_step_members()]
                 )
@@ -173,7 +173,10 @@ class Node:
             members = task.list_step_members()
             self._marker.mark(task.header)
             try:
-                self._run_limited_step(task, members)
+                if task.may_allocate():
+                    self._run_limited_step(task, members)
+                else:
+                    task.run_step()
             except Exception as error:
                 task.fail(error)
             self._marker.clear()

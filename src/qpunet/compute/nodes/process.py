@@ -28,6 +28,7 @@ _OOM_SCORE_ADJUSTMENT = 20
 
 _EXTRA_SLOT_COUNT = 32
 _PR_SET_NAME = 15
+_CPU_COUNT = os.cpu_count() or 1
 _libc = ctypes.CDLL(None)
 
 
@@ -58,13 +59,13 @@ def set_process_name(name: str) -> None:
 
 
 @functools.cache
-def _open_memory_statistics(pid: int) -> int:
-    return os.open(f"/proc/{pid}/statm", os.O_RDONLY)
+def _open_statistics(name: str) -> int:
+    return os.open(f"/proc/{name}", os.O_RDONLY)
 
 
 def measure_data_bytes() -> int:
     """Return the size of this process's private writable memory, which `MemoryLimit` limits."""
-    statistics = os.pread(_open_memory_statistics(os.getpid()), 256, 0)
+    statistics = os.pread(_open_statistics(f"{os.getpid()}/statm"), 256, 0)
     return int(statistics.split()[5]) * resource.getpagesize()
 
 
@@ -107,5 +108,5 @@ class MemoryLimit:
 
 def measure_overload() -> float:
     """Return the number of runnable threads per core at this instant."""
-    runnable_count = int(Path("/proc/loadavg").read_text().split()[3].partition("/")[0])
-    return runnable_count / (os.cpu_count() or 1)
+    thread_counts = os.pread(_open_statistics("loadavg"), 256, 0).split()[3]
+    return int(thread_counts.partition(b"/")[0]) / _CPU_COUNT

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import numpy as np
+
 from qpunet.compute.nodes.connection import retain_payload
 from qpunet.compute.nodes.messages import (
     CORRECTION_FRAME,
@@ -70,6 +72,10 @@ class QpuTask(Task):
     def is_runnable(self) -> bool:
         return bool(self._runnable_qpus) and self.slices is not None
 
+    def may_allocate(self) -> bool:
+        """Only the start of a run does."""
+        return self._states[next(iter(self._runnable_qpus))].run is None
+
     def receive(self, label: Label, payload: memoryview) -> None:
         if label[0] == EVENT_FRAME:
             _, qpu, first_shot, shot_count = label
@@ -128,7 +134,7 @@ class QpuTask(Task):
         for node, shots in self.slices or ():
             payload = blocks[shots.first_shot // BLOCK_SHOTS : -(-shots.end_shot // BLOCK_SHOTS)]
             label = (RECORD_FRAME, qpu, shots.first_shot, shots.shot_count)
-            self._send(node, label, payload, "record")
+            self._send(node, label, payload.reshape(-1).view(np.uint8), "record")
         self._records[qpu] = run.get_record()
         self._states[qpu].run = None
         if len(self._records) == len(self._states):

@@ -4,7 +4,7 @@ import itertools
 import logging
 import time
 from abc import ABC, abstractmethod
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from typing import Any, ClassVar, NamedTuple, TypeVar
 
@@ -46,7 +46,7 @@ class Task(ABC):
     def __init__(self, header: TaskHeader, transport: Transport) -> None:
         self.header = header
         self.results: list[TaskResult] = []
-        self.costs: Counter[str] = Counter()
+        self.costs = defaultdict[str, int](int)
         self.is_finished = False
         self.has_progressed = True
         self.needs_admission = False
@@ -69,6 +69,10 @@ class Task(ABC):
     @abstractmethod
     def run_step(self) -> None:
         """Do the next piece of work."""
+
+    def may_allocate(self) -> bool:
+        """Return whether the next step needs a `MemoryLimit`, which costs four system calls."""
+        return True
 
     def receive(self, label: Label, payload: memoryview) -> None:
         """Take a data frame from another node."""
@@ -97,11 +101,13 @@ class Task(ABC):
 
     def take_costs(self) -> dict[str, int]:
         """Return `costs`, and reset them."""
-        costs, self.costs = dict(self.costs), Counter()
+        costs = dict(self.costs)
+        self.costs.clear()
         return costs
 
     def _send(self, node: NodeAddress, label: Label, payload: Array, plane: str) -> None:
-        data = payload.reshape(-1).view("u1").data
+        """Queue the uint8 vector `payload`, and count it in the costs of `plane`."""
+        data = payload.data
         self._transport.send(node, self.header.attempt_id, label, data)
         self.costs[f"{plane}_bytes"] += len(data)
         self.costs[f"{plane}_messages"] += 1
@@ -139,7 +145,8 @@ class FairQueue:
         self._tasks.pop(task, None)
 
     def get_next(self) -> Task:
-        return min(self._tasks, key=_get_sort_key)
+        tasks = self._tasks
+        return min(tasks, key=_get_sort_key) if len(tasks) > 1 else next(iter(tasks))
 
     def charge(self, task: Task, cpu_ns: int) -> None:
         """Count `cpu_ns` against the user and the configuration of `task`."""
