@@ -2,14 +2,18 @@
 
 import asyncio
 import contextlib
+import ctypes
+import mmap
 import os
 import random
 import shutil
 from dataclasses import replace
 
+import psutil
 import pytest
 
 from qpunet.compute.gangs.batch_program import ProgramUnavailableError
+from qpunet.compute.worker import program_cache, program_checksums
 from qpunet.compute.worker.program_cache import ProgramCache
 from qpunet.compute.worker.program_checksums import Checksums
 from tests.support.cluster import (
@@ -80,6 +84,95 @@ def test_work_is_discarded_after_any_flipped_bit(tmp_path, name):
 
     with publish_directory(ProgramCache(tmp_path), "first") as directory:
         asyncio.run(flip_each_bit())
+
+
+async def run_no_work(directory):
+    await directory.run_verified(asyncio.sleep(0))
+
+
+@pytest.fixture
+def hashed_paths(monkeypatch):
+    paths, hash_file = [], program_checksums._hash_file
+    monkeypatch.setattr(
+        program_checksums, "_hash_file", lambda path: paths.append(path) or hash_file(path)
+    )
+    return paths
+
+
+@pytest.fixture
+def verified_directory(tmp_path, hashed_paths):
+    """A directory whose files are old enough that work no longer hashes them."""
+    if not os.major(tmp_path.stat().st_dev):
+        pytest.skip("files that are on no block device are always hashed")
+
+    def is_hashing_skipped():
+        hashed_paths.clear()
+        asyncio.run(run_no_work(directory))
+        return not hashed_paths
+
+    with publish_directory(ProgramCache(tmp_path), "first") as directory:
+        wait_until(is_hashing_skipped)
+        yield directory
+
+
+def write_and_restore_times(path):
+    status = path.stat()
+    flip_bits(path, random.Random(0), 1)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def write_through_mapping(path):
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[0] ^= 1
+
+
+def replace_file(path):
+    path.with_name("other").write_bytes(b"damaged")
+    path.with_name("other").replace(path)
+
+
+@pytest.mark.parametrize(
+    "damage", [write_and_restore_times, write_through_mapping, replace_file, os.unlink]
+)
+def test_damage_to_files_that_are_no_longer_hashed_is_detected(verified_directory, damage):
+    damage(verified_directory.path / "link.bin")
+    for _ in range(2):
+        with pytest.raises(ProgramUnavailableError):
+            asyncio.run(run_no_work(verified_directory))
+
+
+def test_files_are_hashed_again_after_their_pages_were_read_again(verified_directory, hashed_paths):
+    """Only then can a reader get the bytes of a disk that has changed them by itself."""
+    path = verified_directory.path / "link.bin"
+    [mapping] = [row for row in psutil.Process().memory_maps(False) if row.path == str(path)]
+    address = ctypes.c_void_p(int(mapping.addr.partition("-")[0], 16))
+    with path.open("rb") as file:
+        os.fsync(file.fileno())
+        # Reclaim also unmaps a page before it drops it.
+        assert ctypes.CDLL(None).madvise(address, mapping.size, mmap.MADV_DONTNEED) == 0
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        assert file.read() == b"program"
+    asyncio.run(run_no_work(verified_directory))
+    assert hashed_paths == [path]
+
+
+def test_failed_work_and_an_expiry_hash_unchanged_files(
+    verified_directory, hashed_paths, monkeypatch
+):
+    async def raise_error():
+        raise ValueError("the work has failed")
+
+    async def run():
+        with pytest.raises(ValueError, match="has failed"):
+            await verified_directory.run_verified(raise_error())
+        assert len(hashed_paths) == 1
+        await run_no_work(verified_directory)
+        await asyncio.sleep(0.01)  # The expiry's timer is due first.
+        await run_no_work(verified_directory)
+
+    monkeypatch.setattr(program_cache, "_CACHED_PAGES_LIFETIME_S", 0)
+    asyncio.run(run())
+    assert len(hashed_paths) == 3
 
 
 def test_a_rebuild_neither_passes_for_the_damaged_directory_nor_is_deleted_with_it(tmp_path):

@@ -9,12 +9,13 @@ import contextlib
 import os
 import shutil
 import tempfile
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple, NoReturn, Self, TypeVar
 
 from qpunet.compute.gangs.batch_program import ProgramUnavailableError
+from qpunet.compute.worker.cached_pages import CachedPages
 from qpunet.compute.worker.program_checksums import Checksums, verify_directory
 from qpunet.spec.plans import Plan
 from qpunet.support.file_locks import FileLock
@@ -37,6 +38,9 @@ _NEW_PREFIX = "new-"
 
 _VERIFICATION_INTERVAL_S = 10.0
 """During long work, which a damaged program may keep from ever ending."""
+
+_CACHED_PAGES_LIFETIME_S = 60.0
+"""Files are hashed again after this long, even if only the memory could have damaged them."""
 
 _verification_threads = ThreadPoolExecutor(4, "verify-programs")
 """The event loop's own threads also write the ledger, which must not wait for these."""
@@ -61,6 +65,13 @@ def _sum_file_sizes(path: Path) -> int:
     return sum(file.stat().st_size for file in path.iterdir())
 
 
+async def _run_verification(function: Callable[[], _Result]) -> _Result:
+    try:
+        return await asyncio.get_running_loop().run_in_executor(_verification_threads, function)
+    except OSError as error:
+        raise ProgramUnavailableError(f"cannot use the compiled programs: {error}") from error
+
+
 class ProgramDirectory:
     """A directory of programs. A shared lock keeps every host from evicting it until `close`.
 
@@ -72,6 +83,8 @@ class ProgramDirectory:
         self.path = path
         self.size_bytes = 0
         self._checksums: Checksums | None = None
+        self._verified_pages: CachedPages | None = None
+        self._expiry: asyncio.TimerHandle | None = None
         self._lock = FileLock(path, is_shared=is_shared, is_blocking=False)
         try:
             self._require_same_directory()
@@ -87,6 +100,7 @@ class ProgramDirectory:
 
     def close(self) -> None:
         """Release the lock."""
+        self._set_verified_pages(None)
         self._lock.close()
 
     @property
@@ -97,16 +111,35 @@ class ProgramDirectory:
 
     async def verify(self) -> None:
         """Raise ProgramUnavailableError unless the files are those that the compiler wrote."""
-        try:
-            await asyncio.get_running_loop().run_in_executor(
-                _verification_threads, self._verify_files
-            )
-        except OSError as error:
-            raise ProgramUnavailableError(f"cannot use the compiled programs: {error}") from error
+        self._set_verified_pages(None)
+        await _run_verification(self._verify_files)
 
     def _verify_files(self) -> None:
         self._checksums = verify_directory(self.path, self._checksums)
         self.size_bytes = self.size_bytes or _sum_file_sizes(self.path)
+
+    async def _verify_if_changed(self) -> None:
+        """Like `verify`, but hash no pages that an earlier call has verified."""
+        if self._verified_pages and await _run_verification(self._verified_pages.is_unchanged):
+            return
+        self._set_verified_pages(None)
+        self._set_verified_pages(await _run_verification(self._map_and_verify_files))
+
+    def _map_and_verify_files(self) -> CachedPages | None:
+        pages = None
+        with contextlib.suppress(OSError):
+            if self._checksums:
+                pages = CachedPages(self._checksums.list_paths(self.path))
+        self._verify_files()
+        return pages
+
+    def _set_verified_pages(self, pages: CachedPages | None) -> None:
+        if self._expiry:
+            self._expiry.cancel()
+        self._verified_pages, self._expiry = pages, None
+        if pages:
+            loop = asyncio.get_running_loop()
+            self._expiry = loop.call_later(_CACHED_PAGES_LIFETIME_S, self._set_verified_pages, None)
 
     async def run_verified(self, work: Coroutine[Any, Any, _Result]) -> _Result:
         """Return or raise as `work` does, if the files that it has read are intact afterwards.
@@ -121,7 +154,7 @@ class ProgramDirectory:
         except Exception:
             await self.verify()
             raise
-        await self.verify()
+        await self._verify_if_changed()
         return result
 
     def delete(self) -> None:
@@ -141,7 +174,7 @@ class ProgramDirectory:
     async def _verify_periodically(self) -> NoReturn:
         while True:
             await asyncio.sleep(_VERIFICATION_INTERVAL_S)
-            await self.verify()
+            await self._verify_if_changed()
 
 
 class ProgramCache:

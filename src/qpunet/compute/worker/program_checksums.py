@@ -29,6 +29,10 @@ class Checksums(msgspec.Struct, frozen=True):
         """Store the checksums beside the files."""
         (directory / _FILE_NAME).write_bytes(msgspec.json.encode(self))
 
+    def list_paths(self, directory: Path) -> list[Path]:
+        """Return every file that `verify_directory` reads."""
+        return [directory / name for name in (*self.by_file_name, _FILE_NAME)]
+
     def verify_files(self, directory: Path) -> None:
         """Raise OSError if a recorded file is missing, unreadable or changed."""
         for name, checksum in self.by_file_name.items():

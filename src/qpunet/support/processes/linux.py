@@ -58,11 +58,13 @@ def create_memory_file(name: str) -> int:
     return descriptor
 
 
-def map_file(path: Path) -> Any:
-    """Return a copy-on-write buffer of `path`. Unlike `mmap.mmap`, it keeps no descriptor."""
+def map_file(
+    path: Path, protection: int = mmap.PROT_READ | mmap.PROT_WRITE, flags: int = mmap.MAP_PRIVATE
+) -> Any:
+    """Map `path`, by default copy-on-write. Unlike `mmap.mmap`, the buffer keeps no descriptor."""
     with path.open("rb", buffering=0) as file:
-        size, protection = os.fstat(file.fileno()).st_size, mmap.PROT_READ | mmap.PROT_WRITE
-        address = _libc.mmap(None, size, protection, mmap.MAP_PRIVATE, file.fileno(), 0)
+        size = os.fstat(file.fileno()).st_size
+        address = _libc.mmap(None, size, protection, flags, file.fileno(), 0)
     if address == -1:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(path))
     buffer = (ctypes.c_char * size).from_address(address)
