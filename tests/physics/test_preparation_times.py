@@ -337,9 +337,6 @@ def test_ancilla_does_not_wait_for_the_pairs_of_its_second_partner(success_proba
     assert evaluation.pilot.mean_duration_s < eager.pilot.mean_duration_s + 2 * TWO_QUBIT_S
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="the planner compares only the total wait of postponements"
-)
 def test_postponed_remote_preparation_starves_no_qubit():
     """Qubit 2 is live from each of its two resets to the next measurement."""
     text = "R 0 1 2 3\nCX 0 2 3 2\nM 0\nCX 3 1\nI[delay=200ms] 0\nCX 3 0\nM 2\nR 2\n"

@@ -79,3 +79,13 @@ def find_unmeasured_tasks(graph: TaskGraph) -> FreshTasks:
     _mark_successors(dependencies, is_preparation, is_fresh)
     is_pinned |= tasks["is_measurement"] & ~is_preparation
     return FreshTasks(*_find_fresh_tasks(dependencies, is_pinned, False))
+
+
+def find_starved_measurements(graph: TaskGraph, delays: Array, max_wait: float) -> Array:
+    """Return the measurements that `delays` postpone, after a state has waited over `max_wait`."""
+    rows, is_delayed = graph.dependencies, delays > max_wait
+    is_stretched = rows["has_state"] & (delays[rows["after"]] - delays[rows["before"]] > max_wait)
+    is_starved = np.zeros(len(delays), bool)
+    is_starved[rows["after"][is_stretched]] = True
+    _mark_successors(rows, is_starved, is_delayed)
+    return np.asarray(is_starved & graph.tasks["is_measurement"])

@@ -13,7 +13,11 @@ import numpy as np
 from qpunet.simulation.compiler.routes import Routes
 from qpunet.simulation.compiler.schedule.clocks import Schedule, find_last_requests
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS
-from qpunet.simulation.compiler.schedule.fresh_tasks import find_fresh_tasks, find_unmeasured_tasks
+from qpunet.simulation.compiler.schedule.fresh_tasks import (
+    find_fresh_tasks,
+    find_starved_measurements,
+    find_unmeasured_tasks,
+)
 from qpunet.simulation.compiler.schedule.policy import (
     MAX_POLICY_TIME_S,
     NO_TIMER,
@@ -234,7 +238,8 @@ def list_postponements(
     """Yield a postponement of local tasks, and those of further tasks that gain more than noise.
 
     The first delays no request. The second also postpones fresh requests, and the third begins the
-    states that would otherwise wait for much longer than any queue.
+    states that would otherwise wait for much longer than any queue. The fourth does so without
+    delaying the measurement of a state that had to begin early.
     """
 
     def compute(is_movable: Array, is_first: Array) -> Postponement:
@@ -251,7 +256,10 @@ def list_postponements(
     longest_wait = (means.clocks["time"] - means.clocks["ready_time"]).max()
     gains = compute(*unmeasured).delays - remote.delays
     if (is_early := graph.tasks["begins_state"] & (gains > 2 * longest_wait)).any():
-        yield compute(unmeasured.is_fresh, remote.is_first | is_early & unmeasured.is_used)
+        is_first = remote.is_first | is_early & unmeasured.is_used
+        yield (late := compute(unmeasured.is_fresh, is_first))
+        if (is_starved := find_starved_measurements(graph, late.delays, 2 * longest_wait)).any():
+            yield compute(unmeasured.is_fresh & ~is_starved, is_first)
 
 
 def postpone_ancillas(graph: TaskGraph, means: MeanTimes, qpu_count: int) -> Postponement:
