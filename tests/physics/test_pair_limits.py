@@ -1,6 +1,9 @@
 """No pair reaches its first operation after `cutoff` or below `min_pair_fidelity`."""
 
+import contextlib
+import itertools
 import math
+import random
 
 import numpy as np
 import pytest
@@ -97,12 +100,12 @@ def test_budget_refuses_a_timer_that_stores_a_pair_on_a_qpu_that_can_fail():
 def test_age_limit_depends_only_on_the_qpus_and_links_in_use():
     def simulate(link_overrides, qpu_overrides):
         return simulate_cut(
-            STORED_RAW_PAIR,
+            f"{STORED_RAW_PAIR}\n" * 2,  # A lone pair is stored without any attempt.
             [0, 1],
             5000,
             network={"qpu_count": 4},
             link={"override": link_overrides},
-            qpu={"attempt_dephasing": 1e-4, "override": qpu_overrides},
+            qpu={"attempt_dephasing": 1e-3, "override": qpu_overrides},
             plan={"prefetch_depth": 1},
             budget={"min_pair_fidelity": 0.97},
         ).statistics
@@ -122,12 +125,65 @@ def test_expired_pairs_do_not_make_a_route_undeliverable():
     assert batch.to_seconds(batch.get_mean("duration")) == pytest.approx(8, abs=0.01)
 
 
-@pytest.mark.xfail(
-    raises=RefusalError, reason="the bound assumes that a stored pair's QPUs attempt on all slots"
-)
 def test_budget_that_every_pair_meets_is_accepted_with_attempt_dephasing():
     """The second hop's pair waits for 19 ms, in which only one attempt ends."""
     link = {"success_probability": 1, "override": [{"qpus": [0, 1], "attempt_time": 0.02}]}
     sections = {"network": {"topology": "line"}, "link": link, "qpu": {"attempt_dephasing": 0.001}}
     assert simulate_cut("CX 0 1", [0, 2], 64, **sections).mean_pair_fidelity > 0.998
     simulate_cut("CX 0 1", [0, 2], 64, budget={"min_pair_fidelity": 0.99}, **sections)
+
+
+def get_min_fidelity(batch):
+    return 1 - batch.statistics.max_infidelity / INFIDELITY_SCALE
+
+
+def test_pair_on_the_only_communication_qubit_does_not_expire_for_attempts():
+    sections = {"network": {"comm_qubits": 1}, "qpu": {"attempt_dephasing": 0.01}}
+    sections |= {"plan": {"prefetch_depth": 1}, "budget": {"min_pair_fidelity": 0.99}}
+    batch = simulate_cut(f"{STORED_RAW_PAIR}\n" * 3, [0, 1], 1000, **sections)
+    assert np.sum(batch.statistics.link_expired_count) == 0 < batch.statistics.pair_age
+    assert get_min_fidelity(batch) > 0.99
+
+
+def measure_margin_on_a_random_line(seed):
+    """Return by how much the worst pair exceeds the budget."""
+    generator = random.Random(seed)
+    hop_count, gate_count = generator.randint(1, 4), generator.randint(1, 3)
+    overrides = [
+        {"qpus": [qpu, qpu + 1], "attempt_time": generator.choice([0.0005, 0.001, 0.003])}
+        for qpu in range(hop_count)
+    ]
+    qubits = " ".join(map(str, range(2 * gate_count)))
+    ends = [sorted(generator.sample(range(hop_count + 1), 2)) for _ in range(gate_count - 1)]
+    sections = {
+        "network": {"topology": "line", "comm_qubits": generator.randint(2, 4)},
+        "link": {"success_probability": generator.choice([0.2, 0.5]), "override": overrides},
+        "qpu": {"attempt_dephasing": 0.002},
+        "plan": {"prefetch_depth": generator.choice([0, 2])},
+    }
+    text = f"I[delay=10ms] {qubits}\nCX {qubits}\nH {qubits}\nCX {qubits}"
+    placement = [0, hop_count, *itertools.chain(*ends)]
+    limit = 1 - 0.012 * hop_count
+    batch = simulate_cut(text, placement, 4096, budget={"min_pair_fidelity": limit}, **sections)
+    return get_min_fidelity(batch) - limit
+
+
+def test_no_pair_is_below_the_budget_with_attempts_of_its_own_and_other_routes():
+    """The engine reports the fidelity with the attempts that it logged, and not with the bound."""
+    margins = []
+    for seed in range(24):
+        with contextlib.suppress(RefusalError):
+            margins.append(measure_margin_on_a_random_line(seed))
+    assert len(margins) > 20
+    assert min(margins) >= 0
+
+
+@pytest.mark.xfail(
+    raises=RefusalError, reason="the bound assumes that other requests attempt at the same time"
+)
+def test_budget_that_every_pair_meets_is_accepted_beside_a_later_request():
+    link = {"success_probability": 1, "override": [{"qpus": [0, 1], "attempt_time": 0.02}]}
+    sections = {"network": {"topology": "line"}, "link": link, "qpu": {"attempt_dephasing": 0.001}}
+    sections["plan"], text = {"prefetch_depth": 0}, "CX 0 1\nH 0 1\nCX 0 1"
+    assert get_min_fidelity(simulate_cut(text, [0, 2], 64, **sections)) > 0.998
+    simulate_cut(text, [0, 2], 64, budget={"min_pair_fidelity": 0.99}, **sections)

@@ -65,7 +65,8 @@ from qpunet.support.arrays import Array, Row
 # A slot's float32 rows: a hop's counters, its latest purified pair, and the total time for which
 # the pairs that were swapped into its segment were stored. In the slot of a purification level,
 # that last row is instead the hop's count of attempts when the pair was stored.
-_X, _Z, _Y, _AGE, _SLOT_SIZE = range(SLOT_TIME, SLOT_TIME + 5)
+# `_EXCESS_HAZARD` sums those times, each multiplied by its segment's `excess_rate`.
+_X, _Z, _Y, _AGE, _EXCESS_HAZARD, _SLOT_SIZE = range(SLOT_TIME, SLOT_TIME + 6)
 # Its integer rows. Hop h's pair is a segment of the hops from h to below `_STOP`, made at `_TIME`
 # (-1 if the slot is empty). The hop itself attempts until `_BUSY_UNTIL`, and has made the draws
 # that the next two rows count. It has joined the queue `_START_COUNT` times.
@@ -452,6 +453,8 @@ def _generate_segment(route: Route, hop: int, mask: Vector, time: Vector) -> Non
         _store_integer(route, hop, _TIME, mask, _herald_pair(route, hop, mask, time))
     _store_integer(route, hop, _STOP, mask, hop + 1)
     _store_field(route, hop, _AGE, mask, 0.0)
+    if route.state[0].hop_dephasing_address:
+        _store_field(route, hop, _EXCESS_HAZARD, mask, 0.0)
     _store_integer(route, hop, _BUSY_UNTIL, mask, _load_integer(route, hop, _TIME))
 
 
@@ -536,7 +539,7 @@ def _replace_segment(route: Route, mask: Vector, first_hop: Vector, time: Vector
 def _swap_segments(route: Route, mask: Vector, swap: tuple[Vector, Vector, Vector]) -> None:
     """Join the segments of `swap` = (time, left hop, right hop) in the slot of the left one."""
     time, left, right = swap
-    stop, age = right, broadcast(np.float32(0))
+    stop, age, hazard = right, broadcast(np.float32(0)), broadcast(np.float32(0))
     for hop in range(len(route.hops) - 1, -1, -1):
         is_left, is_right = mask & (left == hop), mask & (right == hop)
         is_taken = is_left | is_right
@@ -551,6 +554,11 @@ def _swap_segments(route: Route, mask: Vector, swap: tuple[Vector, Vector, Vecto
         _store_integer(route, hop, _TIME, is_left, time)
         _store_integer(route, hop, _STOP, is_left, stop)
         _store_field(route, hop, _AGE, is_left, age)
+        if route.state[0].hop_dephasing_address:
+            added = stored_ticks * _get_dephasing(route, hop).excess_rate
+            added += _load_field(route, hop, _EXCESS_HAZARD)
+            hazard = select(is_taken, hazard + added, hazard)
+            _store_field(route, hop, _EXCESS_HAZARD, is_left, hazard)
 
 
 @inline_kernel
@@ -614,7 +622,7 @@ def _is_usable(route: Route, purified: PairErrors, age: Vector, wait: Vector) ->
         if state.hop_dephasing_address:
             rates = _get_dephasing(route, 0)
             hazard = select(age > 0, age * rates.max_rate + rates.max_burst, 0)
-            x, z, y = _dephase_pair((x, z, y), hazard)
+            x, z, y = _dephase_pair((x, z, y), hazard + _load_field(route, 0, _EXCESS_HAZARD))
         is_usable &= x + z + y <= state.max_infidelity
     return is_usable
 

@@ -121,12 +121,14 @@ The three kinds of errors are 0 unless they affect times. A purified hop has a f
 route has the `errors` of the request's `PAIR` as `route_errors`."""
 
 HOP_DEPHASING = np.dtype(
-    [(name, "f4") for name in ("hazard", "max_burst", "max_rate")] + [("is_serial", "i4")]
+    [(name, "f4") for name in ("hazard", "max_burst", "max_rate", "excess_rate")]
+    + [("is_serial", "i4")]
 )
 """`qpu.attempt_dephasing` of a `HOP`, as far as it affects times. `hazard` is that of one of its
 attempts on both halves of a pair that waits for a purification round. With a `min_pair_fidelity`,
 a route whose pairs were stored for t ticks in total has a hazard of at most its first hop's
-`max_burst + max_rate * t`. With `is_serial`, the hop and the previous one take turns."""
+`max_burst + max_rate * t`, plus a hop's `excess_rate` for each tick of a segment that starts with
+it. With `is_serial`, the hop and the previous one take turns."""
 
 DECAY_CLASS = np.dtype([("relaxation", "f4"), ("dephasing", "f4"), ("error_rate", "f4")])
 """1 / T1, 1 / T2 and the rate of all Pauli flips, per tick."""
