@@ -240,7 +240,6 @@ def test_repeated_submission_with_a_key_changes_the_priority(shared_cluster, tmp
     assert shared_cluster.client.get_progress(reply["sweep_id"])["priority"] == 7
 
 
-@pytest.mark.xfail(reason="the copied position is ahead of the ledger", raises=AssertionError)
 def test_a_copy_that_was_made_during_a_run_starts(tmp_path):
     """A copy in the order of names takes the ledger first, and `identity` later."""
     output, copy = tmp_path / "output", tmp_path / "copy"
@@ -256,3 +255,4 @@ def test_a_copy_that_was_made_during_a_run_starts(tmp_path):
     (tmp_path / "sweep.toml").write_text(f"{SWEEP}seed = 2")
     process = run_command(*command, copy)
     assert "rolled back" not in process.stderr
+    process.check_returncode()

@@ -7,14 +7,16 @@ import threading
 from contextlib import nullcontext, suppress
 from dataclasses import replace
 
+import psutil
 import pytest
 
 from qpunet.control.ledger.replica import Replica
 from qpunet.operations.client_file import read_client_file
 from qpunet.operations.machine import DataDirectory, lock_directory
 from qpunet.support.errors import QpunetError
+from qpunet.support.paths import DATA_DIRECTORY_VARIABLE
 from tests.operations.test_data_directory import IDLE_SIZE
-from tests.support.cluster import RunningCluster
+from tests.support.cluster import RunningCluster, wait_until
 from tests.support.machines import run_cluster_command
 
 
@@ -82,10 +84,7 @@ def test_lost_settings_keep_the_ports(tmp_path):
         assert read_client_file(tmp_path / "client.toml").endpoints == endpoints
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="an agent creates the missing parents of its ledger and cache"
-)
-def test_agent_does_not_recreate_a_moved_data_directory(tmp_path):
+def test_agent_does_not_recreate_a_moved_data_directory(tmp_path, monkeypatch):
     async def reopen_replica():
         await replica.open()
         (tmp_path / "data").rename(tmp_path / "moved")
@@ -94,6 +93,24 @@ def test_agent_does_not_recreate_a_moved_data_directory(tmp_path):
         await replica.close()
 
     (tmp_path / "data").mkdir()
+    monkeypatch.setenv(DATA_DIRECTORY_VARIABLE, str(tmp_path / "data"))
     replica = Replica(tmp_path / "data" / "host-0" / "ledger")
     asyncio.run(reopen_replica())
     assert not (tmp_path / "data").exists()
+
+
+def test_running_cluster_does_not_recreate_its_moved_directory(tmp_path):
+    """The watchdog is paused, so that the agent tries to reopen its ledger."""
+    data_directory = tmp_path / "data"
+    with RunningCluster(data_directory, IDLE_SIZE):
+        watchdog = psutil.Process(DataDirectory(data_directory).get_watchdog_pid())
+        watchdog.suspend()
+        try:
+            data_directory.rename(tmp_path / "moved")
+            log_file = DataDirectory(tmp_path / "moved").get_log_file("host-0")
+            wait_until(lambda: data_directory.exists() or "was moved" in log_file.read_text())
+        finally:
+            watchdog.resume()
+        wait_until(lambda: not watchdog.is_running() or watchdog.status() == psutil.STATUS_ZOMBIE)
+        assert not data_directory.exists()
+        (tmp_path / "moved").rename(data_directory)

@@ -25,4 +25,4 @@ A model tried the fix on real clusters, and proposed the first two changes.
 
 - **An empty host hid a known loss.** With one damaged log and one lost directory of three, `recover` succeeded and dropped a sweep. An empty host now counts as a possible holder of the record, as an absent one does (`test_empty_host_does_not_permit_a_recovery_with_a_rolled_back_disk`).
 - After a copy of a directory had run, an interrupted start of the original took the copy's position for its own, and refused to start. The mark keeps the directory that made the progress (`test_copied_directory.py`).
-- **Open.** A copy of a running cluster, made in the order of names, has a position ahead of its ledger, and does not start. Ignoring the position of a copy was rejected for now: copying a directory off a failing disk would then hide lost commits (`test_a_copy_that_was_made_during_a_run_starts`).
+- A copy of a running cluster [did not start](../operations/copied-output-directory-refused.md).

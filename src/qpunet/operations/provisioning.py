@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from qpunet.control.ledger.entries import AddUser
 from qpunet.control.ledger.model import hash_token
 from qpunet.control.replication.protocol.membership import SINGLE_HOST
+from qpunet.control.replication.synced_position import delete_copied_position
 from qpunet.operations.administrator_files import (
     ADMINISTRATOR_NAME,
     ensure_token,
@@ -171,6 +172,9 @@ def provision_standalone(
             ensure_token(directory)
         if not has_cluster_files(directory.path):
             replace_local_authority(directory.path)
+        # Such a ledger has no token to revoke, and `run` submits again what the copy lacks.
+        for host in identity.list_identities(directory.path):
+            delete_copied_position(host)
     hosts = create_local_hosts(directory.path, host_count, _add_administrator(directory))
     return replace(settings, ports={h.name: port for h, port in zip(hosts, ports, strict=True)})
 

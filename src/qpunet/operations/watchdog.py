@@ -31,6 +31,7 @@ from qpunet.spec.plugin_copies import freeze_decoders
 from qpunet.support.durable_files import write_durably
 from qpunet.support.file_locks import FileLock
 from qpunet.support.logs import configure_logging
+from qpunet.support.paths import DATA_DIRECTORY_VARIABLE
 from qpunet.support.processes.interpreter import exit_without_teardown
 from qpunet.support.processes.linux import SINGLE_THREAD_ENVIRONMENT, adopt_orphans
 from qpunet.support.processes.supervisor import ChildReaper, build_module_command, supervise_process
@@ -68,6 +69,7 @@ class Watchdog:
         self._failure_times: dict[str, float] = {}
         self._hang_times: dict[str, list[float]] = {}
         self._environment = os.environ | SINGLE_THREAD_ENVIRONMENT
+        self._environment[DATA_DIRECTORY_VARIABLE] = str(directory.path)
 
     async def run(self) -> None:
         """Supervise until a stop signal arrives, or until the last user has gone."""
@@ -98,7 +100,7 @@ class Watchdog:
             psutil.wait_procs(children)
 
     def owns_directory(self) -> bool:
-        """Return whether commands can find this watchdog. Agents recreate a deleted directory."""
+        """Return whether commands can find this watchdog."""
         try:
             return self._directory.pid_file.stat().st_ino == self._pid_file_inode
         except (FileNotFoundError, NotADirectoryError):

@@ -5,6 +5,8 @@ import shutil
 import tempfile
 from pathlib import Path
 
+from qpunet.support.paths import create_directory
+
 
 def sync_path(path: Path) -> None:
     """Flush a file's contents, or a directory's entries, to the disk."""
@@ -19,7 +21,7 @@ def create_private_directory(directory: Path) -> None:
     """Create `directory` and its missing parents durably, with mode 0700."""
     if not directory.is_dir():
         create_private_directory(directory.parent)
-        directory.mkdir(mode=0o700, exist_ok=True)
+        create_directory(directory, 0o700)
         sync_path(directory.parent)
 
 

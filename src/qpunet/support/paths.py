@@ -1,6 +1,7 @@
 """Per-user directories. The home directory may be read-only or missing, as on compute nodes."""
 
 import contextlib
+import errno
 import os
 import stat
 import tempfile
@@ -9,6 +10,23 @@ from pathlib import Path
 from qpunet.support.errors import QpunetError
 
 PLAN_CACHE_VARIABLE = "QPUNET_PLAN_CACHE"
+DATA_DIRECTORY_VARIABLE = "QPUNET_RUNNING_DATA_DIRECTORY"
+"""A watchdog sets it for its processes."""
+
+
+def create_directory(path: Path, mode: int = 0o777) -> None:
+    """Create `path` and its missing parents, except for the data directory of this process.
+
+    Raises:
+        FileNotFoundError: `path` is in that directory, which was moved or deleted.
+    """
+    if path.is_dir():
+        return
+    if str(path) == os.environ.get(DATA_DIRECTORY_VARIABLE):
+        raise FileNotFoundError(errno.ENOENT, "the data directory was moved or deleted", str(path))
+    if path.parent != path and not path.parent.exists():
+        create_directory(path.parent)
+    path.mkdir(mode, exist_ok=True)
 
 
 def find_user_directory(variable: str, default_name: str) -> Path | None:

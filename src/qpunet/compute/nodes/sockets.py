@@ -8,6 +8,7 @@ import ssl
 from pathlib import Path
 
 from qpunet.compute.nodes.messages import TlsFiles
+from qpunet.support.paths import create_directory
 
 _SOCKET_SUFFIX = ".sock"
 _DEAD_PEER_TIMEOUT_S = 30
@@ -17,7 +18,7 @@ class SocketDirectory:
     """The directory in which every node of one machine listens. Only its owner can enter it."""
 
     def __init__(self, path: str) -> None:
-        Path(path).mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(Path(path), 0o700)
         self._descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
         os.chmod(self._descriptor, 0o700)
 

@@ -20,7 +20,7 @@ from qpunet.compute.worker.program_checksums import Checksums, verify_directory
 from qpunet.spec.plans import Plan
 from qpunet.support.file_locks import FileLock
 from qpunet.support.network.concurrency import run_first
-from qpunet.support.paths import PLAN_CACHE_VARIABLE
+from qpunet.support.paths import PLAN_CACHE_VARIABLE, create_directory
 
 _Result = TypeVar("_Result")
 
@@ -204,7 +204,7 @@ class ProgramCache:
 
     def create_directory(self) -> ProgramDirectory:
         """Return a new empty directory, to fill and publish."""
-        self._program_directory.mkdir(parents=True, exist_ok=True)
+        create_directory(self._program_directory)
         return ProgramDirectory(
             Path(tempfile.mkdtemp(prefix=_NEW_PREFIX, dir=self._program_directory))
         )

@@ -59,6 +59,7 @@ from qpunet.spec.plans import Plan
 from qpunet.support.arrays import Array, map_arrays, write_arrays
 from qpunet.support.leases.reports import require_result_size
 from qpunet.support.network.compression import compute_digest
+from qpunet.support.paths import create_directory
 from qpunet.support.threads import ThreadPool
 
 _REFERENCE_FILE_NAME = "reference.bin"
@@ -88,7 +89,7 @@ def run_task(task: Task) -> Result:
 
 def load_kernels(cache_directory: Path) -> None:
     """Load the compiler's kernels. Planning tiny configurations first fills an empty cache."""
-    cache_directory.mkdir(parents=True, exist_ok=True)
+    create_directory(cache_directory)
     with lock_kernel_compilation("compiler") as must_compile:
         for settings in EXAMPLE_SETTINGS if must_compile else ():
             # Mt-KaHyPar's first use would fix the thread count of every forked task.
@@ -224,7 +225,7 @@ class _ProgramWriter:
 
 def _compile_programs(task: CompileTask) -> Compilation:
     directory, writer = Path(task.output_directory), _ProgramWriter(task)
-    directory.mkdir(parents=True, exist_ok=True)
+    create_directory(directory)
     try:
         compiled = writer.write_files()
     except Exception:

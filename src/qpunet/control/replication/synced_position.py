@@ -2,7 +2,7 @@
 
 SQLite silently drops the commits that follow damage to its write-ahead log. This file shows that,
 and a rollback of the state directory, also after a reboot. It is written after the record, so it is
-never ahead of an undamaged ledger.
+never ahead of an undamaged ledger. It holds the epoch, the index and its own inode number.
 """
 
 import logging
@@ -34,13 +34,23 @@ def read_synced_position(identity: HostIdentity) -> Position:
     return Position()
 
 
+def delete_copied_position(identity: HostIdentity) -> None:
+    """Delete the file of a stopped host if it is a copy, which may be newer than the ledger's."""
+    path = get_position_path(identity)
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        _, _, inode = decode_checksummed(path.read_bytes(), tuple[int, int, int])
+        if inode != path.stat().st_ino:
+            path.unlink()
+
+
 def write_synced_position(identity: HostIdentity, position: Position, *, is_durable: bool) -> None:
     """Store `position`. A failure leaves a lower one, which is no reason to refuse the record."""
     path = get_position_path(identity)
     try:
         with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", buffering=0) as file:
-            is_new = not os.fstat(file.fileno()).st_size
-            file.write(encode_checksummed(position).ljust(_FILE_BYTES))
+            status = os.fstat(file.fileno())
+            is_new, document = not status.st_size, (position.epoch, position.index, status.st_ino)
+            file.write(encode_checksummed(document).ljust(_FILE_BYTES))
             if is_durable:
                 os.fdatasync(file.fileno())
         if is_new:

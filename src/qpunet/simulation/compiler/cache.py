@@ -20,6 +20,7 @@ from pydantic import BaseModel
 from qpunet.spec.code_digest import hash_installation
 from qpunet.support.arrays import Array, pack_arrays, unpack_arrays
 from qpunet.support.file_locks import FileLock
+from qpunet.support.paths import create_directory
 
 _Arguments = TypeVarTuple("_Arguments")
 
@@ -153,7 +154,7 @@ def _load_or_build(
     path = directory / (key + _ENTRY_SUFFIX)
     with contextlib.ExitStack() as cleanup:
         with contextlib.suppress(OSError):
-            directory.mkdir(parents=True, exist_ok=True)
+            create_directory(directory)
             lock_path = Path(f"{path}.lock")
             try:
                 cleanup.enter_context(_wait_for_builder(lock_path))

@@ -63,6 +63,7 @@ from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.plan_summary import PlanSummary
 from qpunet.support.arrays import Array, pack_arrays, unpack_arrays, write_arrays
 from qpunet.support.errors import RefusalError
+from qpunet.support.paths import create_directory
 from qpunet.support.threads import ThreadPool, locked_property
 
 
@@ -160,7 +161,7 @@ class CompiledConfiguration:
 
     def write_programs(self, directory: Path) -> None:
         """Write `link.bin`, `readout.bin` and each QPU's `qpu-<index>.bin`."""
-        directory.mkdir(parents=True, exist_ok=True)
+        create_directory(directory)
         contents = [*self._sampling_files.contents, self._readout_file]
         for name, content in zip(list_program_files(self.qpu_count), contents, strict=True):
             (directory / name).write_bytes(content)

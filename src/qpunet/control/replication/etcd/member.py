@@ -32,6 +32,7 @@ from qpunet.control.replication.protocol.etcd_layout import get_client_url, get_
 from qpunet.control.replication.protocol.messages import EtcdReport, StartEtcdRequest
 from qpunet.support.errors import QpunetError, UnavailableError
 from qpunet.support.network.identity import HostIdentity
+from qpunet.support.paths import create_directory
 from qpunet.support.processes.linux import exit_with_parent
 from qpunet.support.resource_limits import append_limits, get_limit
 
@@ -153,7 +154,7 @@ class EtcdMember:
         if not self._program.exists():
             self._program = await asyncio.to_thread(find_etcd)
         _, self._minor_version, _ = await asyncio.to_thread(read_etcd_version, self._program)
-        self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)  # A sync could stall.
+        create_directory(self._directory, 0o700)  # A sync could stall.
         with self._log_file.open("wb") as log_file:
             self._process = subprocess.Popen(
                 self._build_command(request),
