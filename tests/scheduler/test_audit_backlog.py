@@ -7,7 +7,6 @@ import pytest
 from qpunet.control.ledger.entries import SetPriority
 from qpunet.control.scheduler.work import Work
 from tests.support.audited_cluster import AuditedCluster
-from tests.support.known_issues import parametrize_trigger
 from tests.support.ledger_entries import BATCH_SIZE
 
 
@@ -125,7 +124,7 @@ def test_a_backlog_holds_under_90_seconds_of_work_and_repeats_few_batches(ledger
     assert sum(len(lease.indices) for _, lease in cluster.audits) < 0.08 * batch_count
 
 
-@parametrize_trigger("has_mass_loss", "the audits of lost workers precede all other work")
+@pytest.mark.parametrize("has_mass_loss", [False, True])
 def test_a_small_sweep_waits_for_few_audits_of_lost_workers(ledger, has_mass_loss):
     cluster = create_cluster(ledger, worker_count=20)
     for index in range(10):
@@ -138,6 +137,19 @@ def test_a_small_sweep_waits_for_few_audits_of_lost_workers(ledger, has_mass_los
     run_cluster(cluster, 200, lambda: cluster.get_counts(key)[0] == "completed")
     auditors = [name for name, lease in cluster.audits if key not in lease.keys]
     assert cluster.get_counts(key)[0] == "completed" and auditors.count("worker-0:1") <= 10
+
+
+def test_a_survivor_builds_the_programs_of_one_audit_at_a_time(ledger):
+    cluster = create_cluster(ledger, worker_count=20)
+    for index in range(10):
+        cluster.submit_sweep(f"user-{index}", shots=1000 * BATCH_SIZE, configuration_count=20)
+    run_cluster(cluster, 75)
+    finish_audits(cluster)
+    for index in range(1, 20):
+        cluster.disconnect_machine(f"worker-{index}:1")
+    cluster.advance_time(5)
+    assert len(cluster.scheduler.audits.windows.closed) > 20
+    assert len({x.keys for x in cluster.list_leases("worker-0:1") if x.is_audit}) == 1
 
 
 @pytest.mark.parametrize("keeps_sessions", [False, True])
