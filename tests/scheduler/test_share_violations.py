@@ -5,7 +5,6 @@ from collections import Counter
 import pytest
 
 from qpunet.control.scheduler.work import WorkTraits
-from tests.support.known_issues import parametrize_trigger
 from tests.support.scheduling import STEP_S, Simulation, create_reference_jobs
 
 ENDLESS_BATCH_COUNT = 10**6

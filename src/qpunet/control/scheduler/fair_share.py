@@ -2,7 +2,10 @@
 
 import math
 import statistics
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
+from typing import Generic, TypeVar
+
+_Member = TypeVar("_Member", bound=Hashable)
 
 _MAX_BURST_S = 10.0
 """For how long a user's new sweeps may take the whole cluster."""
@@ -16,58 +19,62 @@ _FLOOR_MARGIN_SECONDS = 15.0
 """A member that cannot use its share stays this close to the floor, between its charges."""
 
 
-class FairShare:
+class FairShare(Generic[_Member]):
     """Gives each member a virtual time. Serving the lowest one equalizes the members' CPU time.
 
     An inactive member earns no credit, but keeps its debt.
+
+    Args:
+        has_backlog: returns whether an active member could use more CPU time now.
     """
 
-    def __init__(self) -> None:
-        self._virtual_times: dict[Hashable, float] = {}
-        self._active_members: set[Hashable] = set()
+    def __init__(self, has_backlog: Callable[[_Member], bool] = lambda _: True) -> None:
+        self._has_backlog = has_backlog
+        self._virtual_times: dict[_Member, float] = {}
+        self._active_members: dict[_Member, None] = {}
         self._floor = -math.inf
 
-    def activate_member(self, member: Hashable) -> None:
-        """Add `member` at its `compute_start_time`."""
+    def activate_member(self, member: _Member) -> None:
+        """Put `member`, which gets work and has no backlog, at its `compute_start_time`."""
         self._virtual_times[member] = self.compute_start_time(member)
-        self._active_members.add(member)
+        self._active_members[member] = None
 
-    def compute_start_time(self, member: Hashable) -> float:
-        """Return its own time, or if higher, the lowest of a member that can use its share."""
-        start_time = min(self._list_competing_times())
-        return max(self._virtual_times.get(member, start_time), start_time)
+    def compute_start_time(self, member: _Member) -> float:
+        """Return its own time, or if higher, the lowest of a member that can use its share.
 
-    def compute_mean_time(self) -> float:
-        """Return the mean virtual time of the active members that can use their shares."""
-        return statistics.fmean(self._list_competing_times())
+        Without such a member, nobody has a claim against another, and it is the highest time.
+        """
+        times, min_time = self._virtual_times, self._floor + _FLOOR_MARGIN_SECONDS
+        for other in sorted(self._active_members, key=times.__getitem__):
+            if times[other] > min_time and self._has_backlog(other):
+                return max(times.get(member, -math.inf), times[other])
+        return max(times.values(), default=0.0)
 
-    def _list_competing_times(self) -> list[float]:
-        times = (self._virtual_times[member] for member in self._active_members)
-        return [time for time in times if time > self._floor + _FLOOR_MARGIN_SECONDS] or [
-            max(self._virtual_times.values(), default=0.0)
-        ]
+    def compute_median_time(self) -> float:
+        """Return the median virtual time of the active members. There must be one."""
+        return statistics.median(map(self.get_virtual_time, self._active_members))
 
-    def deactivate_member(self, member: Hashable) -> None:
+    def deactivate_member(self, member: _Member) -> None:
         """Record that `member` has no work. It can still be charged."""
-        self._active_members.remove(member)
+        del self._active_members[member]
 
-    def remove_member(self, member: Hashable) -> None:
+    def remove_member(self, member: _Member) -> None:
         """Forget the active `member`, and its debt."""
         self.deactivate_member(member)
         del self._virtual_times[member]
         if not self._virtual_times:
             self._floor = -math.inf
 
-    def get_virtual_time(self, member: Hashable) -> float:
+    def get_virtual_time(self, member: _Member) -> float:
         """Return the virtual time of `member`, in CPU seconds."""
         return max(self._virtual_times[member], self._floor)
 
-    def charge(self, member: Hashable, cpu_seconds: float) -> None:
+    def charge(self, member: _Member, cpu_seconds: float) -> None:
         """Add `cpu_seconds`, which may be negative, to the virtual time of any known `member`."""
         if member in self._virtual_times:
             self._virtual_times[member] = self.get_virtual_time(member) + cpu_seconds
 
-    def limit_credit(self, member: Hashable, max_credit: float) -> None:
+    def limit_credit(self, member: _Member, max_credit: float) -> None:
         """Let no member stay more than `max_credit` seconds behind `member`, which is being served.
 
         Members that could not use their shares for long thus do not exclude it later.

@@ -81,9 +81,9 @@ class Granter:
         placement.has_idle_machines = bool(machines.list_idle(1))
         placement.invalidate_order()
         users = [user for user in self._queue.users.values() if user.priority_sweeps]
-        mean_time = self._queue.compute_mean_time() if users else 0.0
+        median_time = self._queue.compute_median_time() if users else 0.0
         for user in sorted(users, key=self._queue.get_virtual_time):
-            self._serve_priority_sweeps(user, mean_time)
+            self._serve_priority_sweeps(user, median_time)
         is_scan_due = placement.now >= self._next_scan_time
         placement.refusal_count = 0 if is_scan_due else _SAMPLE_SIZE
         while machines.changed:
@@ -92,14 +92,14 @@ class Granter:
                 break
         self._fill_waiting_machines(has_time)
 
-    def _serve_priority_sweeps(self, user: UserQueue, mean_time: float) -> None:
+    def _serve_priority_sweeps(self, user: UserQueue, median_time: float) -> None:
         """A user who lags needs no budget, unless that would starve the user's own other sweeps."""
         has_background = len(user.list_foreground()) < user.sweep_count
         for sweep in user.priority_sweeps[:]:
             if sweep.run_count:
                 continue
             budget = self._drain_budget(sweep)
-            if not has_background and self._queue.get_virtual_time(user) <= mean_time:
+            if not has_background and self._queue.get_virtual_time(user) <= median_time:
                 budget.refill_half()
             if not self._run_priority(sweep) and not sweep.lease_count:
                 self._compile_priority(sweep)

@@ -93,7 +93,6 @@ class Scheduler:
         self.supersessions: dict[Work, SupersessionCause] = {}
         self._sessions = machines.sessions
         self._restrictions: dict[Work, Restriction] = {}
-        self._wait_reasons: dict[ConfigurationKey, str] = {}
         self._decayed_at = self._queue_summed_at = -math.inf
         self._queued_seconds = 0.0
 
@@ -249,11 +248,13 @@ class Scheduler:
         Those that were requested by `membership_index` wait for a former host's successor instead.
         """
         machines, hosts = self._machines.by_name.values(), self._machines.hosts
-        self._wait_reasons = self._leases.blocked.describe_waits() | self.audits.describe_waits()
+        self.queue.wait_reasons = (
+            self._leases.blocked.describe_waits() | self.audits.describe_waits()
+        )
         runnable: dict[object, bool] = {}
         for work, restriction in self._restrictions.items():
             if restriction.is_retrying:
-                self._wait_reasons[work.key] = f"retrying after failures: {restriction.reason}"
+                self.queue.wait_reasons[work.key] = f"retrying after failures: {restriction.reason}"
             restriction.expire_failures(self._placement.now)
             has_failures = restriction.failures or restriction.unchecked_count or restriction.claims
             if hosts and not (has_failures or restriction.decoder_version):
@@ -272,10 +273,10 @@ class Scheduler:
                 active_machines = (machine for machine in machines if machine.runner_count)
                 if restriction.host_reason and not restriction.has_machine(active_machines):
                     remedy = "; a drained or starting host has not tried it"
-                    self._wait_reasons[work.key] = restriction.describe_wait(machines) + remedy
+                    self.queue.wait_reasons[work.key] = restriction.describe_wait(machines) + remedy
                 continue
             reason = restriction.describe_wait((*machines, *self._machines.standby_hosts))
-            self._wait_reasons[work.key] = reason
+            self.queue.wait_reasons[work.key] = reason
             if any(restriction.has_other_version(x) for m in machines for x in m.executors):
                 self._await_plan_machine(work, restriction, SupersessionCause.DECODER_CHANGED)
             elif restriction.has_other_model():
@@ -325,7 +326,7 @@ class Scheduler:
             uncommitted_shots,
             dict(leases.recent_cpu_seconds),
             self._queued_seconds,
-            self._wait_reasons,
+            self.queue.wait_reasons,
             self._describe_missing_machines(),
             frozenset(self.queue.list_waiting_sweep_ids()),
             dict(self.audits.windows.held_shots),

@@ -178,7 +178,7 @@ class UserQueue:
         self._main_sweeps: list[SweepQueue] = []
         self._foreground: dict[SweepQueue, None] = {}
         self._is_foreground_stale = False
-        self._shares = FairShare()
+        self._shares = FairShare[SweepQueue]()
         self._main_budget, self._small_budget = PriorityBudget(), PriorityBudget()
         self._waiting_offsets: dict[str, int] = {}
 

@@ -3,6 +3,7 @@
 import math
 from collections import OrderedDict, deque
 from collections.abc import Iterable
+from itertools import islice
 
 from qpunet.control.scheduler.fair_share import FairShare
 from qpunet.control.scheduler.protocol import ShotCost
@@ -12,6 +13,7 @@ from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.support.leases.cpu_costs import update_cost_estimate
 
 _MAX_MEASUREMENT_COUNT = 256
+_BACKLOG_SAMPLE_SIZE = 8
 
 
 class WorkQueue:
@@ -20,6 +22,7 @@ class WorkQueue:
     Attributes:
         get_virtual_time: returns a user's sort key in CPU seconds. The lowest is served first.
         lost_works: those that may have a lost batch, with the time of the loss.
+        wait_reasons: why some works cannot proceed. The owner keeps them current.
         measurements: for forecasts, the latest compilations, each with whether it searched and its
             CPU time, and the latest measured works that have ended, each with False and 0.
     """
@@ -29,13 +32,14 @@ class WorkQueue:
         self.sweeps: dict[str, SweepQueue] = {}
         self.works: dict[ConfigurationKey, Work] = {}
         self.lost_works: OrderedDict[Work, float] = OrderedDict()
+        self.wait_reasons: dict[ConfigurationKey, str] = {}
         self.measurements = deque[tuple[Work, bool, float]](maxlen=_MAX_MEASUREMENT_COUNT)
-        self._shares = FairShare()
+        self._shares = FairShare(self._has_backlog)
         self._all_users: dict[str, UserQueue] = {}
         """Also those without work, whose debts and budgets must outlast their sweeps."""
         self._reuse_groups: dict[str, ReuseGroup] = {}
         self.get_virtual_time = self._shares.get_virtual_time
-        self.compute_mean_time = self._shares.compute_mean_time
+        self.compute_median_time = self._shares.compute_median_time
 
     def preview_user(self, name: str) -> tuple[UserQueue, float]:
         """Return the queue and the virtual time that the idle user `name` gets with a sweep."""
@@ -46,13 +50,24 @@ class WorkQueue:
         self, sweep_id: str, user_name: str, sequence_number: int, has_priority: bool = True
     ) -> None:
         """Add an empty sweep. The caller must add a configuration to it."""
-        if user_name not in self.users:
-            self.users[user_name] = self._all_users.setdefault(user_name, UserQueue(user_name))
-            self._shares.activate_member(self.users[user_name])
-        user = self.users[user_name]
+        user = self._all_users.get(user_name) or UserQueue(user_name)
+        self.users[user_name] = self._all_users[user_name] = user
+        if not self._has_backlog(user):
+            self._shares.activate_member(user)
         self.sweeps[sweep_id] = sweep = SweepQueue(sweep_id, user, sequence_number)
         sweep.audits.is_resumed = not has_priority
         user.add_sweep(sweep, has_priority)
+
+    def _has_backlog(self, user: UserQueue) -> bool:
+        """Return whether a sample of the works of `user` has one that a machine could take."""
+        return any(
+            work.key not in self.wait_reasons
+            and (not work.batch_size or work.count_pending_batches())
+            for sweep in user.list_first(_BACKLOG_SAMPLE_SIZE)
+            for families in (sweep.waiting, sweep.active)
+            for family in islice(families, _BACKLOG_SAMPLE_SIZE)
+            for work in family.works
+        )
 
     def set_priority(self, sweep_id: str, priority: int) -> None:
         """Move a sweep within its user's order, if it has any work."""
