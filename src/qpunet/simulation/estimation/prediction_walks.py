@@ -4,7 +4,8 @@ A closed walk with odd parity for an observable defeats a matching decoder with 
 grows with the product of its edges' weights. The sum over all such walks is low if the noisy edges
 do not line up, which the number of faults does not show.
 
-Only the four basic operations and square roots are used, which IEEE 754 defines exactly.
+Only the four basic operations, fused multiply-adds and square roots are used, which IEEE 754
+defines exactly.
 """
 
 from typing import Any, NamedTuple
@@ -12,12 +13,14 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.simulation.error_model.graphs import BOUNDARY, LogicalGraph
-from qpunet.simulation.kernels.jit import inline_kernel, kernel, leaf_kernel
+from qpunet.simulation.kernels.hints import keep_loops_rolled
+from qpunet.simulation.kernels.intrinsics import get_pointers
+from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, kernel, leaf_kernel
+from qpunet.simulation.kernels.lanes import create_shuffle, get_upper_lanes
 from qpunet.simulation.kernels.simd import (
     Vector,
     create_constructors,
-    get_lane,
-    select,
+    multiply_add,
     store,
     sum_lanes,
 )
@@ -52,22 +55,42 @@ def compute_linear_weight(probability: Any) -> Any:
     return 4 * bounded * (1 - bounded)
 
 
-_load_pair, _broadcast_pair, _get_pair_lanes = create_constructors(2)
-_load_quad, _broadcast_quad, _get_quad_lanes = create_constructors(4)
+_load_pair, _broadcast_pair, _ = create_constructors(2)
+_load_quad, _broadcast_quad, _ = create_constructors(4)
+_concatenate_pairs = create_shuffle(lambda _: range(4))
+_get_lower_pair = create_shuffle(lambda _: range(2))
+_swap_pairs = create_shuffle(lambda _: (2, 3, 0, 1))
+_swap_parities = create_shuffle(lambda count: [lane ^ 1 for lane in range(count)])
 _PADDING_ROW_COUNT = 4
 """Two rows of zeros before a node's history and two after it, which vector loads reach."""
 
 
-@inline_kernel
-def _swap_if_odd(pair: Vector, state: int) -> Vector:
-    if state & 1:
-        swapped = _broadcast_pair(get_lane(pair, 1))
-        return select(_get_pair_lanes(np.int64) == 0, swapped, get_lane(pair, 0))
-    return pair
-
-
 def _allocate_history(node_count: int, max_length: int) -> Array:
-    return np.zeros((node_count, max_length + _PADDING_ROW_COUNT, 2))
+    return np.empty((node_count, max_length + _PADDING_ROW_COUNT, 2))
+
+
+@inline_kernel
+def _clear_padding(history: Array) -> None:
+    row_count = history.shape[1]
+    for node in range(len(history)):
+        store(history, 2 * node * row_count, _broadcast_quad(0.0))
+        store(history, 2 * (node + 1) * row_count - 4, _broadcast_quad(0.0))
+
+
+@inline_kernel
+def _extend_by_edges(
+    states: Array, weights: Array, floor: float, messages: Array, previous: Array, extended: Array
+) -> None:
+    """Add to `extended` the walks of `previous` with one more edge. See `_extend_walks`."""
+    ends = get_pointers(states)
+    for edge, weight in enumerate(weights):
+        first, second = 2 * np.int64(ends[2 * edge]), 2 * np.int64(ends[2 * edge + 1])
+        walks = _concatenate_pairs(_load_pair(previous, first), _load_pair(previous, second))
+        walks = max(walks - _load_quad(messages, 4 * edge), floor) * weight
+        arrivals = _swap_pairs(walks, walks)
+        store(messages, 4 * edge, arrivals)
+        store(extended, second, _load_pair(extended, second) + _get_lower_pair(walks, walks))
+        store(extended, first, _load_pair(extended, first) + _get_lower_pair(arrivals, arrivals))
 
 
 @leaf_kernel
@@ -83,56 +106,65 @@ def _extend_walks(
     """Return the sum over the walks from node `source` that return to it with odd parity.
 
     Args:
-        messages: zeros of shape (edge_count, 4), for the walks that end with each edge, by
-            direction and parity.
-        sums: zeros of shape (2, state_count), for the walks that end in each state.
-        history: empty, or zeros from `_allocate_history`. Row l + 2 gets `sums` at length l.
+        messages: zeros of shape (edge_count, 4), for the walks that end with each edge, by the end
+            at which they arrive and by parity.
+        sums: zeros of shape (2, state_count, 2), for the walks that end in each state and in its
+            copy. An odd edge then needs no branch.
+        history: empty, or from `_allocate_history`. Row l + 2 gets the walks of length l.
     """
-    sums[0, 2 * source], total = 1.0, 0.0
+    keep_loops_rolled()
+    previous, extended = sums[0], sums[1]
+    extended[2 * source, 0], total = 1.0, 0.0
     floor = 0.0  # Without a negative weight, a negative difference is a rounding error.
     for weight in weights:
         if weight < 0:
             floor = -_MAX_SUM
+    _clear_padding(history)
     for length in range(1, max_length + 1):
-        previous, extended = sums[~length & 1], sums[length & 1]
-        for state in range(len(extended)):
-            previous[state], extended[state] = min(previous[state], _MAX_SUM), 0.0
-        for node in range(len(history)):
-            offset = 2 * (node * history.shape[1] + length + 1)
-            store(history, offset, _load_pair(previous, 2 * node))
-        for edge in range(len(weights)):
-            # A vector holds both parities.
-            first, state = states[edge, 0], states[edge, 1]
-            second = state & ~1
-            at_second = _swap_if_odd(_load_pair(previous, second), state)
-            forward = _load_pair(previous, first) - _load_pair(messages, 4 * edge + 2)
-            backward = at_second - _load_pair(messages, 4 * edge)
-            forward, backward = (
-                max(forward, floor) * weights[edge],
-                max(backward, floor) * weights[edge],
-            )
-            store(messages, 4 * edge, forward)
-            store(messages, 4 * edge + 2, backward)
-            store(extended, second, _load_pair(extended, second) + _swap_if_odd(forward, state))
-            store(extended, first, _load_pair(extended, first) + backward)
-        total += extended[2 * source + 1]
+        for node in range(len(extended) // 2):
+            both = _load_quad(extended, 4 * node)
+            swapped = get_upper_lanes(both, both)
+            pair = min(_get_lower_pair(both, both) + _swap_parities(swapped, swapped), _MAX_SUM)
+            store(previous, 4 * node, _concatenate_pairs(pair, _swap_parities(pair, pair)))
+            store(extended, 4 * node, _broadcast_quad(0.0))
+            if len(history):
+                store(history, 2 * (node * history.shape[1] + length + 1), pair)
+        _extend_by_edges(states, weights, floor, messages, previous, extended)
+        total += extended[2 * source, 1] + extended[2 * source + 1, 0]
         for node in (source, BOUNDARY):
-            extended[2 * node] = extended[2 * node + 1] = 0.0
+            store(extended, 4 * node, _broadcast_quad(0.0))
         if floor < 0:  # Otherwise the floor removes the walks that have ended.
             for edge in range(len(weights)):
                 for end in range(2):
                     if states[edge, end] >> 1 == source or states[edge, end] >> 1 == BOUNDARY:
-                        store(messages, 4 * edge + 2 * (1 - end), _broadcast_pair(0.0))
+                        store(messages, 4 * edge + 2 * end, _broadcast_pair(0.0))
     return total
 
 
+@inline_int64_kernel
+def _load_two_lengths(rows: Array, offset: int, is_odd: bool) -> Vector:
+    """Load both parities of two lengths, swapped if `is_odd`."""
+    values = _load_quad(rows, offset)
+    return _swap_parities(values, values) if is_odd else values
+
+
 @inline_kernel
-def _load_two_lengths(rows: Array, offset: int, state: int) -> Vector:
-    """Load both parities of two lengths. For an odd `state` they are swapped."""
-    if state & 1:
-        is_even = _get_quad_lanes(np.int64) & 1 == 0
-        return select(is_even, _load_quad(rows, offset + 1), _load_quad(rows, offset - 1))
-    return _load_quad(rows, offset)
+def _join_at_edge(
+    history: Array, tails: Array, ends: tuple[Any, Any], factors: tuple[float, float], is_odd: bool
+) -> float:
+    """Return one edge's sum for `_join_walks`. `factors` has its weight in each direction."""
+    (first, second), (forward, backward), row_count = ends, factors, history.shape[1]
+    once = twice = total = _broadcast_quad(0.0)
+    for offset in range(4, 2 * (row_count - _PADDING_ROW_COUNT) + 4, 4):
+        at_first, at_second = first * row_count + offset, second * row_count + offset
+        head = _load_two_lengths(history, at_second - 2, is_odd)
+        head = multiply_add(head, -backward, _load_quad(history, at_first))
+        once = multiply_add(once, forward * backward, head)
+        twice = multiply_add(twice, forward * backward, once)
+        tail = _load_two_lengths(tails, at_second, is_odd)
+        tail = multiply_add(_load_quad(tails, at_first + 2), -forward, tail)
+        total = multiply_add(twice, tail, total)
+    return float(sum_lanes(total))
 
 
 @leaf_kernel
@@ -147,30 +179,27 @@ def _join_walks(
 
     Args:
         history: from `_extend_walks`.
-        tails: zeros of the same shape, for the walks of the other parity that are short enough to
-            join those of each row of `history`.
+        tails: of the same shape, for the walks of the other parity that are short enough to join
+            those of each row of `history`.
     """
-    ends, row_count = (source, np.int64(BOUNDARY)), history.shape[1]
+    final_nodes, row_count = (source, np.int64(BOUNDARY)), history.shape[1]
     max_length = row_count - _PADDING_ROW_COUNT
+    _clear_padding(tails)
     for node in range(len(history)):
         offset, cumulative = 2 * node * row_count, _broadcast_pair(0.0)
         for row in range(2, max_length + 2):
             cumulative += _load_pair(history, offset + 2 * row)
-            store(tails, offset + 2 * (max_length + 3 - row), _swap_if_odd(cumulative, 1))
+            swapped = _swap_parities(cumulative, cumulative)
+            store(tails, offset + 2 * (max_length + 3 - row), swapped)
     for edge, weight in enumerate(weights):
-        first, state = states[edge, 0], states[edge, 1]
-        second = state & ~1
+        first, state = np.int64(states[edge, 0]), np.int64(states[edge, 1])
         # No walk returns from a node at which walks end.
-        forward, backward = weight * (second >> 1 not in ends), weight * (first >> 1 not in ends)
-        once = twice = total = _broadcast_quad(0.0)
-        for offset in range(4, 2 * max_length + 4, 4):
-            at_first, at_second = first * row_count + offset, second * row_count + offset
-            head = _load_two_lengths(history, at_second - 2, state) * backward
-            once = _load_quad(history, at_first) - head + once * (forward * backward)
-            twice = once + twice * (forward * backward)
-            tail = _load_two_lengths(tails, at_second, state)
-            total += twice * (tail - _load_quad(tails, at_first + 2) * forward)
-        gradient[edge] = max(sum_lanes(total), 0.0)
+        factors = weight * (state >> 1 not in final_nodes), weight * (first >> 1 not in final_nodes)
+        if state & 1:  # Each call is inlined with a constant, so that its loop has no branch.
+            total = _join_at_edge(history, tails, (first, state - 1), factors, True)
+        else:
+            total = _join_at_edge(history, tails, (first, state), factors, False)
+        gradient[edge] = max(total, 0.0)
 
 
 class LogicalClass(NamedTuple):
@@ -203,9 +232,9 @@ class LogicalClass(NamedTuple):
         used = np.flatnonzero(weights)
         states = self.states.take(used, axis=0)
         history = _allocate_history(0 if gradient is None else self.state_count // 2, max_length)
-        tails = np.zeros(history.shape)
+        tails = np.empty_like(history)
         for source, multiplicity in self.sources.items():
-            sums, messages = np.zeros((2, self.state_count)), np.zeros((len(used), 4))
+            sums, messages = np.zeros((2, self.state_count, 2)), np.zeros((len(used), 4))
             both_directions = _extend_walks(
                 states, weights[used], source, max_length, messages, sums, history
             )
@@ -220,7 +249,7 @@ class LogicalClass(NamedTuple):
         """Return shape (node_count, 2): the sums of the walks from `source`, by end and parity."""
         max_length = self.length_factor * self.distance + 2
         history = _allocate_history(self.state_count // 2, max_length)
-        sums, messages = np.zeros((2, self.state_count)), np.zeros((len(self.edges), 4))
+        sums, messages = np.zeros((2, self.state_count, 2)), np.zeros((len(self.edges), 4))
         _extend_walks(self.states, weights[self.edges], source, max_length, messages, sums, history)
         return np.asarray(history.sum(axis=1))
 

@@ -13,10 +13,9 @@ The integrand is a product over edges, so one walk sum gives it for all walks to
 import math
 
 import numpy as np
-from scipy.sparse import csgraph, csr_array
 
-from qpunet.simulation.error_model.graphs import label_nodes
 from qpunet.simulation.estimation.prediction_walks import LogicalClass
+from qpunet.simulation.kernels.jit import leaf_kernel
 from qpunet.support.arrays import Array
 
 _MAX_WORK = 1_000_000
@@ -51,18 +50,30 @@ def compute_union_bound(item: LogicalClass, probabilities: Array) -> float:
     return walk_sum * float(f"{max(integral, 0) + tail:.{_SIGNIFICANT_DIGITS}g}")
 
 
+@leaf_kernel
+def _find_odd_chords(states: Array, parents: Array, is_odd_chord: Array) -> None:
+    """Grow a forest from the edges in order, and mark those that close an odd cycle in it.
+
+    `parents` is a union-find structure of states, in which a state's copy has its root's copy.
+    """
+    for edge in range(len(states)):
+        first, second = np.int64(states[edge, 0]), np.int64(states[edge, 1])
+        while parents[first] != first:
+            parents[first] = first = parents[parents[first]]
+        while parents[second] != second:
+            parents[second] = second = parents[parents[second]]
+        is_odd_chord[edge] = first == second ^ 1
+        if not is_odd_chord[edge]:
+            child, parent = max(first, second), min(first, second)
+            parents[child], parents[child ^ 1] = parent, parent ^ 1
+
+
 def compute_cut_bound(item: LogicalClass, probabilities: Array) -> float:
     """Return a bound for the decoder that corrects along a spanning forest of the likeliest edges.
 
     It fails only if an edge has a fault and closes an odd cycle in that forest.
     """
     probabilities = probabilities[item.edges]
-    order = np.argsort(-probabilities, stable=True)
-    states, node_count = item.states[order].T.astype(np.int64), item.state_count // 2
-    nodes = np.sort(states >> 1, axis=0)
-    ranks = np.unique(nodes[0] * node_count + nodes[1], return_index=True)[1]
-    graph = csr_array((ranks + 1.0, tuple(nodes[:, ranks].astype(np.int32))), (node_count,) * 2)
-    forest = states[:, csgraph.minimum_spanning_tree(graph).data.astype(np.int64) - 1]
-    labels = label_nodes(np.hstack((forest, forest ^ 1)), item.state_count)
-    parities = labels[states] > labels[states ^ 1]
-    return math.fsum(probabilities[order][parities[0] != parities[1]])
+    order, is_odd_chord = np.argsort(-probabilities, stable=True), np.empty(len(item.edges), bool)
+    _find_odd_chords(item.states.take(order, axis=0), np.arange(item.state_count), is_odd_chord)
+    return math.fsum(probabilities[order[is_odd_chord]])

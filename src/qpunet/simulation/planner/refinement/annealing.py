@@ -12,21 +12,26 @@ import numpy as np
 
 from qpunet.simulation.engine.streams import draw_bits
 from qpunet.simulation.estimation.prediction_walks import compute_linear_weight, compute_weight
+from qpunet.simulation.kernels.hints import keep_loops_rolled
 from qpunet.simulation.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.simulation.kernels.set_table import SetTable
+from qpunet.simulation.kernels.simd import prefetch
 from qpunet.simulation.planner.refinement.nets import NetUsage, charge_net, charge_stay
 from qpunet.support.arrays import Array, Row
 
 THRESHOLD_COUNT = 256
+_PREFETCH_DISTANCE = 4
 
 # Values of `RESOURCE.curve`: the function of `offset + scale * amount` that `price` multiplies.
 LINEAR, EDGE_WEIGHT, LINEAR_EDGE_WEIGHT, EIGHTH_POWER, POSITIVE_PART = range(5)
 
 PROPOSAL = np.dtype(
-    [(name, "i4") for name in ("qubit", "size", "entry", "net", "bin", "first_bin", "last_bin")]
+    [(name, "i4") for name in ("own", "partner", "choice", "qubit", "size", "entry", "net")]
+    + [(name, "i4") for name in ("bin", "first_bin", "last_bin")]
 )
-"""A pin around which changes are proposed. `size` qubits move together with its own, whose lifetime
-has pins from `first_bin` to `last_bin`."""
+"""A pin around which changes are proposed. It repeats the variables of its entry, because most
+proposals read nothing else. `size` qubits move together with its own, whose lifetime has pins from
+`first_bin` to `last_bin`."""
 OCCUPANCY = np.dtype([(name, "i4") for name in ("count", "minimum", "maximum", "weight")])
 """The qubits on one QPU in one bin."""
 SEARCH = np.dtype([(name, "i8") for name in ("draw_count", "change_count", "net_count", "work")])
@@ -75,17 +80,24 @@ def list_thresholds() -> Array:
 
 
 @inline_kernel
-def _draw_bits(annealer: Annealer) -> int:
-    """Return 62 random bits."""
-    search = annealer.search[0]
-    search.draw_count += 1
-    return np.int64(draw_bits(np.uint64(0), np.uint64(search.draw_count)) >> np.uint64(2))  # type: ignore[return-value]
+def _compute_bits(draw_index: int) -> int:
+    return np.int64(draw_bits(np.uint64(0), np.uint64(draw_index)) >> np.uint64(2))  # type: ignore[return-value]
 
 
 @inline_kernel
 def _scale_bits(bits: int, count: int) -> int:
     """Map the low 30 bits to the range of `count`."""
     return (bits & 0x3FFFFFFF) * count >> 30
+
+
+@inline_kernel
+def _draw_bits(annealer: Annealer) -> int:
+    """Return 62 random bits, and prefetch the proposal that a later draw would select."""
+    search, proposals = annealer.search[0], annealer.proposals
+    search.draw_count += 1
+    upcoming_bits = _compute_bits(search.draw_count + _PREFETCH_DISTANCE)
+    prefetch(proposals, _scale_bits(upcoming_bits, len(proposals)))
+    return _compute_bits(search.draw_count)
 
 
 @inline_kernel
@@ -109,11 +121,11 @@ def _exchange_values(annealer: Annealer, values: Array) -> None:
 @inline_kernel
 def _propose_choice(annealer: Annealer, usage: NetUsage, pin: Row, bits: int) -> None:
     """Send the pin's qubit in a random mode: for its gate, or for all of its net's on that QPU."""
-    values, entry, net = usage.values, usage.entries[pin.entry], annealer.nets[pin.net]
-    target, mode = values[entry.partner], annealer.modes[(bits >> 1) % len(annealer.modes)]
-    if values[entry.own] == target:
-        values[entry.choice] = annealer.defaults[entry.choice]
+    values, target = usage.values, usage.values[pin.partner]
+    if values[pin.own] == target:
+        values[pin.choice] = annealer.defaults[pin.choice]
         return
+    net, mode = annealer.nets[pin.net], annealer.modes[(bits >> 1) % len(annealer.modes)]
     for index in range(net.start, net.stop - 1):
         other = usage.entries[index]
         if values[other.partner] == target and (index == pin.entry or bits & 1):
@@ -129,7 +141,7 @@ def _propose_change(annealer: Annealer, usage: NetUsage) -> None:
     """
     bits, values = _draw_bits(annealer), usage.values
     pin = annealer.proposals[_scale_bits(bits, len(annealer.proposals))]
-    source, target = values[usage.entries[pin.entry].own], values[usage.entries[pin.entry].partner]
+    source, target = values[pin.own], values[pin.partner]
     bin_count, qubit_count = annealer.bin_variables.shape
     if bits >> 30 & 3 == 0:
         _propose_choice(annealer, usage, pin, bits >> 32)
@@ -180,8 +192,8 @@ def _update_occupancies(annealer: Annealer, values: Array) -> int:
 
 
 @inline_kernel
-def _compute_cost(row: Row) -> float:
-    value: float = row.offset + row.scale * (row.amount + row.change)
+def _compute_cost(row: Row, change: float) -> float:
+    value: float = row.offset + row.scale * (row.amount + change)
     if row.curve == EDGE_WEIGHT:
         value = compute_weight(value)
     elif row.curve == LINEAR_EDGE_WEIGHT:
@@ -205,11 +217,13 @@ def _evaluate_change(annealer: Annealer, usage: NetUsage) -> float:
         if stay != 0:
             charge_stay(usage, annealer.changes[index, 1], usage.values[variable], stay)
         for position in range(offsets[variable], offsets[variable + 1]):
-            net = annealer.nets[net_indices[position]]
+            net = annealer.nets[np.uint32(net_indices[np.uint32(position)])]
             if net.mark != search.draw_count:
                 net.mark = search.draw_count
                 annealer.changed_nets[search.net_count, 0] = net_indices[position]
                 search.net_count += 1
+                for entry in range(net.start, net.start + 4):
+                    prefetch(usage.entries, entry)
     for sign in range(-1, 2, 2):
         _exchange_values(annealer, usage.values)
         for index in range(search.net_count):
@@ -220,8 +234,9 @@ def _evaluate_change(annealer: Annealer, usage: NetUsage) -> float:
                 search.work += net.stop - net.start
     cost_change = 0.0
     for index in range(1, usage.changed[0] + 1):
-        row = usage.resources[usage.changed[index]]
-        row.new_cost = _compute_cost(row) if row.change else row.cost
+        resource = np.uint32(usage.changed[index])
+        row, change = usage.resources[resource], usage.changes[resource]
+        row.new_cost = _compute_cost(row, change) if change else row.cost
         cost_change += row.new_cost - row.cost
     return cost_change
 
@@ -238,10 +253,11 @@ def _finish_proposal(annealer: Annealer, usage: NetUsage, is_accepted: bool) -> 
         _exchange_values(annealer, usage.values)
         _update_occupancies(annealer, usage.values)
     for index in range(1, usage.changed[0] + 1):
-        row = usage.resources[usage.changed[index]]
+        resource = np.uint32(usage.changed[index])
         if is_accepted:
-            row.amount, row.cost = row.amount + row.change, row.new_cost
-        row.change, row.is_changed = 0.0, 0
+            row = usage.resources[resource]
+            row.amount, row.cost = row.amount + usage.changes[resource], row.new_cost
+        usage.changes[resource], usage.is_changed[resource] = 0.0, 0
     usage.changed[0] = search.change_count = search.net_count = 0
 
 
@@ -254,8 +270,9 @@ def anneal_stage(
     Args:
         thresholds: `list_thresholds` times the temperature.
     """
+    keep_loops_rolled()
     for row in usage.resources:
-        row.cost = _compute_cost(row)
+        row.cost = _compute_cost(row, 0.0)
     search = annealer.search[0]
     search.work = 0
     while search.work < work:

@@ -139,7 +139,8 @@ class CostModel:
     def create_usage(self, entries: Array, nets: Array, values: Array) -> NetUsage:
         """Return the resources that `nets` use under `values`."""
         qpus, resources = self._qpus, self._resources.copy()
-        changed = np.zeros(len(resources) + 2, np.int32)
+        count = len(resources)
+        changes = np.zeros(count), np.zeros(count, np.uint8), np.zeros(count + 2, np.int32)
         has_excess = bool(qpus["x_excess"].any() or qpus["z_excess"].any())
         table = self._faults.table
         # Charging writes to the entries, which threads share. `copy` would go field by field.
@@ -148,7 +149,7 @@ class CostModel:
         if self._dephasing.any():
             waits = np.repeat(nets["weight"], nets["stop"] - nets["start"]) * entries["wait"]
             waits[nets["stop"] - 1] = 0
-        tables = (table, self.routes, qpus, resources, changed, waits)
+        tables = (table, self.routes, qpus, resources, *changes, waits)
         usage = NetUsage(entries, values, *tables, self._switch_count, has_excess, self.stays.start)
         charge_nets(usage, nets)
         return usage

@@ -256,6 +256,8 @@ class Level:
         indices = np.sort(indices[np.unique(keys, return_index=True)[1]])
         proposals, groups = np.zeros(len(indices), PROPOSAL), self.binning.qubit_groups
         proposals["entry"], proposals["net"] = indices, self._entry_nets[indices]
+        for name in ("own", "partner", "choice"):
+            proposals[name] = entries[name][indices]
         proposals["qubit"] = self._interactions.qubits[pins[indices]]
         proposals["size"] = np.bincount(groups)[groups[proposals["qubit"]]]
         first_pins = label_runs(self._interactions, SAME_LIFETIME)

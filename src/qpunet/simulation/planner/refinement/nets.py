@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from qpunet.simulation.kernels.jit import inline_int64_kernel, int64_kernel
+from qpunet.simulation.kernels.simd import prefetch
 from qpunet.simulation.planner.faults import COMPOUND_FAULT, find_row
 from qpunet.support.arrays import Array
 
@@ -43,13 +44,12 @@ NET = np.dtype(
 """A range of entries that occurs `weight` times. The other fields belong to the annealer."""
 
 RESOURCE = np.dtype(
-    [(name, "f8") for name in ("amount", "change", "offset", "scale", "price", "cost", "new_cost")]
-    + [("curve", "i4"), ("is_changed", "i4")]
+    [(name, "f8") for name in ("amount", "offset", "scale", "price", "cost", "new_cost")]
+    + [("curve", "i8")]
 )
 """A sum over nets. In order: the probability of each fault class, the change of each QPU's mean
 qubit count, each QPU's attempts if they dephase, each switch's load in seconds of analyzers, each
-QPU's in seconds of communication qubits, and the route costs. `change` accumulates until the caller
-resets it."""
+QPU's in seconds of communication qubits, and the route costs."""
 
 ROUTE = np.dtype(
     [(name, "f4") for name in ("cost", "load", "flip", "phase", "attempts", "switch_load")]
@@ -73,6 +73,9 @@ class NetUsage(NamedTuple):
     Attributes:
         values: int32 per variable.
         routes: `ROUTE`, shape (qpu_count, qpu_count).
+        changes: by resource, the sum of its charges until the caller resets it. It is no field of
+            `RESOURCE`, so that it fits the processor's first cache.
+        is_changed: uint8, by resource.
         changed: int32: a count, and then the resources whose `is_changed` is set.
         waits: by entry, its wait times its net's weight. Empty unless attempts dephase.
         first_stay: the resource of the first QPU's mean qubit count.
@@ -84,6 +87,8 @@ class NetUsage(NamedTuple):
     routes: Array
     qpus: Array
     resources: Array
+    changes: Array
+    is_changed: Array
     changed: Array
     waits: Array
     switch_count: int
@@ -93,11 +98,11 @@ class NetUsage(NamedTuple):
 
 @inline_int64_kernel
 def _charge_resource(usage: NetUsage, resource: int, amount: float) -> None:
-    row = usage.resources[np.uint32(resource)]
-    row.change += amount
-    usage.changed[np.uint32(usage.changed[0] + 1)] = resource
-    usage.changed[0] += 1 - row.is_changed
-    row.is_changed = 1
+    index, count = np.uint32(resource), usage.changed[0]
+    usage.changes[index] += amount
+    usage.changed[np.uint32(count + 1)] = resource
+    usage.changed[0] = count + 1 - usage.is_changed[index]
+    usage.is_changed[index] = 1
 
 
 @inline_int64_kernel
@@ -135,6 +140,8 @@ def _charge_pair(
     usage: NetUsage, source: int, target: int, flip_class: int, phase_class: int, weight: float
 ) -> None:
     route = usage.routes[np.uint32(source), np.uint32(target)]
+    prefetch(usage.resources, flip_class)
+    prefetch(usage.resources, phase_class)
     _charge_resource(usage, flip_class, route.flip * weight)
     _charge_resource(usage, phase_class, route.phase * weight)
     _charge_resource(usage, len(usage.resources) - 1, route.cost * weight)
@@ -270,6 +277,6 @@ def charge_nets(usage: NetUsage, nets: Array) -> None:
     """Set each resource's `amount` to the sum over `nets`."""
     for net in nets:
         net.is_charged = charge_net(usage, net.start, net.stop, float(net.weight))
-    for row in usage.resources:
-        row.amount, row.change, row.is_changed = row.change, 0.0, 0
+    for index, row in enumerate(usage.resources):
+        row.amount, usage.changes[index], usage.is_changed[index] = usage.changes[index], 0.0, 0
     usage.changed[0] = 0
