@@ -5,6 +5,7 @@ import numpy as np
 from qpunet.simulation.error_model.detector_model import ErrorModel
 from qpunet.simulation.error_model.graphs import label_components
 from qpunet.simulation.kernels.set_table import SetTable
+from qpunet.simulation.kernels.sorting import argsort_with_ties
 from qpunet.support.arrays import Array
 
 WEIGHT_SCALE = 16
@@ -47,7 +48,7 @@ def build_matching_graph(model: ErrorModel) -> dict[str, Array]:
     first_nodes = nodes.elements[nodes.offsets[:-1]]
     second_nodes = np.where(nodes.sizes == 2, nodes.elements[nodes.offsets[1:] - 1], -1)
     keys = first_nodes.astype(np.int64) * (len(node_detectors) + 1) + second_nodes
-    order = np.lexsort((-model.probabilities, keys))
+    order = argsort_with_ties(keys, -model.probabilities)
     starts = np.flatnonzero(np.diff(keys[order], prepend=-2))
     edge_decays = np.add.reduceat(decays[order], starts)
     weights = -WEIGHT_SCALE * np.log(np.tanh(edge_decays / 2))

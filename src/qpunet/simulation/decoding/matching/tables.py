@@ -17,11 +17,12 @@ import numpy as np
 from qpunet.simulation.decoding.matching.group_search import (
     MAX_RADIUS,
     GroupSearch,
+    add_source,
     allocate_group_search,
     clear_group,
+    fill_groups,
     list_nearest,
     search_group,
-    start_group,
 )
 from qpunet.simulation.decoding.matching.paths import (
     ARC,
@@ -51,6 +52,7 @@ from qpunet.simulation.kernels.simd import (
     select,
     store,
 )
+from qpunet.simulation.kernels.sorting import argsort_with_ties
 from qpunet.support.arrays import Array, ArrayBundle
 from qpunet.support.errors import QpunetError
 
@@ -70,9 +72,7 @@ _ROW = np.dtype(
     ]
 )
 _NEAR_SEARCH_COUNT = 3 * NEAR_ROW_SIZE
-_MAX_PART_COUNT = 16
-_MIN_PART_NODE_COUNT = 1024
-"""Threads fill *parts* of the nodes. The parts depend on the graph alone, and so do the tables."""
+_MIN_THREAD_NODE_COUNT = 1024
 _MAX_ROW_OFFSET = np.iinfo(np.int16).max
 
 
@@ -94,6 +94,7 @@ class _Arrays(NamedTuple):
     group: GroupSearch
     tables: Tables
     cutoffs: Array  # uint16[nodes]: the near row has every lower node that is closer
+    groups: Array  # from `fill_groups`
 
 
 def build_matching_tables(
@@ -165,9 +166,9 @@ def _allocate_rows(*shape: int) -> Array:
 
 def _select_edges(node_count: int, edge_nodes: Array, edge_weights: Array) -> Array:
     """Return the index of the lightest edge between each two distinct nodes."""
-    low, high = np.sort(edge_nodes.astype(np.int64), axis=1).T
+    low, high = np.minimum(*edge_nodes.T), np.maximum(*edge_nodes.T, dtype=np.int64)
     keys = high * (node_count + 1) + low
-    order: Array = np.lexsort((edge_weights, keys))
+    order = argsort_with_ties(keys, edge_weights)
     is_first = np.diff(keys[order], prepend=-node_count - 3) != 0
     return np.compress(is_first & (low != high)[order], order)
 
@@ -209,23 +210,22 @@ def _fill_boundary_paths(graph: Graph, search: PathSearch, boundary_arcs: Array)
 
 
 def _fill_rows(graph: Graph, tables: Tables, thread_count: int) -> None:
+    """Each thread fills a part of the nodes and then of the groups. None affects another's rows."""
     node_count = len(tables.near_rows)
-    cutoffs = np.empty(node_count, np.uint16)
-    part_size = max(-(-node_count // _MAX_PART_COUNT), _MIN_PART_NODE_COUNT)
-    starts = range(0, node_count, part_size)
+    cutoffs, groups = np.empty(node_count, np.uint16), np.empty((node_count + 1, 2), np.int32)
+    group_count = fill_groups(graph, allocate_search(graph), np.zeros(node_count, bool), groups)
+    part_count = min(thread_count, 1 + node_count // _MIN_THREAD_NODE_COUNT)
 
-    def fill_parts(is_far: bool, thread_starts: range) -> None:
-        arrays = _Arrays(
-            graph, allocate_search(graph), allocate_group_search(graph), tables, cutoffs
-        )
-        for start in thread_starts:
-            _fill_part(arrays, start, min(start + part_size, node_count), is_far)
+    def fill_part(is_far: bool, index: int) -> None:
+        searches = allocate_search(graph), allocate_group_search(graph)
+        count = group_count if is_far else node_count
+        start, stop = (count * x // part_count for x in (index, index + 1))
+        _fill_part(_Arrays(graph, *searches, tables, cutoffs, groups), start, stop, is_far)
 
-    shares = [starts[index::thread_count] for index in range(min(thread_count, len(starts)))]
-    with ThreadPoolExecutor(thread_count) as pool:
-        map_shares = pool.map if len(shares) > 1 else map
+    with ThreadPoolExecutor(part_count) as pool:
+        map_parts = pool.map if part_count > 1 else map
         for is_far in (False, True):  # Far rows need every cutoff.
-            list(map_shares(functools.partial(fill_parts, is_far), shares))
+            list(map_parts(functools.partial(fill_part, is_far), range(part_count)))
 
 
 @leaf_kernel
@@ -257,7 +257,7 @@ def _set_row_reach(row: Any, next_path: int, boundary_path: int) -> None:
 @inline_int64_kernel
 def _fill_near_rows(pointers: _Arrays, start: int, stop: int) -> None:
     keep_loops_rolled()
-    graph, search, _, tables, cutoffs = pointers
+    graph, search, _, tables, cutoffs, _ = pointers
     for node in range(start, stop):
         count, limit = find_nearest(graph, search, node, _NEAR_SEARCH_COUNT, NO_NODE), INFINITE_PATH
         if count == _NEAR_SEARCH_COUNT:
@@ -299,19 +299,17 @@ def _select_far_neighbors(results: Array, count: int, node: int, cutoffs: Array,
 def _fill_far_rows(
     pointers: _Arrays, start: int, stop: int, node_count: int, level_count: int
 ) -> None:
-    """Fill the far rows of the nodes from `start` to `stop`, and the reach of their near rows."""
+    """Fill the far rows of the groups from `start` to `stop`, and the reach of their near rows."""
     keep_code_compact()
-    graph, search, group, tables, cutoffs = pointers
-    results, max_count = search.results, count_tabulated_nodes(level_count)
-    # The radius grows in steps, so most sources get about `max_count` nodes.
-    radius, min_count = 0, 2 * max_count // 3
-    for first_node in range(start, stop):
-        if group.was_source[first_node]:
-            continue
-        source_count, touched_count = start_group(graph, search, group, first_node, stop, min_count)
-        touched_count, radius = search_group(
-            graph, group, touched_count, min_count, radius - radius // 32
-        )
+    graph, search, group, tables, cutoffs, groups = pointers
+    # Nearly every source then fills its rows. With 2/3, decoding took 3% longer.
+    results, min_count = search.results, 5 * count_tabulated_nodes(level_count) // 6
+    for index in range(start, stop):
+        first_source = groups[2 * index + 1]
+        source_count = groups[2 * index + 3] - first_source
+        for lane in range(source_count):
+            add_source(graph, group, lane, groups[2 * (first_source + lane)])
+        touched_count = search_group(graph, group, source_count, min_count)
         for lane in range(source_count):
             node, count = group.touched[lane], list_nearest(group, lane, touched_count, results)
             count = _select_far_neighbors(results, count, node, cutoffs, group.limits[lane])
