@@ -11,7 +11,7 @@ from qpunet.simulation.decoding.graph import WEIGHT_SCALE
 from qpunet.simulation.decoding.models import add_lookup_tables, build_decoder_model
 from qpunet.simulation.decoding.tally import Tallier
 from qpunet.simulation.error_model.decomposition import HyperedgeError, split_hyperedges
-from qpunet.simulation.error_model.detector_model import build_error_model
+from qpunet.simulation.error_model.detector_model import build_error_model, build_model_in_stages
 from qpunet.simulation.error_model.distance import compute_distance
 from qpunet.simulation.error_model.sensitivities import propagate_sensitivities
 from qpunet.simulation.kernels import set_pool
@@ -54,6 +54,22 @@ def list_stim_faults(text):
             )
             faults[targets] += error.args_copy()[0] * (1 - 2 * faults[targets])
     return faults
+
+
+@pytest.mark.parametrize("late_rows", [[], [0], [1, 2], [0, 1, 2]])
+def test_model_in_stages_has_the_faults_of_the_whole_model(late_rows):
+    text = stim.Circuit.generated(
+        "color_code:memory_xyz",
+        distance=5,
+        rounds=3,
+        after_clifford_depolarization=0.001,
+        before_round_data_depolarization=0.002,
+        after_reset_flip_probability=0.003,
+    )
+    circuit = parse_circuit(str(text))
+    staged = build_model_in_stages(circuit, np.array(late_rows, int), lambda call, *x: call(*x))
+    expected = list_faults(build_error_model(circuit, should_decompose=True))
+    assert list_faults(staged) == pytest.approx(expected, rel=1e-12)
 
 
 def assert_same_faults(circuit, text, tolerance):

@@ -34,13 +34,30 @@ def assert_equal_digests(directory, layer, **arguments):
 
 
 def test_fidelities_share_templates_and_bases_share_a_schedule(tmp_path):
-    plan = compile_memory({}).serialized_plan
+    plan = compile_memory({"plan": {"prefetch_depth": 0}}).serialized_plan
     for basis in "xz":
         for fidelity, noise in ((0.8, 0.001), (0.85, 0.001), (0.9, 0.002)):
             layer = {"link": {"fidelity": fidelity}}
             assert_equal_digests(tmp_path, layer, basis=basis, noise=noise, serialized_plan=plan)
-    # Each of the 4 input circuits also has its distances and its matchability.
-    assert len(list(tmp_path.iterdir())) == 3 + 4 * 2
+    # All share a schedule and a pilot, and each basis has its templates. Each of the 4 input
+    # circuits has its distances, its matchability and its error model without the pairs.
+    assert len(list(tmp_path.iterdir())) == 2 + 2 + 4 * 3
+
+
+@pytest.mark.parametrize(
+    "layer",
+    [
+        {"plan": {"prefetch_depth": 2}},
+        {"network": {"topology": "line"}},
+        {"link": {"erasure_probability": 0.01}},
+        {"qpu": {"attempt_dephasing": 1e-5}, "plan": {"prefetch_depth": 0}},
+    ],
+)
+def test_plan_whose_pilot_reads_pair_errors_keeps_its_digests_at_each_fidelity(tmp_path, layer):
+    plan = compile_memory(layer).serialized_plan
+    for fidelity in (0.9, 0.95):
+        link = layer.get("link", {}) | {"fidelity": fidelity}
+        assert_equal_digests(tmp_path, layer | {"link": link}, serialized_plan=plan)
 
 
 def test_unlike_configurations_in_one_cache_keep_their_digests(tmp_path):

@@ -46,6 +46,8 @@ _LOCK_POLL_INTERVAL_S = 0.01
 _MAX_CALL_CACHE_BYTES = 512 << 20
 _MIN_ARGUMENT_BYTES = 1 << 20
 """A call with smaller arguments takes about as long as storing its result."""
+_HASH_CHUNK_BYTES = 1 << 19
+"""These stay in the processor's cache while their fields are hashed one by one."""
 
 
 class StageCache:
@@ -122,7 +124,8 @@ def _hash_value(digest: xxhash.xxh3_128, value: object) -> int:
     if dataclasses.is_dataclass(value):
         value = tuple(getattr(value, field.name) for field in dataclasses.fields(value))
     if isinstance(value, np.ndarray) and value.dtype.isalignedstruct:  # Padding is uninitialized.
-        value = tuple(value[name] for name in value.dtype.names or ())
+        chunks = np.array_split(value.ravel(), 1 + value.nbytes // _HASH_CHUNK_BYTES)
+        value = value.shape, *(chunk[name] for chunk in chunks for name in value.dtype.names or ())
     if isinstance(value, tuple):
         digest.update(f"tuple {len(value)}\n".encode())
         return sum(_hash_value(digest, item) for item in value)
@@ -186,6 +189,8 @@ def _read_entry(path: Path) -> dict[str, Array] | None:
     """Return a private copy of the entry, or None if it is missing, unreadable or damaged."""
     with contextlib.suppress(OSError), path.open("rb") as file:
         buffer = mmap.mmap(-1, max(os.fstat(file.fileno()).st_size, 1), mmap.MAP_PRIVATE)
+        with contextlib.suppress(OSError):  # A kernel may lack huge pages.
+            buffer.madvise(mmap.MADV_HUGEPAGE)
         file.readinto(buffer)
         checksum = _compute_checksum(path, memoryview(buffer)[:-_CHECKSUM_BYTES])
         if checksum == buffer[-_CHECKSUM_BYTES:]:

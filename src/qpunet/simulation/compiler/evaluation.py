@@ -121,7 +121,7 @@ class Evaluation:
     def group_channels(self) -> Array:
         """The mean Pauli channel of each group of waiting sites."""
         groups = self.waiting.groups
-        rates, is_constant = self.waiting.rates[groups["decay_class"]], groups["stop"] == 0
+        rates, is_constant = self.waiting.rates.take(groups["decay_class"], 0), groups["stop"] == 0
         means = _fill_zeros(self.pilot.idle_means, (rates > 0) * _MIN_PROBABILITY)
         elapsed = groups["offset"][is_constant] / PICOSECONDS
         means[is_constant] = _compute_constant_means(elapsed, *rates[is_constant].T.copy())
@@ -156,7 +156,7 @@ class Evaluation:
         circuit, groups = self.protocols.circuit, self.waiting.groups
         operations = circuit.operations
         single, double = circuit.channels1[:, 1:].sum(axis=1), circuit.channels2.sum(axis=1)
-        kinds, probabilities = operations["kind"], np.zeros(len(operations))
+        kinds, probabilities = operations["kind"].copy(), np.zeros(len(operations))
         for kind, field, table in (
             (model.NOISE1, "argument", single),
             (model.NOISE2, "argument", double),
@@ -165,12 +165,12 @@ class Evaluation:
             (model.MEASURE, "b", single),
             (model.PAD, "b", single),
         ):
-            rows = np.flatnonzero((kinds == kind) & (operations[field] >= 0))
-            probabilities[rows] = table[operations[field][rows]]
+            rows = np.flatnonzero(kinds == kind)
+            probabilities[rows] = np.append(table, 0)[operations[field][rows]]  # -1 has no channel.
         is_protocol = (operations["flags"] & model.PROTOCOL) > 0
         site_counts = np.bincount(self.waiting.sites["group"], minlength=len(groups))
         is_comm = groups["decay_class"] < FIRST_DATA_CLASS
-        waiting = np.bincount(is_comm, site_counts * self.group_channels.sum(axis=1), 2)
+        waiting = np.bincount(is_comm, site_counts * sum(self.group_channels.T), 2)
         pairs = self._build_pair_noise()
         delivered = pairs.channels.sum(axis=1)[pairs.rows[self.request_pairs]]
         sources, destinations = self.graph.requests["qpus"][self.request_pairs].T
@@ -235,7 +235,7 @@ def evaluate_routing(
         protocols, problem.graph, problem.schedule, herald_clocks, hardware
     )
     attempt_sites = find_attempt_sites(protocols, problem)
-    pilot = run_pilot(problem, waiting.groups, attempt_sites)
+    pilot = run_pilot(problem, waiting.groups, attempt_sites, cache_directory)
     erasures = find_erasure_sites(protocols, pilot)
     return Evaluation(
         circuit, hardware, routing, protocols, waiting, pilot, erasures, attempt_sites

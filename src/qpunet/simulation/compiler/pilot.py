@@ -3,11 +3,13 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import TypeVar
+from pathlib import Path
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from qpunet.simulation.compiler.attempt_sites import AttemptSites, lower_attempt_sites
+from qpunet.simulation.compiler.cache import call_cached
 from qpunet.simulation.compiler.lowering.link_resources import compute_fresh_infidelity
 from qpunet.simulation.compiler.lowering.link_timeline import (
     TimingProblem,
@@ -22,7 +24,7 @@ from qpunet.simulation.engine.decoherence import compute_error_probabilities, me
 from qpunet.simulation.engine.fault_format import AttemptFaults, LinkFaults
 from qpunet.simulation.engine.link_statistics import Constants, summarize_totals
 from qpunet.simulation.engine.streams import draw_words, to_coarse_exponential
-from qpunet.simulation.engine.timeline_format import LANE_COUNT, Timeline
+from qpunet.simulation.engine.timeline_format import LANE_COUNT, Timeline, TimelineTotals
 from qpunet.simulation.kernels.jit import leaf_kernel
 from qpunet.simulation.kernels.simd import load, prefetch, store, sum_lanes
 from qpunet.spec.batches import INFIDELITY_SCALE, LinkStatistics
@@ -156,31 +158,55 @@ class _ClockRangeError(Exception):
     """A swapped or purified pair came near the end of the clock's range."""
 
 
+class _StalledRequestError(Exception):
+    """The request with index `args[0]` was abandoned."""
+
+
+class _Simulation(NamedTuple):
+    """Everything that a `ClockSampler` reads.
+
+    Attributes:
+        min_draw_count: the random draws that the longest request needs without a retry.
+        attempts: its `attempts`, or empty.
+    """
+
+    timeline: Timeline
+    faults: LinkFaults
+    min_draw_count: int
+    attempts: tuple[AttemptFaults, Array] | tuple[()]
+
+    def create_sampler(self) -> ClockSampler:
+        max_draw_count = _MAX_RETRY_FACTOR * self.min_draw_count
+        return ClockSampler(self.timeline, self.faults, max_draw_count, self.attempts or None)
+
+    def run_sampler(
+        self, sampler: ClockSampler, key: int, first_draws: Array | None = None
+    ) -> None:
+        sampler.run(key, first_draws)
+        scalars, max_ticks = sampler.totals.scalars, self.timeline.parameters[0]["max_ticks"]
+        if self.min_draw_count > 1 and scalars[columns.MAX_DURATION] * _CLOCK_HEADROOM > max_ticks:
+            raise _ClockRangeError
+        if abandoned := int(scalars[columns.ABANDONED]):
+            raise _StalledRequestError(abandoned - 1)
+
+
 class _Program:
-    """The link program of `problem` with one `sum_unit`, and its sampler."""
+    """The link program of `problem` with one `sum_unit`."""
 
     def __init__(self, problem: TimingProblem, sum_unit: int, sites: AttemptSites | None) -> None:
         self.problem, self.sum_unit, routes = problem, sum_unit, problem.routes
         self.tick = choose_tick(problem, sum_unit)
         self.timeline, self.faults, self.constants = lower_timeline(problem, self.tick, sum_unit)
         round_count = int(routes.hop_rounds.max(initial=0))
-        self._min_draw_count = int(routes.hop_counts.max(initial=1)) << round_count
-        max_draw_count = _MAX_RETRY_FACTOR * self._min_draw_count
         self.attempt_faults = (
             lower_attempt_sites(sites, problem, self.timeline, self.tick) if sites else None
         )
-        attempts = (self.attempt_faults, routes.links) if self.attempt_faults else None
-        self.sampler = ClockSampler(self.timeline, self.faults, max_draw_count, attempts)
-
-    def run(self, key: int, first_draws: Array | None = None) -> None:
-        self.sampler.run(key, first_draws)
-        scalars, max_ticks = self.sampler.totals.scalars, self.timeline.parameters[0]["max_ticks"]
-        if self._min_draw_count > 1 and scalars[columns.MAX_DURATION] * _CLOCK_HEADROOM > max_ticks:
-            raise _ClockRangeError
-        if abandoned := int(scalars[columns.ABANDONED]):
-            raise RefusalError(
-                _describe_stalled_request(self.problem, self.timeline, self.faults, abandoned - 1)
-            )
+        self.simulation = _Simulation(
+            self.timeline,
+            self.faults,
+            int(routes.hop_counts.max(initial=1)) << round_count,
+            (self.attempt_faults, routes.links) if self.attempt_faults else (),
+        )
 
 
 def _call_within_clock_range(
@@ -190,10 +216,15 @@ def _call_within_clock_range(
 ) -> _Result:
     sum_unit = choose_sum_unit(problem)
     while True:
+        program = _Program(problem, sum_unit, sites)
         try:
-            return function(_Program(problem, sum_unit, sites))
+            return function(program)
         except _ClockRangeError:
             sum_unit *= 10
+        except _StalledRequestError as error:
+            raise RefusalError(
+                _describe_stalled_request(problem, program.timeline, program.faults, error.args[0])
+            ) from None
 
 
 @leaf_kernel
@@ -213,29 +244,28 @@ def sample_clocks(problem: TimingProblem) -> tuple[Array, int]:
     _fill_pair_draws(draws, problem.request_pairs)
 
     def sample(program: _Program) -> tuple[Array, int]:
-        program.run(0, draws)
-        return program.sampler.clocks, program.tick
+        sampler = program.simulation.create_sampler()
+        program.simulation.run_sampler(sampler, 0, draws)
+        return sampler.clocks, program.tick
 
     return _call_within_clock_range(problem, sample)
 
 
-def _average_shots(program: _Program, groups: Array) -> Pilot:
-    timeline, faults, sampler = program.timeline, program.faults, program.sampler
-    shot_count = min(
-        max(_TARGET_STEP_COUNT // (len(timeline.steps) + 1), _MIN_SHOT_COUNT), _MAX_SHOT_COUNT
-    )
-    shot_count -= shot_count % LANE_COUNT
+def _average_shots(
+    simulation: _Simulation, shot_count: int, is_repeated: Array, groups: Array, tick: int
+) -> dict[str, Array]:
+    """Return the sampler's totals, and the fields of a `Pilot` that are means."""
+    faults, sampler = simulation.faults, simulation.create_sampler()
     idle_sums, pair_sums = np.zeros((len(groups), 2)), np.zeros(sampler.pair_errors.shape[:2])
-    offsets, totals = groups["offset"] / program.tick, sampler.totals
+    offsets, totals = groups["offset"] / tick, sampler.totals
     wait_count = int(sampler.sampler_row["attempt_site_count"])
     group_count = max(_TARGET_ATTEMPT_SITE_COUNT // (wait_count + 1) // LANE_COUNT, 1)
-    is_repeated = ~program.problem.routes.is_direct
     pair_counts = np.full(len(is_repeated), shot_count)
     for key in range(shot_count // LANE_COUNT):
         if key == group_count:
             sampler.sampler_row["attempt_site_count"] = 0
             sampler.attempt_sums[:wait_count] *= shot_count / (group_count * LANE_COUNT)
-        program.run(key)
+        simulation.run_sampler(sampler, key)
         _add_idle_probabilities(groups, offsets, faults.decay_classes, sampler.clocks, idle_sums)
         _add_lanes(sampler.pair_errors, pair_sums.reshape(-1))
         pair_counts -= np.bitwise_count(sampler.late_masks[: len(pair_counts)]) * is_repeated
@@ -243,32 +273,66 @@ def _average_shots(program: _Program, groups: Array) -> Pilot:
     pair_sums += faults.pairs["errors"][is_repeated] * (pair_counts[is_repeated, None] == 0)
     pair_counts = pair_counts.clip(1)
     attempt_counts = np.full(len(sampler.attempt_sums), shot_count)
-    if program.attempt_faults:
-        attempt_counts[wait_count:] = pair_counts[program.attempt_faults.stored_pairs["request"]]
+    if simulation.attempts:
+        attempt_counts[wait_count:] = pair_counts[simulation.attempts[0].stored_pairs["request"]]
+    return {f"totals {name}": array for name, array in totals._asdict().items()} | {
+        "sampler_row": np.array([sampler.sampler_row]),
+        "idle_means": idle_sums / shot_count,
+        "pair_errors": pair_sums / pair_counts[is_repeated, None],
+        "traced_clocks": sampler.clocks[:, : totals.trace.shape[2]].copy(),
+        "attempt_means": sampler.attempt_sums / attempt_counts,
+    }
+
+
+def _create_pilot(program: _Program, groups: Array, cache_directory: Path | None) -> Pilot:
+    problem, timeline, simulation = program.problem, program.timeline, program.simulation
+    shot_count = min(
+        max(_TARGET_STEP_COUNT // (len(timeline.steps) + 1), _MIN_SHOT_COUNT), _MAX_SHOT_COUNT
+    )
+    shot_count -= shot_count % LANE_COUNT
+    # Only `constants` has the errors of a pair that is never stored. Without them, the arguments
+    # are equal at other fidelities.
+    pairs, is_direct = program.faults.pairs.copy(), problem.routes.is_direct
+    pairs["errors"][is_direct & ~problem.is_prefetched & (not simulation.attempts)] = np.nan
+    simulation = simulation._replace(faults=program.faults._replace(pairs=pairs))
+    arrays = call_cached(
+        cache_directory, _average_shots, simulation, shot_count, ~is_direct, groups, program.tick
+    )
+    totals = TimelineTotals(*(arrays[f"totals {name}"] for name in TimelineTotals._fields))
     return Pilot(
-        program.problem,
+        problem,
         timeline,
-        faults,
+        program.faults,
         program.constants,
         program.tick,
         program.sum_unit,
         shot_count,
-        summarize_totals(timeline, totals, program.constants, sampler.sampler_row, shot_count),
-        idle_sums / shot_count,
-        pair_sums / pair_counts[is_repeated, None],
+        summarize_totals(timeline, totals, program.constants, arrays["sampler_row"][0], shot_count),
+        arrays["idle_means"],
+        arrays["pair_errors"],
         totals.envelopes / shot_count,
         totals.trace,
-        sampler.clocks[:, : totals.trace.shape[2]].copy(),
+        arrays["traced_clocks"],
         program.attempt_faults,
-        sampler.attempt_sums / attempt_counts,
+        arrays["attempt_means"],
     )
 
 
-def run_pilot(problem: TimingProblem, groups: Array, sites: AttemptSites | None = None) -> Pilot:
+def run_pilot(
+    problem: TimingProblem,
+    groups: Array,
+    sites: AttemptSites | None = None,
+    cache_directory: Path | None = None,
+) -> Pilot:
     """Run the timeline with a fixed seed, and average the waiting sites' `GROUP` rows and `sites`.
+
+    Args:
+        cache_directory: the `directory` of `call_cached`.
 
     Raises:
         RefusalError: a swapped or purified pair is practically never delivered, or the clock
             cannot span the shortest and the longest times.
     """
-    return _call_within_clock_range(problem, lambda program: _average_shots(program, groups), sites)
+    return _call_within_clock_range(
+        problem, lambda program: _create_pilot(program, groups, cache_directory), sites
+    )

@@ -24,7 +24,7 @@ from qpunet.simulation.compiler.pilot import sample_clocks
 from qpunet.simulation.compiler.protocols import DistributedCircuit
 from qpunet.simulation.compiler.routes import Routes, list_link_durations, order_routes
 from qpunet.simulation.compiler.schedule import PolicyVariant, ScheduleOptions, timers
-from qpunet.simulation.compiler.schedule.clocks import assign_clocks
+from qpunet.simulation.compiler.schedule.clocks import INPUT, Schedule, assign_clocks
 from qpunet.simulation.compiler.schedule.durations import PICOSECONDS, get_operation_times
 from qpunet.simulation.compiler.schedule.grouping import group_steps
 from qpunet.simulation.compiler.schedule.order import (
@@ -105,10 +105,8 @@ class _ProblemBuilder:
     graph: TaskGraph
     time_unit: int
 
-    def build_problem(self, policy: Policy, *, should_group: bool = False) -> TimingProblem:
-        schedule = assign_clocks(self.graph, policy)
-        if should_group:
-            schedule = group_steps(schedule, self.graph, self.routes, policy)
+    def build_problem(self, policy: Policy, schedule: Schedule | None = None) -> TimingProblem:
+        schedule = schedule or assign_clocks(self.graph, policy)
         pairs = schedule.request_pairs
         routes = order_routes(self.routes.offsets, self.routes.qpus, pairs, self.hardware)._replace(
             pair_times=self.routes.pair_times[pairs],
@@ -140,17 +138,23 @@ class _Trial:
     policy: Policy
 
     @locked_property
+    def schedule(self) -> Schedule:
+        return assign_clocks(self.builder.graph, self.policy)
+
+    @locked_property
     def means(self) -> timers.MeanTimes:
-        problem = self.builder.build_problem(self.policy)
+        problem = self.builder.build_problem(self.policy, self.schedule)
         return timers.average_clocks(problem.schedule, problem.routes, *sample_clocks(problem))
 
     @locked_property
     def total_wait(self) -> float:
-        return timers.compute_total_wait(self.builder.graph, self.means.task_starts)
+        return timers.compute_total_wait(self.builder.graph, self.means)
 
     @property
     def duration(self) -> float:
-        return float(self.means.task_starts[-self.builder.hardware.qpu_count :].max())
+        return float(
+            self.means.get_task_starts(slice(-self.builder.hardware.qpu_count, None)).max()
+        )
 
     @property
     def cost(self) -> tuple[float, float]:
@@ -261,7 +265,7 @@ def _postpone_fresh_tasks(trial: _Trial, choices: _Choices, pool: ThreadPool) ->
         postponement = postponements[index]
         order, delays = trial.policy.order, postponement.delays[request_tasks]
         if delays.any() and choices.can_reorder:
-            starts = means.task_starts[request_tasks] - builder.routes.pair_times * PICOSECONDS
+            starts = means.get_task_starts(request_tasks) - builder.routes.pair_times * PICOSECONDS
             order = sort_requests(graph, builder.routes, trial.policy.slot_counts, starts + delays)
         candidate = trial.with_postponement(postponement, order)
         return _add_prefetching(candidate, choices) if delays.any() else candidate
@@ -289,21 +293,26 @@ def _postpone_ancillas(trial: _Trial) -> _Trial:
 def _complete_policy(
     builder: _ProblemBuilder,
     policy: Policy,
-    order_graph: TaskGraph,
+    order_graphs: tuple[TaskGraph, ...],
     choices: _Choices,
     pool: ThreadPool,
 ) -> dict[str, Array]:
-    """Return the chosen fields of `policy`, whose own order is feasible."""
+    """Return the chosen fields of `policy`, whose own order is feasible, and those of its schedule.
+
+    `order_graphs` has the graph with the user's timers, if there are any.
+    """
     trial = _Trial(builder, policy)
     if choices.has_open_order:
-        trial = _choose_order(trial, order_graph, pool)
+        trial = _choose_order(trial, (builder.graph, *order_graphs)[-1], pool)
     if choices.has_open_share:
         trial = _choose_analyzer_share(trial, pool)
     trial = _add_prefetching(trial, choices)
     if choices.has_open_timers:
         trial = _postpone_ancillas(_postpone_fresh_tasks(trial, choices, pool))
     names = ("order", "task_timers", "prefetch_timers", "analyzer_share", "variant")
-    return {name: np.asarray(getattr(trial.policy, name)) for name in names}
+    fields = {name: np.asarray(getattr(trial.policy, name)) for name in names}
+    schedule = group_steps(trial.schedule, builder.graph, builder.routes, trial.policy)
+    return fields | schedule._asdict()
 
 
 def _remove_operations(graph: TaskGraph) -> TaskGraph:
@@ -368,22 +377,24 @@ def schedule_circuit(
             problem.schedule, samples, tick, policy.prefetch_timers
         )
         user_timers.check_expiries(leads, builder.list_regeneration_times())
-    has_pairs = len(policy.order) > 0
+    has_pairs, entries = len(policy.order) > 0, user_timers.entries
     choices = _Choices(
         has_pairs and options.order == "ready",
         options.timers is None,
         has_pairs and policy.prefetch_depth > 0 and options.prefetch_timers is None,
         options.analyzer_share is None,
-        options.order == "ready" and len(user_timers.entries) == 0,
+        options.order == "ready" and len(entries) == 0,
     )
     fields: dict[str, Any] = call_cached(
         cache_directory,
         partial(_complete_policy, pool=pool or ThreadPool()),
         _ProblemBuilder(hardware.without_errors(), routes, _remove_operations(graph), time_unit),
         policy,
-        _remove_operations(user_timers.build_order_graph(user_timers.entries)),
+        (_remove_operations(user_timers.build_order_graph(entries)),) if len(entries) else (),
         choices,
     )
     fields = fields | {"variant": PolicyVariant(*fields["variant"].tolist())}
     fields["analyzer_share"] = int(fields["analyzer_share"])
-    return builder.build_problem(policy._replace(**fields), should_group=True)
+    fields["inputs"] = fields["inputs"].view(INPUT)  # A stored dtype loses its `align` flag.
+    schedule = Schedule(*map(fields.pop, Schedule._fields))
+    return builder.build_problem(policy._replace(**fields), schedule)

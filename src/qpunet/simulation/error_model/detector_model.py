@@ -4,12 +4,19 @@ Like Stim, the decomposition splits a case of a fault site into other cases of t
 detectors are disjoint. That keeps the X and Z parts of a Y error apart.
 """
 
+from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from qpunet.simulation.circuit.model import Circuit
-from qpunet.simulation.error_model.fault_sites import OVERLAP_PARITY, FaultSites, list_fault_sites
+from qpunet.simulation.error_model.fault_sites import (
+    OVERLAP_PARITY,
+    FaultSites,
+    factor_channels,
+    list_fault_sites,
+)
 from qpunet.simulation.error_model.sensitivities import Sensitivities, propagate_sensitivities
 from qpunet.simulation.kernels.hints import keep_loops_rolled
 from qpunet.simulation.kernels.jit import inline_int64_kernel, leaf_kernel
@@ -20,6 +27,7 @@ from qpunet.simulation.kernels.set_pool import (
     get_table,
     grow_pool,
     has_free_slot,
+    load_pool,
     run_with_pool,
     xor_sets,
 )
@@ -52,6 +60,7 @@ _DECOMPOSITION = np.dtype(
 _DECOMPOSITION_CACHE_SIZE = 1021
 _LARGE_SHAPE = 0
 _MAX_SHAPE_DETECTOR_COUNT = 15
+_NO_SUMS = np.zeros(0)
 
 
 class ErrorModel(NamedTuple):
@@ -117,6 +126,47 @@ def build_error_model(circuit: Circuit, *, should_decompose: bool) -> ErrorModel
     return merge_fault_sites(circuit, *sites, should_decompose=should_decompose)
 
 
+def build_model_in_stages(
+    circuit: Circuit, late_rows: Array, call: Callable[..., dict[str, Array]]
+) -> ErrorModel:
+    """Return the decomposed error model, to which some channels are added last.
+
+    Args:
+        late_rows: ascending rows of `channels1` that only `NOISE1` operations use.
+        call: returns `function(*arguments)` for the first stage, possibly from a cache. Circuits
+            that differ only in `late_rows` have equal arguments.
+
+    Raises:
+        RefusalError: as `build_error_model`.
+    """
+    channels = circuit.channels1.copy()
+    channels[late_rows] = 0
+    arrays = call(_sum_early_sites, replace(circuit, channels1=channels), late_rows)
+    factors = factor_channels(circuit.channels1[late_rows])
+    sums = sum_fault_sites(
+        circuit,
+        load_pool(SetTable(arrays["offsets"], arrays["elements"])),
+        [FaultSites(arrays["late_sets"], arrays["late_indices"], *factors)],
+        should_decompose=True,
+        initial_sums=arrays["probabilities"],
+    )
+    return select_possible_faults(circuit, *sums)
+
+
+def _sum_early_sites(circuit: Circuit, late_rows: Array) -> dict[str, Array]:
+    """Also list the sites of `late_rows`, each with its index in them."""
+    pool, groups = list_fault_sites(circuit, propagate_deterministic(circuit), should_factor=True)
+    row_indices = np.full(len(circuit.channels1), -1, np.int32)
+    row_indices[late_rows] = np.arange(len(late_rows))
+    indices = row_indices.take(groups[0].rows)
+    pool, probabilities = sum_fault_sites(circuit, pool, groups, should_decompose=True)
+    return get_table(pool)._asdict() | {
+        "probabilities": probabilities[: pool.counts[0]],
+        "late_sets": groups[0].generator_sets.compress(indices >= 0, axis=0),
+        "late_indices": indices[indices >= 0],
+    }
+
+
 def merge_fault_sites(
     circuit: Circuit, pool: SetPool, site_groups: list[FaultSites], *, should_decompose: bool
 ) -> ErrorModel:
@@ -134,14 +184,23 @@ def select_possible_faults(circuit: Circuit, pool: SetPool, probabilities: Array
 
 
 def sum_fault_sites(
-    circuit: Circuit, pool: SetPool, site_groups: list[FaultSites], *, should_decompose: bool
+    circuit: Circuit,
+    pool: SetPool,
+    site_groups: list[FaultSites],
+    *,
+    should_decompose: bool,
+    initial_sums: Array = _NO_SUMS,
 ) -> tuple[SetPool, Array]:
-    """Return the grown pool, and by set id the probability that the sites flip that set."""
+    """Return the grown pool, and by set id the probability that the sites flip that set.
+
+    Args:
+        initial_sums: that probability for earlier sites, without the pool's unused ids.
+    """
     detector_count = len(circuit.detectors)
     # The detector count that `_add_sites` sees is the length of `patterns`. With 0, nothing splits.
     patterns = np.zeros(detector_count * should_decompose, np.uint8)
     cases, counts = np.zeros(_MAX_CASE_COUNT, _CASE), np.zeros(_MAX_CASE_COUNT, np.int32)
-    probabilities = np.zeros(len(pool.offsets))
+    probabilities = extend_array(initial_sums, len(pool.offsets))
     for sites in site_groups:
         position, cache = 0, np.zeros(_DECOMPOSITION_CACHE_SIZE, _DECOMPOSITION)
         while position < len(sites.rows):

@@ -11,7 +11,7 @@ import numpy as np
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.model import PAULI_X, PAULI_Z, Circuit
 from qpunet.simulation.error_model.sensitivities import Sensitivities
-from qpunet.simulation.kernels.jit import leaf_kernel
+from qpunet.simulation.kernels.jit import inline_int64_kernel, leaf_kernel
 from qpunet.simulation.kernels.set_pool import SetPool, has_free_slot, run_with_pool, xor_sets
 from qpunet.support.arrays import Array
 
@@ -19,8 +19,7 @@ OVERLAP_PARITY = (np.bitwise_count(np.arange(16)[:, None] & np.arange(16)) & 1).
 """Entry (pattern, case) is 1 if the case flips a target that the generators in `pattern` flip."""
 
 _TOLERANCE = 1e-13
-_CHUNK_SIZE = 1 << 14
-"""The temporary arrays for this many probabilities stay in the processor's cache."""
+_MAX_DECAY = 1 - np.finfo(np.float64).epsneg
 
 
 class FaultSites(NamedTuple):
@@ -92,45 +91,62 @@ def factor_channels(channels: Array) -> tuple[Array, Array]:
     Returns:
         The probabilities q, and whether each row has a solution. Other rows are unchanged.
     """
-    chunks = np.array_split(channels, 1 + channels.size // _CHUNK_SIZE)
-    factors, is_independent = zip(*map(_factor_chunk, chunks), strict=True)
-    return np.concatenate(factors), np.concatenate(is_independent)
+    factors, is_independent = channels.copy(), np.empty(len(channels), np.bool_)
+    _factor_rows(factors, is_independent, np.empty((3, channels.shape[1])))
+    return factors, is_independent
 
 
-def _factor_chunk(channels: Array) -> tuple[Array, Array]:
-    case_count = channels.shape[1]
-    is_odd = OVERLAP_PARITY[:case_count, :case_count] > 0
-    cases = np.ascontiguousarray(channels.T)
-    decays, factors = np.zeros_like(cases), np.zeros_like(cases)
+@leaf_kernel
+def _factor_rows(channels: Array, is_independent: Array, scratch: Array) -> None:
+    for row, cases in enumerate(channels):
+        if len(cases) == 4:  # The call is inlined with a constant, which unrolls its loops.
+            is_independent[row] = _factor_channel(cases, 4, 1, scratch)
+        else:
+            is_independent[row] = _factor_channel(cases, 16, 3, scratch)
+
+
+@inline_int64_kernel
+def _factor_channel(cases: Array, case_count: int, root_count: int, scratch: Array) -> bool:
+    """Replace `cases` with their factors, if they have any. `root_count` is the rank less one."""
+    roots, complements, factors, is_valid = scratch[0], scratch[1], scratch[2], True
+    for pattern in range(case_count):
+        decay = 0.0
+        for case in range(case_count):
+            decay += 2 * cases[case] if _is_odd(pattern & case) else 0.0
+        is_valid &= decay <= 1 + _TOLERANCE
+        complement = min(decay, _MAX_DECAY)
+        root = 1 - complement
+        for _ in range(root_count):
+            root = np.sqrt(root)
+            complement /= 1 + root
+        roots[pattern], complements[pattern] = root, complement
     for case in range(1, case_count):
-        decays[case] = 2 * sum(cases[is_odd[case]])
-    complements = np.minimum(decays, 1 - np.finfo(np.float64).epsneg)
-    roots = 1 - complements
-    for _ in range(case_count.bit_length() - 2):
-        roots = np.sqrt(roots)
-        complements /= 1 + roots
+        # Each product has its complement `1 - product`, which is free of cancellation.
+        odd, odd_complement, even, even_complement = 1.0, 0.0, 1.0, 0.0
+        for pattern in range(case_count):
+            if _is_odd(pattern & case):
+                odd, odd_complement = (
+                    odd * roots[pattern],
+                    odd_complement + odd * complements[pattern],
+                )
+            else:
+                even_complement += even * complements[pattern]
+                even *= roots[pattern]
+        factors[case] = (even - odd if even < 0.5 else odd_complement - even_complement) / (
+            2 * even
+        )
+        is_valid &= factors[case] >= -_TOLERANCE
     for case in range(1, case_count):
-        odd, odd_complement = _multiply_rows(roots, complements, is_odd[case])
-        even, even_complement = _multiply_rows(roots, complements, ~is_odd[case])
-        difference = np.where(even < 0.5, even - odd, odd_complement - even_complement)
-        factors[case] = difference / (2 * even)
-    is_valid = (decays <= 1 + _TOLERANCE) & (factors >= -_TOLERANCE)
-    is_independent = np.asarray(is_valid.all(axis=0))
-    # Rounding must neither create a case nor remove one.
-    is_replaced = is_independent & (factors > _TOLERANCE) & (cases > 0)
-    return np.where(is_replaced, factors, cases).T.copy(), is_independent
+        # Rounding must neither create a case nor remove one.
+        if is_valid and factors[case] > _TOLERANCE and cases[case] > 0:
+            cases[case] = factors[case]
+    return is_valid
 
 
-def _multiply_rows(values: Array, complements: Array, is_selected: Array) -> tuple[Array, Array]:
-    """Return the product of the selected rows of `values`, and `1 - product` without cancellation.
-
-    `complements` is `1 - values`.
-    """
-    product, complement = np.ones_like(values[0]), np.zeros_like(values[0])
-    for row in np.flatnonzero(is_selected):
-        complement += product * complements[row]
-        product *= values[row]
-    return product, complement
+@inline_int64_kernel
+def _is_odd(bits: int) -> bool:
+    """Return the parity of four bits."""
+    return bool(0x6996 >> bits & 1)
 
 
 def _keep_cases_exclusive(channels: Array) -> tuple[Array, Array]:

@@ -57,6 +57,16 @@ def create_pool(set_capacity: int, max_set_size: int) -> SetPool:
     )
 
 
+def load_pool(table: SetTable) -> SetPool:
+    """Invert `get_table`."""
+    pool = create_pool(table.set_count + _SETS_PER_STEP, int(table.sizes.max(initial=1)))
+    pool.offsets[: len(table.offsets)], pool.counts[0] = table.offsets, table.set_count
+    element_count = max(len(pool.elements), 1 << len(table.elements).bit_length())
+    pool = pool._replace(elements=extend_array(table.elements, element_count))
+    _fill_slots(pool)
+    return pool
+
+
 def get_table(pool: SetPool) -> SetTable:
     """Return views of the sets that `pool` holds."""
     offsets = pool.offsets[: pool.counts[0] + 1]

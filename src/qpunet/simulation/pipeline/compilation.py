@@ -52,7 +52,7 @@ from qpunet.simulation.decoding.models import (
     get_decoder_name,
 )
 from qpunet.simulation.decoding.readout import build_readout, resolve_postselection
-from qpunet.simulation.error_model.detector_model import ErrorModel, build_error_model
+from qpunet.simulation.error_model.detector_model import ErrorModel, build_model_in_stages
 from qpunet.simulation.estimation.prediction import Prediction, measure_distances, predict_errors
 from qpunet.simulation.planner.plan_files.reader import read_plan_file, select_unlisted_links
 from qpunet.simulation.planner.plan_files.writer import write_plan_file
@@ -248,7 +248,11 @@ class CompiledConfiguration:
 
     @locked_property
     def _error_model(self) -> ErrorModel:
-        return build_error_model(self.plan.evaluation.distributed.circuit, should_decompose=True)
+        """The pairs' errors come last, so that other fidelities share the rest."""
+        distributed, _, pair_positions = self.plan.evaluation.noisy
+        pair_rows = np.unique(distributed.circuit.operations["argument"][pair_positions])
+        call = partial(call_cached, self.call_cache_directory)
+        return build_model_in_stages(distributed.circuit, pair_rows, call)
 
     def _check_matchable(self, circuit: Circuit) -> bool:
         return bool(call_cached(self.call_cache_directory, _store_matchability, circuit)["value"])

@@ -27,8 +27,8 @@ from qpunet.simulation.compiler.schedule.policy import (
 )
 from qpunet.simulation.compiler.schedule.tasks import TaskGraph, get_dependency_rows
 from qpunet.simulation.engine.timeline_format import LANE_COUNT
-from qpunet.simulation.kernels.jit import inline_int64_kernel, int64_kernel, kernel
-from qpunet.simulation.kernels.simd import Vector, broadcast, convert, load, sum_lanes
+from qpunet.simulation.kernels.jit import inline_int64_kernel, int64_kernel, kernel, leaf_kernel
+from qpunet.simulation.kernels.simd import Vector, broadcast, convert, load, prefetch, sum_lanes
 from qpunet.support.arrays import Array
 
 _MARGIN = 1.5
@@ -38,6 +38,8 @@ _PREFETCH_LATENESS, _TASK_LATENESS = 1 / 2, 1 / 8
 of that request's wait. A late task also delays the qubits that are in use."""
 _ROUNDING_MARGIN = 0.5
 """Keeps an exact delay from being rounded down by a whole tick."""
+
+_PREFETCH_DISTANCE = 8
 
 _CLOCK_MEANS = np.dtype(
     [(name, "f8") for name in ("time", "ready_time", "deviation", "pair_time", "queue_deviation")]
@@ -54,9 +56,8 @@ class MeanTimes(NamedTuple):
     schedule: Schedule
     clocks: Array
 
-    @property
-    def task_starts(self) -> Array:
-        times = self.schedule.task_times
+    def get_task_starts(self, tasks: Array | slice) -> Array:
+        times = self.schedule.task_times[tasks]
         return np.asarray(self.clocks["time"][times["clock"]] + times["offset"])
 
 
@@ -73,10 +74,12 @@ def _load_ready_time(schedule: Schedule, samples: Array, tick: int, clock: int) 
     return ready
 
 
-@kernel
+@leaf_kernel
 def _average_clocks(schedule: Schedule, samples: Array, tick: int, means: Array) -> None:
     clocks = schedule.clocks
     for clock in range(1, len(clocks)):
+        for lane in range(0, LANE_COUNT, 16):
+            prefetch(samples, (clock + _PREFETCH_DISTANCE) * LANE_COUNT + lane)
         own, latest = means[clock], -1.0
         for row in schedule.inputs[clocks[clock - 1].input_stop : clocks[clock].input_stop]:
             if means[row.clock].time + row.offset > latest:
@@ -307,11 +310,13 @@ def add_task_timers(
     return timers
 
 
-@kernel
-def compute_total_wait(graph: TaskGraph, task_starts: Array) -> float:
+@leaf_kernel
+def compute_total_wait(graph: TaskGraph, means: MeanTimes) -> float:
     """Return the picoseconds for which all qubits together hold states."""
-    total = 0.0
+    total, times = 0.0, means.schedule.task_times
     for row in graph.dependencies:
         if row.has_state and graph.tasks[row.after].pair < 0:
-            total += task_starts[row.after] - task_starts[row.before]
+            before, after = times[row.before], times[row.after]
+            start = means.clocks[before.clock].time + before.offset
+            total += means.clocks[after.clock].time + after.offset - start
     return total
