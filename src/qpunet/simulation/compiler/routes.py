@@ -118,7 +118,8 @@ def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) 
     requests, positions = enumerate_members(lengths)
     qpus = qpus[offsets[pairs][requests] + positions]
     hop_entries = np.flatnonzero(positions) - 1
-    first, second = np.sort([qpus[hop_entries], qpus[hop_entries + 1]], axis=0)
+    ends = qpus[hop_entries], qpus[hop_entries + 1]
+    first, second = np.minimum(*ends), np.maximum(*ends)
     codes, hop_links = np.unique(first * hardware.qpu_count + second, return_inverse=True)
     hop_requests, classes = requests[hop_entries], hardware.link_classes[first, second]
     rounds = hardware.purification_rounds[first, second].astype(np.int64)
@@ -131,7 +132,8 @@ def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) 
     )
     entry_counts = np.zeros((2, len(qpus)), np.int64)
     for entries in (hop_entries, hop_entries + 1):
-        entry_counts[:, entries] += [rounds + 1, hop_attempt_counts]
+        entry_counts[0, entries] += rounds + 1
+        entry_counts[1, entries] += hop_attempt_counts
     offsets = np.append(0, np.cumsum(lengths))
     pair_times, pair_deviations = np.zeros(len(lengths)), np.zeros(len(lengths))
     means, deviations = compute_attempt_moments(hardware.link_table)

@@ -7,6 +7,8 @@ and every request follows the release of the communication qubits that it needs.
 the policy's order and timers hold, whoever chose them.
 """
 
+from typing import NamedTuple
+
 import numpy as np
 
 from qpunet.simulation.circuit import model
@@ -15,7 +17,7 @@ from qpunet.simulation.compiler import routing_actions
 from qpunet.simulation.compiler.evaluation import Evaluation
 from qpunet.simulation.compiler.schedule.durations import compute_durations
 from qpunet.simulation.compiler.schedule.policy import NO_TIMER
-from qpunet.simulation.kernels.jit import kernel, leaf_kernel
+from qpunet.simulation.kernels.jit import inline_int64_kernel, kernel, leaf_kernel
 from qpunet.support.arrays import Array
 from qpunet.support.errors import QpunetError
 
@@ -53,12 +55,12 @@ def _reject_any(is_invalid: Array, problem: str, indices: Array | None = None) -
 def _check_locality(evaluation: Evaluation) -> None:
     protocols = evaluation.protocols
     operations, qpus = protocols.circuit.operations, protocols.qubit_qpus
-    kinds = operations["kind"]
+    kinds = operations["kind"].copy()
     gates = np.flatnonzero((kinds == model.GATE2) | (kinds == model.TRANSFER))
     is_remote = qpus[operations["a"][gates]] != qpus[operations["b"][gates]]
     _reject_any(is_remote, "operation {} is a two-qubit gate across QPUs", gates)
 
-    pairs = operations[kinds == model.PAIR]
+    pairs = operations.compress(kinds == model.PAIR)
     offsets, route_qpus = protocols.route_offsets, protocols.route_qpus
     ends = offsets[pairs["argument"]], offsets[pairs["argument"] + 1] - 1
     for halves, end in zip((pairs["a"], pairs["b"]), ends, strict=True):
@@ -223,47 +225,76 @@ def _check_request_order(evaluation: Evaluation) -> Array:
     return clocks
 
 
+class _Waits(NamedTuple):
+    """Clock c is at least `gaps[i]` after `sources[i]`, from `stops[c - 1]` to `stops[c]`.
+
+    Each clock's `sources` ascend.
+    """
+
+    stops: Array
+    sources: Array
+    gaps: Array
+
+
+@inline_int64_kernel
+def _is_ordered(waits: _Waits, source: int, clock: int, min_gap: int) -> bool:
+    """Return whether a wait keeps `clock` at least `min_gap` after the clock `source`."""
+    if source == clock:
+        return min_gap <= 0
+    row, stop = np.int64(waits.stops[clock - 1] if clock else 0), np.int64(waits.stops[clock])
+    end = stop
+    while row < end:
+        middle = (row + end) // 2
+        row, end = (middle + 1, end) if waits.sources[middle] < source else (row, middle)
+    while row < stop and waits.sources[row] == source:
+        if waits.gaps[row] >= min_gap:
+            return True
+        row += 1
+    return False
+
+
 @leaf_kernel
-def _find_predecessors(
-    operations: Array, operation_tasks: Array, qubits: Array, predecessors: Array, last_uses: Array
-) -> None:
-    """Follow each qubit through its scheduled operations.
+def _find_missing_waits(waits: _Waits, queries: Array, is_missing: Array) -> None:
+    """Mark each column (source, clock, minimum gap) of `queries` that no wait guarantees."""
+    for index in range(len(is_missing)):
+        source, clock, min_gap = queries[0, index], queries[1, index], queries[2, index]
+        is_missing[index] = not _is_ordered(waits, source, clock, min_gap)
+
+
+@leaf_kernel
+def _find_early_operation(
+    operations: Array,
+    timing: tuple[Array, Array, Array, Array],
+    waits: _Waits,
+    qubits: Array,
+    last_uses: Array,
+) -> int:
+    """Return the first operation that can begin before the previous one on a qubit ends, or -1.
 
     Args:
-        qubits: shape (qubit_count, 2), initially -1: the latest operation, and the pair whose half
-            the qubit received as a destination.
-        predecessors: output, shape (operation_count, 2): the previous operation on each operand.
+        timing: by operation its task, its end in the task and its duration, and the tasks' times.
+        qubits: shape (qubit_count, 4), initially -1: the latest operation, the pair whose half the
+            qubit received as a destination, and the clock and offset of that operation's end.
         last_uses: output, by pair: the last operation on its half at the destination.
     """
+    tasks, offsets, durations, task_times = timing
     for index, operation in enumerate(operations):
-        if operation_tasks[index] < 0:
+        if tasks[index] < 0:
             continue
+        time = task_times[tasks[index]]
+        end = time.offset + offsets[index]
         second = operation.b if model.HAS_SECOND_QUBIT[operation.kind] else operation.a
         for side, qubit in enumerate((operation.a, second)):
             if operation.kind == model.PAIR:  # A pair takes whichever slot is free in its shot.
                 qubits[qubit, 0], qubits[qubit, 1] = -1, operation.argument if side else -1
-            if qubits[qubit, 0] != index:
-                predecessors[index, side] = qubits[qubit, 0]
-            qubits[qubit, 0] = index
+            if 0 <= qubits[qubit, 0] < index:
+                min_gap = qubits[qubit, 3] - (end - durations[index])
+                if not _is_ordered(waits, qubits[qubit, 2], time.clock, min_gap):
+                    return index
+            qubits[qubit, 0], qubits[qubit, 2], qubits[qubit, 3] = index, time.clock, end
             if qubits[qubit, 1] >= 0:
                 last_uses[qubits[qubit, 1]] = index
-
-
-@leaf_kernel
-def _find_missing_waits(
-    offsets: Array, sources: Array, gaps: Array, queries: Array, is_missing: Array
-) -> None:
-    """Mark each column (clock, source, minimum gap) of `queries` that no wait guarantees.
-
-    Clock c is at least `gaps[i]` after `sources[i]`, for i from `offsets[c]` to `offsets[c + 1]`.
-    """
-    for index in range(len(is_missing)):
-        clock, source, min_gap = queries[0, index], queries[1, index], queries[2, index]
-        row, stop = offsets[clock], offsets[clock + 1]
-        while row + 1 < stop:
-            middle = (row + stop) // 2
-            row, stop = (middle, stop) if sources[middle] <= source else (row, middle)
-        is_missing[index] = sources[row] != source or gaps[row] < min_gap
+    return -1
 
 
 def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Array:
@@ -272,26 +303,17 @@ def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Arr
     operations, clock_count = protocols.circuit.operations, len(schedule.clocks)
     needs_task = (operations["duration"] != model.INSTANT) | (operations["kind"] == model.PAIR)
     _reject_any(needs_task & (graph.operation_tasks < 0), "operation {} is not scheduled")
-    readers = np.arange(clock_count).repeat(np.diff(schedule.clocks["input_stop"], prepend=0))
-    problem = "wait cycle: clock {} waits for itself or a later one"
-    _reject_any(schedule.inputs["clock"] >= readers, problem, readers)
-    # Each clock's inputs and the clock itself, sorted by clock and then by offset.
-    inputs, diagonal = schedule.inputs, np.arange(clock_count)
-    sources, gaps = np.append(inputs["clock"], diagonal), np.append(inputs["offset"], diagonal * 0)
-    order = np.lexsort((gaps, np.append(readers, diagonal) * clock_count + sources))
-    waits = np.append(0, schedule.clocks["input_stop"] + diagonal + 1), sources[order], gaps[order]
+    stops, sources = schedule.clocks["input_stop"].copy(), schedule.inputs["clock"].copy()
+    readers = np.arange(clock_count).repeat(np.diff(stops, prepend=0))
+    _reject_any(sources >= readers, "wait cycle: clock {} waits for itself or a later one", readers)
+    order = np.argsort(readers * clock_count + sources, kind="stable")
+    waits = _Waits(stops, sources[order], schedule.inputs["offset"][order])
 
     def find_unordered(earlier_clocks: Array, clocks: Array, min_gaps: Array) -> Array:
         """Return whether each of `clocks` can be less than its gap after the earlier one."""
         is_unordered = np.empty(len(clocks), np.bool_)
-        _find_missing_waits(*waits, np.stack((clocks, earlier_clocks, min_gaps)), is_unordered)
+        _find_missing_waits(waits, np.stack((earlier_clocks, clocks, min_gaps)), is_unordered)
         return is_unordered
-
-    def find_early(earlier: Array, clocks: Array, offsets: Array | int) -> Array:
-        """Return whether each time can precede the end of its operation in `earlier`."""
-        ends = schedule.task_times.take(graph.operation_tasks[earlier])
-        min_gaps = ends["offset"] + graph.operation_offsets[earlier] - offsets
-        return find_unordered(ends["clock"], clocks, min_gaps)
 
     tasks = np.flatnonzero(evaluation.policy.task_timers["pair"] != NO_TIMER)
     timers, starts = evaluation.policy.task_timers[tasks], schedule.task_times[tasks]
@@ -299,22 +321,20 @@ def _check_operation_order(evaluation: Evaluation, request_clocks: Array) -> Arr
     is_early = find_unordered(anchors, starts["clock"], timers["delay"] - starts["offset"])
     _reject_any(is_early, "task {} can start before its timer", tasks)
 
-    predecessors = np.full((len(operations), 2), -1, np.int32)
     last_uses = np.empty(len(request_clocks), np.int64)
-    qubits = np.full((protocols.circuit.qubit_count, 2), -1)
-    _find_predecessors(operations, graph.operation_tasks, qubits, predecessors, last_uses)
-    later, sides = np.nonzero(predecessors >= 0)
-    starts = schedule.task_times.take(graph.operation_tasks[later])
-    offsets = starts["offset"] + graph.operation_offsets[later]
-    offsets -= compute_durations(protocols, evaluation.hardware)[later]
-    is_early = find_early(predecessors[later, sides], starts["clock"], offsets)
-    _reject_any(is_early, "operation {} can begin before its predecessor ends", later)
+    qubits = np.full((protocols.circuit.qubit_count, 4), -1)
+    durations = compute_durations(protocols, evaluation.hardware)
+    timing = (graph.operation_tasks, graph.operation_offsets, durations, schedule.task_times)
+    if (index := _find_early_operation(operations, timing, waits, qubits, last_uses)) >= 0:
+        raise _build_error(f"operation {index} can begin before its predecessor ends")
 
     pairs, release_clocks = evaluation.request_pairs, np.zeros(len(request_clocks) + 1, int)
-    release_clocks[schedule.clocks["released_pair"]] = diagonal
+    release_clocks[schedule.clocks["released_pair"]] = np.arange(clock_count)
     is_kept, hold_times = release_clocks[pairs] > 0, graph.requests["hold_times"][pairs, 1]
     release_clocks = np.where(is_kept, release_clocks[pairs], request_clocks)
-    is_early = find_early(last_uses[pairs], release_clocks, hold_times)
+    ends = schedule.task_times.take(graph.operation_tasks[last_uses[pairs]])
+    min_gaps = ends["offset"] + graph.operation_offsets[last_uses[pairs]] - hold_times
+    is_early = find_unordered(ends["clock"], release_clocks, min_gaps)
     _reject_any(is_early, "request {} frees its slot before its last use")
     return np.searchsorted(request_clocks, release_clocks, "right") - 1
 

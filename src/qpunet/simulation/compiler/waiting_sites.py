@@ -30,6 +30,7 @@ SITE = np.dtype([("operation", "i4"), ("qubit", "i4"), ("group", "i4")])
 GROUP = np.dtype([("offset", "i8"), ("start", "i4"), ("stop", "i4"), ("decay_class", "i8")])
 """The interval from clock `start` to clock `stop` plus `offset` picoseconds. Both clocks are 0
 if its length is constant."""
+_BUCKET_BITS = 3
 
 
 class WaitingSites(NamedTuple):
@@ -44,15 +45,19 @@ class WaitingSites(NamedTuple):
 def _intern_group(
     table: Array, groups: Array, group_count: int, fields: tuple[int, int, int, int]
 ) -> int:
-    """Return the group with `fields` from an open-addressing table; `group_count` if it is new."""
+    """Return the group with `fields` from an open-addressing table; `group_count` if it is new.
+
+    The first probe is in a bucket of the clock `stop`, so a walk through the circuit stays in the
+    processor's cache. Later probes depend on all fields.
+    """
     offset, start, stop, decay_class = fields
-    mask = len(table) - 1
-    position = np.int64(derive_key(offset ^ decay_class << 48, start << 32 | stop)) & mask
+    mask, key = len(table) - 1, np.int64(derive_key(offset ^ decay_class << 48, start << 32 | stop))
+    position = (stop << _BUCKET_BITS) + (key & (1 << _BUCKET_BITS) - 1) & mask
     while table[position] >= 0:
         group = groups[table[position]]
         if (group.offset, group.start, group.stop, group.decay_class) == fields:
             return int(table[position])
-        position = (position + 1) & mask
+        position = position + (key >> _BUCKET_BITS | 1) & mask
     table[position] = group_count
     group = groups[group_count]
     group.offset, group.start, group.stop, group.decay_class = fields

@@ -95,9 +95,9 @@ def add_plugin_inputs(model: ArrayBundle) -> bytes | None:
 
     Call it only in a process of its own. A plug-in that raises will do so in its batches too.
     """
-    name, decoders = decode_text(model["decoder"]), get_optional_decoders()
-    if not name.startswith(PLUGIN_PREFIX):
+    if not (name := decode_text(model["decoder"])).startswith(PLUGIN_PREFIX):
         return None
+    decoders = get_optional_decoders()
     copy_directories = tuple(path for x in decoders.values() for path in x.directories)
     trace, error_model = _Trace(copy_directories), load_error_model(model)
     loaded_names = set(sys.modules)

@@ -73,12 +73,11 @@ def extract_interactions(circuit: Circuit) -> Interactions:
     """Link the pins of `circuit` and find its segments and lifetimes."""
     operations = circuit.operations
     positions = np.flatnonzero(operations["kind"] == GATE2).astype(np.int32)
-    gates = operations[positions]
-    group_indices = np.cumsum(operations["flags"] & CONTINUES == 0)[positions]
+    gates = operations.take(positions)
     pin_count = 2 * len(gates)
     interactions = Interactions(
         positions=positions,
-        groups=np.searchsorted(group_indices, group_indices).astype(np.int32),
+        groups=np.empty(len(gates), np.int32),
         qubits=np.stack([gates["a"], gates["b"]], axis=1).ravel(),
         bases=np.stack([gates["code"] & 3, gates["code"] >> 2], axis=1).ravel().astype(np.int8),
         first_pins=np.full(circuit.qubit_count, NO_PIN, np.int32),
@@ -117,13 +116,15 @@ def _append_pin(interactions: Interactions, cursors: _Cursors, pin: int, end: in
 def _scan_operations(operations: Array, interactions: Interactions, cursors: _Cursors) -> None:
     """Fill `interactions`. A cursor's basis is 0 once no copy can survive to the next pin."""
     end = len(operations)
-    pin = 0
+    pin = group = 0
     for position in range(end):
         operation = operations[position]
         kind, qubit = operation["kind"], operation["a"]
+        group = group if operation["flags"] & CONTINUES else pin >> 1
         if qubit < 0 or kind == NOISE1:
             continue
         if kind == GATE2:
+            interactions.groups[pin >> 1] = group
             for _ in range(2):
                 _append_pin(interactions, cursors, pin, end)
                 pin += 1

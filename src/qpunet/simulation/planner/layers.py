@@ -66,11 +66,19 @@ def find_layers(interactions: Interactions, gate_runs: Array | None = None) -> L
 
 def mix_bits(values: Array) -> Array:
     """Return a 64-bit hash of each element."""
-    hashes = values.astype(np.uint64) + np.uint64(1)
-    for _ in range(2):
-        hashes *= np.uint64(0x9E3779B97F4A7C15)
-        hashes ^= hashes >> np.uint64(29)
+    hashes = values.astype(np.uint64, order="C")
+    _mix_in_place(hashes.reshape(-1))
     return hashes
+
+
+@leaf_kernel
+def _mix_in_place(hashes: Array) -> None:
+    for index in range(len(hashes)):
+        value = hashes[index] + np.uint64(1)
+        for _ in range(2):
+            value *= np.uint64(0x9E3779B97F4A7C15)
+            value ^= value >> np.uint64(29)
+        hashes[index] = value
 
 
 def sort_distinct(keys: Array) -> Array:

@@ -120,7 +120,7 @@ def _remove_operations(circuit: Circuit, is_removed: Array) -> Circuit:
     positions = np.append(0, np.cumsum(is_kept))
     waits = circuit.waits[positions[circuit.waits["stop"]] > 0]
     waits["start"], waits["stop"] = positions[waits["start"]], positions[waits["stop"]]
-    operations = operations[is_kept]
+    operations = operations.compress(is_kept)
     kinds, arguments = operations["kind"], operations["argument"]
     members = arguments[kinds == model.CORRELATED]
     is_member = np.isin(kinds, (model.CORRELATED, model.CORRELATED_TARGET))

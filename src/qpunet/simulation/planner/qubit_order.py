@@ -7,7 +7,7 @@ import numpy as np
 from qpunet.simulation.circuit import model
 from qpunet.simulation.circuit.model import Circuit, Parities
 from qpunet.simulation.compiler.routing_actions import Routing
-from qpunet.simulation.kernels.jit import leaf_kernel
+from qpunet.simulation.kernels.jit import kernel, leaf_kernel
 from qpunet.simulation.kernels.set_table import SetTable
 from qpunet.simulation.planner.interactions import NO_PIN, Interactions, extract_interactions
 from qpunet.simulation.planner.layers import find_layers, mix_bits
@@ -38,6 +38,17 @@ def _traverse_qubits(
                 pin = interactions.next_pins[pin]
 
 
+@kernel
+def _replace_qubits(operations: Array, new_qubits: Array) -> Array:
+    replaced = operations.copy()
+    for operation in replaced:
+        if operation.a >= 0:
+            operation.a = new_qubits[operation.a]
+        if model.HAS_SECOND_QUBIT[operation.kind]:
+            operation.b = new_qubits[operation.b]
+    return replaced
+
+
 def renumber_qubits(circuit: Circuit) -> Circuit:
     """Return `circuit` with its qubits, and `qubit_labels`, in breadth-first order.
 
@@ -54,10 +65,7 @@ def renumber_qubits(circuit: Circuit) -> Circuit:
     _, _, inverse, counts = np.unique_all(hashes)
     roots = np.lexsort((hashes, counts[inverse]))
     _traverse_qubits(interactions, roots, np.zeros(len(roots), np.bool_), order := roots.copy())
-    indices, operations = np.append(np.argsort(order), -1), circuit.operations.copy()
-    has_second = model.HAS_SECOND_QUBIT[operations["kind"]]
-    operations["a"] = indices[operations["a"]]
-    operations["b"][has_second] = indices[operations["b"][has_second]]
+    operations = _replace_qubits(circuit.operations, np.argsort(order))
     return dataclasses.replace(
         circuit, operations=operations, qubit_labels=circuit.qubit_labels[order]
     )

@@ -18,11 +18,13 @@ from qpunet.simulation.engine.frame_format import (
     THRESHOLD_SCALE,
 )
 from qpunet.simulation.engine.streams import TILE_SHOTS, compute_geometric_scales
-from qpunet.simulation.kernels.jit import kernel
+from qpunet.simulation.kernels.jit import kernel, leaf_kernel
 from qpunet.support.arrays import Array
 
 _DIGIT_COST, _DEPOLARIZATION_COST = 3, 20
 """The time to depolarize a tile bit-sliced, per digit of the density and once, in sparse events."""
+_SPLIT, _UNSPLIT, _FLIPPED, _HERALDED, _TWO_QUBIT = range(_BLOCK_COUNT := 5)
+"""The blocks of channels that QPUs sample. A channel's key is `_BLOCK_COUNT * row + block`."""
 
 
 class OperationChannels(NamedTuple):
@@ -100,45 +102,63 @@ def split_depolarization(channels: Array) -> tuple[Array, Array]:
     return scaled_densities, remainders
 
 
+@leaf_kernel
+def _find_channel_keys(
+    operations: Array, channels1: Array, keys: Array, supports: Array, key_channels: Array
+) -> None:
+    """Set the `supports` of link noise, and the `keys` of other noise with 1 in `key_channels`."""
+    for index, operation in enumerate(operations):
+        kind, row, block = operation.kind, operation.argument, -1
+        if operation.flags & model.LINK_SAMPLED:
+            for outcome in range(2 * HERALD_BIT if kind == model.HERALD else channels1.shape[1]):
+                supports[index] |= (kind == model.HERALD or channels1[row, outcome] > 0) << outcome
+        elif kind == model.NOISE1:
+            # A cat copy repeats the outcome of its primary qubit's channel, so that is one draw.
+            following = operations[min(index + 1, len(operations) - 1)]
+            block = _UNSPLIT if following.kind == model.NOISE_COPY else _SPLIT
+        elif kind == model.NOISE2:
+            block = _TWO_QUBIT
+        elif kind in (model.MEASURE, model.PAD, model.HERALD) and operation.b >= 0:
+            row, block = operation.b, _HERALDED if kind == model.HERALD else _FLIPPED
+        if block >= 0:
+            keys[index] = _BLOCK_COUNT * row + block
+            key_channels[keys[index]] = 1
+
+
+@leaf_kernel
+def _replace_channel_keys(key_channels: Array, values: Array, keys: Array, outputs: Array) -> None:
+    """Replace each key with its channel, and copy that column of `values` to `outputs`."""
+    for index, key in enumerate(keys):
+        if key >= 0:
+            channel = keys[index] = key_channels[key]
+            outputs[0, index], outputs[1, index] = values[0, channel], values[1, channel]
+
+
 def collect_channels(circuit: Circuit) -> OperationChannels:
     """Return the channels of a distributed circuit. Link-sampled noise gets only a support."""
-    operations = circuit.operations
-    kinds, arguments = operations["kind"].copy(), operations["argument"]
-    channels, streams = np.full(len(kinds), -1, np.int32), np.arange(len(kinds), dtype=np.int32)
-    supports = np.zeros(len(kinds), np.uint16)
-    is_link_sampled = (operations["flags"] & model.LINK_SAMPLED) > 0
-    is_herald = kinds == model.HERALD
-    is_link_noise = is_link_sampled & ~is_herald
-    supports[is_link_noise] = _compute_supports(circuit.channels1)[arguments[is_link_noise]]
-    supports[is_link_sampled & is_herald] = (1 << 2 * HERALD_BIT) - 1
-    is_flipped = ((kinds == model.MEASURE) | (kinds == model.PAD)) & (operations["b"] >= 0)
-    is_local = (kinds == model.NOISE1) & ~is_link_sampled
-    # A cat copy repeats the outcome of its primary qubit's channel, which must therefore be one
-    # draw.
-    is_split = is_local & (np.roll(kinds, -1) != model.NOISE_COPY)
-    channel_densities, remainders = split_depolarization(circuit.channels1)
-    densities = np.zeros(len(kinds), np.uint16)
-    densities[is_split] = channel_densities[arguments[is_split]]
-
+    operations, count = circuit.operations, len(circuit.operations)
+    channels, streams = np.full(count, -1, np.int32), np.arange(count, dtype=np.int32)
+    supports, densities = outputs = np.zeros((2, count), np.uint16)
+    row_count = max(len(circuit.channels1), len(circuit.channels2))
+    key_channels = np.zeros(_BLOCK_COUNT * row_count, np.int32)
+    _find_channel_keys(operations, circuit.channels1, channels, supports, key_channels)
+    rows, block_indices = np.divmod(keys := np.flatnonzero(key_channels > 0), _BLOCK_COUNT)
+    key_channels[keys[np.argsort(block_indices, kind="stable")]] = np.arange(len(keys))
     blocks: list[Array] = []
-    for mask, field, table, first_outcome in (
-        (is_split, "argument", remainders, 0),
-        (is_local & ~is_split, "argument", circuit.channels1, 0),
-        (is_flipped, "b", circuit.channels1, 0),
-        (is_herald & ~is_link_sampled, "b", circuit.channels1, HERALD_BIT),
-        (kinds == model.NOISE2, "argument", circuit.channels2, 0),
-    ):
-        indices = np.flatnonzero(mask)
-        rows = operations[field][indices]
-        is_used = np.bincount(rows, minlength=len(table)) > 0
-        block_rows = (np.cumsum(is_used) - 1)[rows]
-        block = np.zeros((np.count_nonzero(is_used), OUTCOME_COUNT))
-        block[:, first_outcome : first_outcome + table.shape[1]] = table[is_used]
-        channels[indices] = sum(map(len, blocks)) + block_rows
-        supports[indices] = _compute_supports(block)[block_rows]
+    values = np.zeros((2, len(keys)), np.uint16)  # Each channel's support and density.
+    for index in range(_BLOCK_COUNT):
+        table = circuit.channels2 if index == _TWO_QUBIT else circuit.channels1
+        table = table.take(rows[block_indices == index], axis=0)
+        start, first_outcome = sum(map(len, blocks)), HERALD_BIT * (index == _HERALDED)
+        if index == _SPLIT:
+            values[1, : len(table)], table = split_depolarization(table)
+        block = np.zeros((len(table), OUTCOME_COUNT))
+        block[:, first_outcome : first_outcome + table.shape[1]] = table
+        values[0, start : start + len(table)] = _compute_supports(block)
         blocks.append(np.cumsum(block, axis=1))
+    _replace_channel_keys(key_channels, values, channels, outputs)
 
-    members = np.flatnonzero(kinds == model.CORRELATED)
+    members = np.flatnonzero(operations["kind"] == model.CORRELATED)
     chains, heads = _expand_chains(circuit.correlated_probabilities, operations["code"][members])
     channels[members] = sum(map(len, blocks)) + np.arange(len(members))
     streams[members] = members[heads]

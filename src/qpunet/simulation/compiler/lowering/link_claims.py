@@ -93,9 +93,11 @@ def build_claims(
         routes.slot_counts,
         routes.attempt_counts,
     )
-    runs, ranks = enumerate_members((counts * (pools["size"][:, routes.qpus] > 0)).ravel())
+    runs, ranks = enumerate_members(
+        (counts * ((pools["size"] > 0).take(routes.qpus, axis=1))).ravel()
+    )
     kinds, entries = np.divmod(runs, len(routes.qpus) or 1)
-    claims, is_comm = pools[kinds, routes.qpus[entries]], kinds == COMM_POOL
+    claims, is_comm = pools.take(kinds * pools.shape[1] + routes.qpus[entries]), kinds == COMM_POOL
     holds = np.where(ranks == 0, hold_times[entries], 0)
     claims["hold_time"] = np.where(holds < 0, -1, np.maximum(holds, notice)) * is_comm
     claims["rank"] = ranks + _count_kept_slots(routes, hold_times < 0, steps)[entries] * is_comm
@@ -106,4 +108,4 @@ def build_claims(
     keys = routes.requests[entries] * POOL_KIND_COUNT + _POOL_KINDS[kinds]
     order, shape = np.argsort(keys, kind="stable"), (len(routes.is_direct), POOL_KIND_COUNT)
     stops = np.bincount(keys, minlength=np.prod(shape)).reshape(shape).cumsum(axis=1)
-    return claims[order], routes.requests[entries[order]], stops
+    return claims.take(order), routes.requests[entries[order]], stops

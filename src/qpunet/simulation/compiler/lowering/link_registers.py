@@ -77,7 +77,8 @@ def reuse_registers(timeline: Timeline, sites: Sequence[Array], failure_sites: A
     columns = [addresses for addresses, _ in (*writes, *reads)]
     for table in (*sites, failure_sites):
         columns += [table["start_address"], table["stop_address"]]
+    shifts = (registers - np.arange(len(registers), dtype=np.int32)) * LANE_COUNT
     for addresses in columns:
-        addresses[:] = registers[addresses // LANE_COUNT] * LANE_COUNT + addresses % LANE_COUNT
+        addresses += shifts.take(addresses // LANE_COUNT)
     parameters["register_file_size"] = (registers.max() + 1) * LANE_COUNT
     return timeline

@@ -29,9 +29,19 @@ from qpunet.simulation.compiler.schedule.tasks import TaskGraph
 from qpunet.simulation.engine.pools import replace_earliest
 from qpunet.simulation.engine.streams import draw_words, to_coarse_exponential
 from qpunet.simulation.engine.timeline_format import LANE_COUNT
+from qpunet.simulation.kernels.intrinsics import get_pointers
 from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, int64_kernel, kernel
-from qpunet.simulation.kernels.simd import Vector, convert, load, prefetch, store, sum_lanes
-from qpunet.simulation.kernels.sorting import sort_by_key
+from qpunet.simulation.kernels.simd import (
+    Vector,
+    allocate_aligned,
+    broadcast,
+    convert,
+    load,
+    prefetch,
+    store,
+    sum_lanes,
+)
+from qpunet.simulation.kernels.sorting import argsort_with_ties, sort_by_key
 from qpunet.support.arrays import Array, Row
 
 _CLAIM = np.dtype(
@@ -44,11 +54,14 @@ The request waits until `spare_count` further slots are free, as far as none is 
 _FREE_TIME_TYPE = np.float32
 _TASK_STATE = np.dtype(
     [(name, "i4") for name in ("first_arc", "first_release", "missing_count", "row", "pair")]
+    + [("first_successor", "i4")]
 )
 """All that the simulation reads of a task, in one cache line. `missing_count` of its predecessors
-have not ended. It has a `row` of times from the end of the first until it has run, or else -1."""
+have not ended. It has a `row` of times from the end of the first until it has run, or else -1.
+`first_successor` serves only for prefetching."""
 _ARC = np.dtype([("after", "i4"), ("offset", _FREE_TIME_TYPE)])
 """A dependency of task `after`, in seconds."""
+_COUNTS = np.dtype([(name, "i8") for name in ("used_rows", "free_rows", "finished")])
 _NO_SWITCHES = np.zeros(0, SWITCH)
 _DEFERRAL_SHARE, _MAX_DEFERRAL_FACTOR = 0.75, 4
 """A deferral is this share of a request's lag, and at most this many times the time of the queue.
@@ -97,9 +110,24 @@ class _Pools(NamedTuple):
     groups_links: bool
 
 
-@inline_int64_kernel
-def _get_claim_rows(pools: _Pools, pair: int) -> slice:
-    return slice(pools.claim_offsets[pair], pools.claim_offsets[pair + 1])
+class _Tasks(NamedTuple):
+    """The state of the tasks in a simulation.
+
+    Attributes:
+        states, arcs, released_pairs: from `_list_successors`.
+        times: rows of `LANE_COUNT` seconds.
+        free_rows: int32: a stack of the rows of `times` that were used and are free again.
+        finished: int32: a stack of the tasks whose predecessors have ended.
+        counts: one `_COUNTS` row.
+    """
+
+    states: Array
+    arcs: Array
+    released_pairs: Array
+    times: Array
+    free_rows: Array
+    finished: Array
+    counts: Array
 
 
 @int64_kernel
@@ -113,11 +141,12 @@ def _can_keep_slot(pools: _Pools, pool: int, pair: int) -> bool:
         keeper = min(keeper, pools.kept_pairs[first + level - 1]) if level else keeper
         cursor = pools.cursors[first + level]
         while cursor < stop and (
-            pools.is_started[pools.demands[cursor, 0]] or pools.demands[cursor, 1] < size - level
+            pools.is_started[pools.demands[2 * cursor]]
+            or pools.demands[2 * cursor + 1] < size - level
         ):
             cursor += 1
         pools.cursors[first + level] = cursor
-        if cursor < stop and pools.demands[cursor, 0] < keeper:
+        if cursor < stop and pools.demands[2 * cursor] < keeper:
             return False
     return True
 
@@ -125,7 +154,8 @@ def _can_keep_slot(pools: _Pools, pool: int, pair: int) -> bool:
 @int64_kernel
 def _find_blocking_pool(pools: _Pools, pair: int) -> int:
     """Return a pool whose kept slots keep the request from starting, or -1."""
-    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+    for row in range(pools.claim_offsets[pair], pools.claim_offsets[pair + 1]):
+        claim = pools.claims[row]
         size = pools.offsets[claim.pool + 1] - pools.offsets[claim.pool]
         if pools.kept_counts[claim.pool] + claim.count > size or (
             claim.hold_time < 0 and not _can_keep_slot(pools, claim.pool, pair)
@@ -153,7 +183,8 @@ def _announce_request(pools: _Pools, pair: int) -> float:
     Its lag is the time that its busiest pool needs for the requests of a higher priority.
     """
     lag = queue_time = 0.0
-    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+    for row in range(pools.claim_offsets[pair], pools.claim_offsets[pair + 1]):
+        claim = pools.claims[row]
         pool, load_time = claim.pool, pools.loads[claim.row + 1] - pools.loads[claim.row]
         while pools.is_started[pools.ranked_pairs[pools.first_rows[pool]]]:
             pools.first_rows[pool] += 1
@@ -175,7 +206,8 @@ def _get_reconfiguration_time(pools: _Pools, claim: Row) -> float:
 @int64_kernel
 def _find_start_time(pools: _Pools, pair: int) -> float:
     time = 0.0
-    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+    for row in range(pools.claim_offsets[pair], pools.claim_offsets[pair + 1]):
+        claim = pools.claims[row]
         delay = _get_reconfiguration_time(pools, claim) * pools.groups_links
         size = pools.offsets[claim.pool + 1] - pools.offsets[claim.pool]
         count = min(claim.count + claim.spare_count, size - pools.kept_counts[claim.pool])
@@ -184,20 +216,23 @@ def _find_start_time(pools: _Pools, pair: int) -> float:
 
 
 @int64_kernel
-def _start_request(pools: _Pools, pair: int, times: Array, mean: float, deviation: float) -> None:
-    """Replace the samples `times` of when the request is ready by those of its consumption."""
-    start, draws = load(times, 0), to_coarse_exponential(draw_words(np.uint64(0), pair))
+def _start_request(
+    pools: _Pools, pair: int, ready: Vector, mean: float, deviation: float
+) -> Vector:
+    """Return the samples of the request's consumption, given those of when it is `ready`."""
+    start, draws = ready, to_coarse_exponential(draw_words(np.uint64(0), pair))
     delay = 0.0
-    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+    for row in range(pools.claim_offsets[pair], pools.claim_offsets[pair + 1]):
+        claim = pools.claims[row]
         start = max(start, _load_free_time(pools, claim.pool, claim.count))
         if _get_reconfiguration_time(pools, claim):
             delay = max(delay, claim.reconfiguration_time)
             pools.reconfiguration_counts[claim.pool] += 1
             pools.link_stamps[claim.link] = pools.reconfiguration_counts[claim.pool]
     end = start + (draws * (LANE_COUNT / sum_lanes(draws)) - 1) * deviation + (mean + delay)
-    store(times, 0, convert(end, _FREE_TIME_TYPE))
     pools.is_started[pair] = True
-    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+    for row in range(pools.claim_offsets[pair], pools.claim_offsets[pair + 1]):
+        claim = pools.claims[row]
         pools.queue_lengths[claim.pool] -= claim.count
         for index in range(claim.hold_time < 0, claim.count):
             _return_slot(pools, claim.pool, end + claim.hold_time * (index == 0))
@@ -208,14 +243,16 @@ def _start_request(pools: _Pools, pair: int, times: Array, mean: float, deviatio
                 pools.kept_pairs[slot], slot = pools.kept_pairs[slot - 1], slot - 1
             pools.kept_pairs[slot] = pair
             pools.kept_counts[claim.pool] += 1
+    return convert(end, _FREE_TIME_TYPE)
 
 
 @int64_kernel
-def _release_slot(pools: _Pools, pair: int, times: Array, duration: float) -> int:
-    """Free the qubit that `pair` keeps, `duration` after `times`. Returns its pool, or -1."""
-    for claim in pools.claims[_get_claim_rows(pools, pair)]:
+def _release_slot(pools: _Pools, pair: int, time: Vector) -> int:
+    """Free the qubit that `pair` keeps at `time`. Returns its pool, or -1."""
+    for row in range(pools.claim_offsets[pair], pools.claim_offsets[pair + 1]):
+        claim = pools.claims[row]
         if claim.hold_time < 0:
-            _return_slot(pools, claim.pool, load(times, 0) + duration)
+            _return_slot(pools, claim.pool, time)
             pools.kept_counts[claim.pool] -= 1
             first = pools.offsets[claim.pool]
             for slot in range(first, first + pools.kept_counts[claim.pool]):
@@ -225,65 +262,90 @@ def _release_slot(pools: _Pools, pair: int, times: Array, duration: float) -> in
     return -1
 
 
+@inline_int64_kernel
+def _add_finished_task(tasks: _Tasks, task: int) -> None:
+    tasks.finished[tasks.counts[0].finished] = task
+    tasks.counts[0].finished += 1
+
+
+@inline_kernel
+def _delay_task(tasks: _Tasks, state: Row, time: Vector) -> None:
+    """Let the task of `state` start no sooner than `time`, and give it a row if it has none."""
+    counts = tasks.counts[0]
+    if state.row >= 0:
+        time = max(load(tasks.times, state.row * LANE_COUNT), time)
+    elif counts.free_rows:
+        counts.free_rows -= 1
+        state.row, time = tasks.free_rows[counts.free_rows], max(time, 0)
+    else:
+        state.row, time = counts.used_rows, max(time, 0)
+        counts.used_rows += 1
+    store(tasks.times, state.row * LANE_COUNT, time)
+
+
+@inline_int64_kernel
+def _end_task(tasks: _Tasks, task: int, start_times: Vector) -> None:
+    """Pass the task's times to its successors, and free its row."""
+    state, counts = tasks.states[task], tasks.counts[0]
+    tasks.free_rows[counts.free_rows] = state.row
+    counts.free_rows += 1
+    for index in range(state.first_arc, tasks.states[task + 1].first_arc):
+        arc = tasks.arcs[index]
+        after = tasks.states[arc.after]
+        prefetch(tasks.arcs, after.first_arc)
+        prefetch(tasks.states, after.first_successor)
+        _delay_task(tasks, after, start_times + arc.offset)
+        after.missing_count -= 1
+        if after.missing_count == 0:
+            _add_finished_task(tasks, arc.after)
+
+
 @kernel
 def _simulate_requests(
-    graph: TaskGraph,
-    successors: tuple[Array, Array, Array],
-    pools: _Pools,
+    graph_arrays: TaskGraph,
+    task_arrays: _Tasks,
+    pool_arrays: _Pools,
     requests: tuple[Array, Array, Array, Array],
     seconds_per_picosecond: float,
 ) -> Array:
     """Return the pairs in the order in which their requests start.
 
     Args:
-        successors: from `_list_successors`.
         requests: by pair, its priority (the lowest first), an index that is equal only for equal
             routes, and the mean and standard deviation of its time in picoseconds.
     """
-    states, arcs, released_pairs = successors
+    # Each use of a tuple of arrays would count a reference to all of them.
+    graph, tasks = get_pointers(graph_arrays), get_pointers(task_arrays)
+    pools, states, counts = get_pointers(pool_arrays), tasks.states, tasks.counts[0]
     (priorities, route_indices, means, deviations), scale = requests, seconds_per_picosecond
-    finished: list[Any] = [np.int64(x) for x in np.flatnonzero(states["missing_count"][:-1] == 0)]
-    times = np.zeros((0, LANE_COUNT), _FREE_TIME_TYPE)
-    free_rows, order, count = finished[:0], np.empty(len(priorities), np.int64), 0
+    for task in range(len(graph_arrays.tasks)):
+        if states[task].missing_count == 0:
+            _delay_task(tasks, states[task], broadcast(_FREE_TIME_TYPE(0)))
+            _add_finished_task(tasks, task)
+    order, count = np.empty(len(priorities), np.int64), 0
     # Heaps. An event is (time, whether the request is queued, priority, pair). A route's queue has
     # (priority, pair), and a pool's `blocked` heap has pairs.
     events = [(0.0, False, 0, 0)][:0]
     queues = [[(0, 0)][:0] for _ in range(route_indices.max() + 1)]
-    blocked = [finished[:0] for _ in pools.kept_counts]
-    now, changed_pools = 0.0, finished[:0]
+    blocked = [[0][:0] for _ in pool_arrays.kept_counts]
+    now = 0.0
+    changed_pools: list[Any] = [0][:0]
     started_task: Any = -1
     pair: Any
-    while finished or events or changed_pools:
-        if finished:
-            task = finished.pop()
-            state, following = states[task], states[task + 1]
-            arc_count = following.first_arc - state.first_arc
-            if len(free_rows) <= arc_count:
-                added = np.zeros((len(times) + arc_count + 1, LANE_COUNT), _FREE_TIME_TYPE)
-                free_rows.extend(range(len(times), len(times) + len(added)))
-                times = np.concatenate((times, added))
-            if state.row < 0:
-                state.row = free_rows.pop()
-            start_times, pair = load(times, state.row * LANE_COUNT), np.int64(state.pair)
+    while counts.finished or events or changed_pools:
+        if counts.finished:
+            counts.finished -= 1
+            task = tasks.finished[counts.finished]
+            state = states[task]
+            start_times, pair = load(tasks.times, state.row * LANE_COUNT), np.int64(state.pair)
             if pair >= 0 and task != started_task:
                 time = sum_lanes(start_times) / LANE_COUNT + _announce_request(pools, pair)
                 heapq.heappush(events, (time, False, priorities[pair], pair))
                 continue
-            for index in range(state.first_arc, following.first_arc):
-                arc = arcs[index]
-                after, end = states[arc.after], start_times + arc.offset
-                prefetch(arcs, after.first_arc)
-                if after.row < 0:
-                    after.row = free_rows.pop()
-                store(times, after.row * LANE_COUNT, max(load(times, after.row * LANE_COUNT), end))
-                after.missing_count -= 1
-                if after.missing_count == 0:
-                    finished.append(np.int64(arc.after))
-            for index in range(state.first_release, following.first_release):
-                own, duration = times[state.row], graph.tasks[task].duration * scale
-                changed_pools.append(_release_slot(pools, released_pairs[index], own, duration))
-            store(times, state.row * LANE_COUNT, 0.0)
-            free_rows.append(np.int64(state.row))
+            _end_task(tasks, task, start_times)
+            for index in range(state.first_release, states[task + 1].first_release):
+                end_times = start_times + graph.tasks[task].duration * scale
+                changed_pools.append(_release_slot(pools, tasks.released_pairs[index], end_times))
         elif changed_pools:
             pool = changed_pools.pop()
             if pool >= 0 and blocked[pool]:
@@ -305,12 +367,14 @@ def _simulate_requests(
                 continue
             else:
                 started_task = np.int64(graph.requests[pair].task)
-                own = times[states[started_task].row]
-                _start_request(pools, pair, own, means[pair] * scale, deviations[pair] * scale)
+                offset, mean = states[started_task].row * LANE_COUNT, means[pair] * scale
+                ready = load(tasks.times, offset)
+                end_times = _start_request(pools, pair, ready, mean, deviations[pair] * scale)
+                store(tasks.times, offset, end_times)
                 order[count], count = pair, count + 1
-                finished.append(started_task)
-                for claim in pools.claims[_get_claim_rows(pools, pair)]:
-                    changed_pools.append(np.int64(claim.pool))
+                _add_finished_task(tasks, started_task)
+                for row in range(pools.claim_offsets[pair], pools.claim_offsets[pair + 1]):
+                    changed_pools.append(np.int64(pools.claims[row].pool))
             heapq.heappop(queue)
             if queue:
                 heapq.heappush(events, (now, True, queue[0][0], queue[0][1]))
@@ -352,7 +416,7 @@ def _create_pools(
     claims["pair"], claims["count"] = routes.requests[entries], counts[is_attempt, entries]
     claims["pool"] = routes.qpus[entries] + is_attempt * slot_counts.shape[1]
     claims = np.append(claims, _list_analyzer_claims(routes, switches, slot_counts.size))
-    claims = claims[np.argsort(claims["pair"], kind="stable")]
+    claims = claims.take(np.argsort(claims["pair"], kind="stable"))
 
     sizes = np.append(slot_counts, switches["analyzer_count"])
     rows, demand_offsets = sort_by_key(claims["pool"].copy(), len(sizes))
@@ -361,7 +425,9 @@ def _create_pools(
     keys, is_kept = bases + graph.requests["task"][pairs], claims["hold_time"][rows] < 0
     release_keys = np.sort((bases + graph.requests["release_task"][pairs])[is_kept])
     kept_counts = np.cumsum(is_kept) - is_kept - np.searchsorted(release_keys, keys)
-    ranked_rows = np.lexsort((ranks[claims["pair"]], claims["pool"]))
+    ranked_rows = argsort_with_ties(
+        claims["pool"].astype(np.int64) << 32 | ranks[claims["pair"]], claims["pair"]
+    )
     claims["row"][ranked_rows] = np.arange(len(rows))
     loads = routes.pair_times[claims["pair"]] * claims["count"] / sizes[claims["pool"]]
     return _Pools(
@@ -378,7 +444,7 @@ def _create_pools(
         np.append(0, np.cumsum(loads[ranked_rows])) * (scale * PICOSECONDS),
         demand_offsets[:-1].copy(),
         np.zeros(len(sizes), np.int64),
-        np.zeros(len(graph.requests), np.bool_),
+        np.zeros(len(graph.requests), np.uint8),
         sizes.copy(),
         np.zeros(len(routes.links), np.int64),
         groups_links=False,
@@ -398,29 +464,40 @@ def _index_routes(routes: Routes) -> Array:
 def _list_successors(graph: TaskGraph, scale: float) -> tuple[Array, Array, Array]:
     """Return a `_TASK_STATE` for each task and one more, the `_ARC` rows and the released pairs."""
     task_count, offsets = len(graph.tasks), graph.dependency_offsets
-    rows, arc_offsets = sort_by_key(graph.dependencies["before"].copy(), task_count)
     release_keys = (graph.requests["release_task"] + 1).astype(np.int32)
     pairs, release_offsets = sort_by_key(release_keys, task_count + 1)
-    states: Array = np.empty(task_count + 1, _TASK_STATE)
-    arcs: Array = np.empty(len(rows), _ARC)
+    states: Array = np.zeros(task_count + 1, _TASK_STATE)
+    arcs: Array = np.empty(len(graph.dependencies), _ARC)
+    for row in graph.dependencies:
+        states[row.before].first_arc += 1
+    arc_count = 0
     for task, state in enumerate(states):
-        state.first_arc, state.first_release = arc_offsets[task], release_offsets[task + 1]
+        arc_count += state.first_arc
+        state.first_arc, state.first_release = arc_count, release_offsets[task + 1]
         if task < task_count:
             state.missing_count = offsets[task + 1] - offsets[task]
             state.row, state.pair = -1, graph.tasks[task].pair
-    for index, arc in enumerate(arcs):
-        row = graph.dependencies[rows[index]]
-        arc.after, arc.offset = row.after, row.offset * scale
+    for row in graph.dependencies[::-1]:
+        state = states[row.before]
+        state.first_arc, state.first_successor = state.first_arc - 1, row.after
+        arcs[state.first_arc].after, arcs[state.first_arc].offset = row.after, row.offset * scale
     return states, arcs, pairs
 
 
 def _order_requests(
     graph: TaskGraph, routes: Routes, pools: _Pools, ranks: Array, scale: float
 ) -> Array:
-    successors = _list_successors(graph, scale)
+    task_count = len(graph.tasks)
+    tasks = _Tasks(
+        *_list_successors(graph, scale),
+        allocate_aligned(task_count * LANE_COUNT, _FREE_TIME_TYPE),  # Few rows are ever touched.
+        np.empty(task_count, np.int32),
+        np.empty(task_count, np.int32),
+        np.zeros(1, _COUNTS),
+    )
     times = (routes.pair_times * PICOSECONDS, routes.pair_deviations * PICOSECONDS)
     requests = (ranks, _index_routes(routes), *times)
-    return _simulate_requests(graph, successors, pools, requests, scale)
+    return _simulate_requests(graph, tasks, pools, requests, scale)
 
 
 def _rank_values(values: Array) -> Array:

@@ -35,7 +35,8 @@ def can_borrow(graph: TaskGraph, routes: Routes, slot_counts: Array) -> bool:
     """
     pairs, rows = np.arange(len(graph.requests)), graph.dependencies
     last_pairs = find_last_requests(graph, pairs, create_timers(len(graph.tasks)))
-    rows, awaited_pairs = rows[graph.tasks["pair"][rows["after"]] >= 0], np.full(len(pairs), -1)
+    rows = rows.compress(np.repeat(graph.tasks["pair"] >= 0, np.diff(graph.dependency_offsets)))
+    awaited_pairs = np.full(len(pairs), -1)
     np.maximum.at(awaited_pairs, graph.tasks["pair"][rows["after"]], last_pairs[rows["before"]])
     entries = np.flatnonzero(slot_counts[:, routes.qpus].any(axis=0))
     entries = entries[np.argsort(routes.qpus[entries], stable=True)]
