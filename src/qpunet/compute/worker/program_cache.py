@@ -120,10 +120,10 @@ class ProgramDirectory:
 
     async def _verify_if_changed(self) -> None:
         """Like `verify`, but hash no pages that an earlier call has verified."""
-        if self._verified_pages and await _run_verification(self._verified_pages.is_unchanged):
-            return
-        self._set_verified_pages(None)
-        self._set_verified_pages(await _run_verification(self._map_and_verify_files))
+        pages = self._verified_pages
+        if pages is None or not await _run_verification(pages.is_unchanged):
+            self._set_verified_pages(None)
+            self._set_verified_pages(await _run_verification(self._map_and_verify_files))
 
     def _map_and_verify_files(self) -> CachedPages | None:
         pages = None
