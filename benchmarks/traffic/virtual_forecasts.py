@@ -10,8 +10,10 @@ after a dry run.
 import argparse
 import asyncio
 import itertools
+import json
 import random
 import time
+from pathlib import Path
 
 from benchmarks.cluster.many_workers import add_simulation_arguments
 from benchmarks.cluster.simulated_executor import Costs
@@ -73,6 +75,8 @@ async def run_backlog(ledger, sample, options):
         rows = await read_forecasts(backlog, options.timeout)
         print(f"{time.monotonic():.0f} s, {len({row['sweep_id'] for row in rows})} sweeps ended")
         print_report([row for row in rows if row["time"] > (options.lose_workers_at or 0)], {})
+        if options.output:
+            options.output.write_text(json.dumps(rows))
         for task in asyncio.all_tasks():
             task.cancel()
 
@@ -89,8 +93,10 @@ def main():
     add("--shots", type=int, default=1_000_000)
     add("--lose-workers-at", type=float, help="90%% vanish; only later forecasts count")
     add("--timeout", type=float, default=3600, help="omits unfinished sweeps")
+    add("--even", dest="uneven", action="store_false", help="all users have equal sweeps")
+    add("--output", type=Path, help="a JSON file for all forecasts")
     add("--seed", type=int, default=0)
-    parser.set_defaults(workers=10, cores=4, costs=_COSTS, uneven=True)
+    parser.set_defaults(workers=10, cores=4, costs=_COSTS)
     options = parser.parse_args()
     random.seed(options.seed)
     run_on_virtual_clock(run_backlog, options)
