@@ -22,6 +22,7 @@ from qpunet.control.forecasts.forecaster import (
 from qpunet.control.ledger.entries import SetPriority
 from qpunet.control.ledger.model import ConfigurationKey
 from qpunet.control.scheduler.ledger_feed import LedgerFeed
+from qpunet.control.scheduler.machines import Machine
 from qpunet.control.scheduler.scheduler import Scheduler
 from qpunet.control.scheduler.work import WorkTraits
 from tests.support.ledger_entries import (
@@ -39,13 +40,13 @@ from tests.support.ledger_state import ledger  # noqa: F401
 GENERATOR = "surface_code:rotated_memory_x"
 
 
-def submit_sweep(ledger, name, distances, max_errors=None, measured_count=0):
+def submit_sweep(ledger, name, distances, max_errors=None, measured_count=0, owner="alice"):
     """A batch takes distance^3 seconds, and has 10 errors. A configuration has 1,000 batches."""
     sweep = create_sweep(name, shots=1000 * BATCH_SIZE, max_errors=max_errors)
     circuits = ({"generator": GENERATOR, "distance": d, "rounds": d} for d in distances)
     texts = (json.dumps({"circuit": circuit, "label": name}) for circuit in circuits)
     specs = [replace(sweep.configurations[0], configuration_json=text) for text in texts]
-    ledger.apply(sweep := replace(sweep, configurations=specs))
+    ledger.apply(sweep := replace(sweep, owner=owner, configurations=specs))
     for index, distance in enumerate(distances[:measured_count]):
         ledger.apply(create_plan(key := get_key(sweep, index)))
         costs = {"qpu_cpu_ns": distance**3 * 10**9, "link_bytes": 10**15}
@@ -245,3 +246,30 @@ def test_an_idle_users_debt_delays_only_a_large_dry_run(ledger, shot_count, is_d
         for x in ("grace", "ada")
     )
     assert debtor - newcomer == pytest.approx(is_delayed * debt_seconds, abs=1)
+
+
+@pytest.mark.parametrize("is_reserved", [False, True])
+def test_a_machine_finishes_its_serial_family_whatever_the_users_share(ledger, is_reserved):
+    sweep_id = submit_sweep(ledger, "a", (3,), measured_count=1)
+    for user in "bcd":
+        submit_sweep(ledger, user, (3,), measured_count=1, owner=user)
+    scheduler, machine = create_scheduler(ledger, core_count=4), Machine("m", False, 4, 0, None)
+    machine.attach_work(work := scheduler.queue.works[sweep_id, 0], 1)
+    machine.serial_family = work.family if is_reserved else None
+    forecast = get_forecasts(ledger, [sweep_id], scheduler=scheduler)[sweep_id]
+    core_count = 4 if is_reserved else 1
+    assert forecast.finish_seconds == pytest.approx(999 * 3**3 / core_count, rel=1e-3)
+
+
+def test_a_family_pays_for_one_timeline(ledger):
+    sweep_id = submit_sweep(ledger, "a", (3,) * 4)
+    for index in range(4):
+        ledger.apply(create_plan(ConfigurationKey(sweep_id, index)))
+    scheduler = create_scheduler(ledger)
+    first, *others = scheduler.queue.works.values()
+    for work in others:
+        scheduler.queue.move_work(work, first.family)
+    for work in first.family.works:
+        work.is_measured, work.batch_seconds, work.link_seconds, work.timeline = True, 5, 4, "same"
+    forecast = get_forecasts(ledger, [sweep_id], scheduler=scheduler)[sweep_id]
+    assert forecast.finish_seconds == pytest.approx(1000 * (4 + 4 * 1), rel=1e-3)

@@ -119,5 +119,5 @@ def test_a_malformed_file_has_a_finite_profile(text):
 )
 def test_extreme_settings_have_a_finite_positive_cost(ledger, settings, decoder):
     inputs = read_inputs(ledger, create_configuration(settings, {"decoder": decoder}))
-    cost = CostModel().predict_unplanned_cost(inputs, 1.0, is_audited=True)
+    cost = CostModel().predict_unplanned_cost(inputs, 1.0, 1, is_audited=True)
     assert all(0 < seconds < math.inf for seconds in cost)

@@ -178,14 +178,20 @@ class CostModel:
     """One regression for each measured quantity. Until it has a measurement, the prior holds."""
 
     def __init__(self) -> None:
-        self._shots, self._rates, self._estimates = (RidgeRegression() for _ in range(3))
-        self._compilations = RidgeRegression(), RidgeRegression()
+        self.regressions = [RidgeRegression() for _ in range(6)]
+        self._shots, self._timelines, self._rates, self._estimates = self.regressions[:4]
+        self._compilations = self.regressions[4:]
         """Without a search, and with one."""
-        self.regressions = self._shots, self._rates, self._estimates, *self._compilations
 
     def record_shots(self, key: ConfigurationKey, inputs: CostInputs, shot_seconds: float) -> None:
-        """Record the CPU time of a shot."""
+        """Record the CPU time of a shot without its timeline."""
         self._shots.add_measurement(key, inputs.features, shot_seconds / inputs.prior_shot_seconds)
+
+    def record_timeline(self, key: ConfigurationKey, inputs: CostInputs, seconds: float) -> None:
+        """Record the CPU time of a shot's timeline, if no other configuration shared it."""
+        if inputs.qpu_count > 1:
+            ratio = seconds / inputs.priors.timeline_seconds
+            self._timelines.add_measurement(key, inputs.features, ratio)
 
     def record_errors(
         self, key: ConfigurationKey, inputs: CostInputs, errors: int, shots: int
@@ -223,9 +229,14 @@ class CostModel:
         )
         return min(shots + remaining_shots, inputs.requested_shots)
 
-    def predict_shot_seconds(self, inputs: CostInputs) -> float:
-        """Return the CPU time of a shot."""
-        return inputs.prior_shot_seconds * self._shots.predict_ratio(inputs.features)
+    def predict_shot_seconds(self, inputs: CostInputs, member_count: float = 1) -> float:
+        """Return the CPU time of a shot, if `member_count` configurations share its timeline."""
+        seconds = inputs.prior_shot_seconds * self._shots.predict_ratio(inputs.features)
+        return seconds + self.predict_timeline_seconds(inputs) / member_count
+
+    def predict_timeline_seconds(self, inputs: CostInputs) -> float:
+        """Return the CPU time of a shot's timeline."""
+        return inputs.priors.timeline_seconds * self._timelines.predict_ratio(inputs.features)
 
     def predict_estimate_seconds(self, inputs: CostInputs, precision: float) -> float:
         """Return the CPU time of all runs of an estimate."""
@@ -241,12 +252,18 @@ class CostModel:
         return needs_estimate(final_errors, final_shots, precision)
 
     def predict_unplanned_cost(
-        self, inputs: CostInputs, search_fraction: float, is_audited: bool, used_seconds: float = 0
+        self,
+        inputs: CostInputs,
+        search_fraction: float,
+        member_count: float,
+        is_audited: bool,
+        used_seconds: float = 0,
     ) -> Cost:
         """Return the cost of the compilation and the shots.
 
         Args:
             search_fraction: of the sweep's unplanned configurations, those that need a search.
+            member_count: the configurations that share its timeline.
             is_audited: whether another machine repeats each compilation, at the same time.
             used_seconds: by its running compilation.
         """
@@ -265,7 +282,7 @@ class CostModel:
                 search_s if search_fraction else build_s,
             )
         )
-        shots_s = shot_count * self.predict_shot_seconds(inputs)
+        shots_s = shot_count * self.predict_shot_seconds(inputs, member_count)
         batch_s = min(shots_s, _FIRST_BATCH_SECONDS)
         latency_s = longest_s / (1 + is_audited) + is_audited * batch_s
         return Cost(mean_s + shots_s, latency_s, longest_s + batch_s)

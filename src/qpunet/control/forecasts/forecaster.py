@@ -2,7 +2,6 @@
 
 import asyncio
 import bisect
-import contextlib
 import itertools
 import logging
 import math
@@ -11,35 +10,30 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
-import cachetools
 import msgspec
 import numpy as np
-from msgspec.structs import replace
 
-from qpunet.control.forecasts.circuit_profiles import CircuitProfile, build_file_profile
 from qpunet.control.forecasts.costs import (
     Cost,
     CostInputs,
-    CostModel,
-    read_cost_inputs,
     select_sample,
     sum_costs,
 )
 from qpunet.control.forecasts.queue_model import COMMIT_LATENCY_S, UserBacklog, predict_times
-from qpunet.control.ledger.model import ConfigurationKey, EstimateStatus
+from qpunet.control.forecasts.work_costs import WorkCosts
+from qpunet.control.ledger.model import ConfigurationKey
 from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.lease_table import PRIORITY_SECONDS, SMALL_SWEEP_SECONDS
 from qpunet.control.scheduler.scheduler import Scheduler
-from qpunet.control.scheduler.traits import get_decoder_name
+from qpunet.control.scheduler.serial_families import MIN_SERIAL_SECONDS
 from qpunet.control.scheduler.user_queue import (
     MAX_SIZE_RATIO,
     SweepQueue,
     get_order_key,
 )
-from qpunet.control.scheduler.work import UNMEASURED_SHOT_SECONDS, Work
-from qpunet.spec.estimates import MAX_RUN_COUNT, MIN_RUN_COUNT
-from qpunet.support.errors import QpunetError, UnavailableError
+from qpunet.control.scheduler.work import UNMEASURED_SHOT_SECONDS
+from qpunet.support.errors import UnavailableError
 from qpunet.support.network.methods import Method
 
 _logger = logging.getLogger(__name__)
@@ -59,14 +53,8 @@ _MAX_USED_FRACTION = 0.8
 """Of its predicted cost, unfinished work has used at most this."""
 
 _ROUNDING_SECONDS = 0.01
-_AUDIT_CORE_COUNT = 2
-"""The cores that the audit of one batch typically uses."""
-
-_MIN_MEASURED_NS = 50_000_000
-"""The cost of less than a batch is mostly overhead, unless it is this high."""
 
 _HISTORY_SWEEP_COUNT, _HISTORY_SAMPLE_SIZE = 32, 8
-_INPUT_CACHE_SIZE = 8192
 
 
 class Forecast(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -87,7 +75,12 @@ class Forecast(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class DryRun(msgspec.Struct, frozen=True):
-    """A sweep that `owner` could submit. `sample` is `select_sample` of its configurations."""
+    """A sweep that `owner` could submit.
+
+    Attributes:
+        sample: `select_sample` of its configurations.
+        member_count: the mean size of its families.
+    """
 
     owner: str
     priority: int
@@ -95,6 +88,7 @@ class DryRun(msgspec.Struct, frozen=True):
     shot_count: int
     search_fraction: float
     sample: list[CostInputs]
+    member_count: float = 1.0
 
 
 GET_FORECASTS = Method("get_forecasts", list[str], dict[str, Forecast])
@@ -105,12 +99,15 @@ FORECAST_DRY_RUN = Method("forecast_dry_run", DryRun, tuple[float, Forecast | No
 class _SweepCost(NamedTuple):
     """`cost` remained when the sweep's leases had used `used_seconds`.
 
-    They have used none since `progressed_at`, which is infinite outside the foreground.
+    Attributes:
+        progressed_at: they have used none since. It is infinite outside the foreground.
+        reserved_core_count: the result of `_count_reserved_cores`.
     """
 
     cost: Cost
     used_seconds: float
     progressed_at: float
+    reserved_core_count: float
 
     def deduct_usage(self, used_seconds: float) -> Cost:
         seconds = min(used_seconds - self.used_seconds, _MAX_USED_FRACTION * self.cost.cpu_seconds)
@@ -118,6 +115,24 @@ class _SweepCost(NamedTuple):
 
     def get_stalled_seconds(self, used_seconds: float, now: float) -> float:
         return max(now - self.progressed_at, 0.0) if used_seconds == self.used_seconds else 0.0
+
+
+def _count_reserved_cores(sweep: SweepQueue) -> float:
+    """Return the cores that will finish `sweep` whatever its user's share, or 0 if it needs turns.
+
+    That holds once all batches are leased, or belong to the serial families that machines run now.
+    The slowest of those sets the pace.
+    """
+    if sweep.waiting:
+        return 0
+    shot_counts = {x: x.estimate_pending_fraction() * x.shot_count for x in sweep.active}
+    if not (total_count := sum(shot_counts.values())):
+        return sum(x.core_count for x in {x for family in sweep.active for x in family.machines})
+    return total_count * min(
+        sum(x.core_count for x in family.machines if x.serial_family is family) / shot_count
+        for family, shot_count in shot_counts.items()
+        if shot_count
+    )
 
 
 def _get_efficiency(scheduler: Scheduler) -> float:
@@ -136,14 +151,6 @@ def _is_urgent(sweep: SweepQueue, cost: Cost, first_sweep: SweepQueue) -> bool:
     )
 
 
-def _predict_final_run_count(estimate: EstimateStatus) -> float:
-    """A target grows by the ratio of the intervals' widths, but the need by its square."""
-    run_count, target_count = max(estimate.run_count, MIN_RUN_COUNT), estimate.target_run_count
-    if not estimate.is_active or target_count <= run_count:
-        return run_count
-    return min(target_count**2 / run_count, MAX_RUN_COUNT)
-
-
 class Forecaster:
     """Serves forecasts while `host` leads.
 
@@ -153,11 +160,7 @@ class Forecaster:
 
     def __init__(self, host: LedgerHost, get_scheduler: Callable[[], Scheduler]) -> None:
         self._host, self._get_scheduler = host, get_scheduler
-        self._model = CostModel()
-        self._inputs = cachetools.LRUCache[ConfigurationKey, CostInputs](_INPUT_CACHE_SIZE)
-        self._file_profiles = cachetools.LRUCache[str, CircuitProfile](_INPUT_CACHE_SIZE)
-        self._file_decoders = cachetools.LRUCache[str, str](_INPUT_CACHE_SIZE)
-        """By sweep ID, what `auto` has last selected for one of its stored circuits."""
+        self._works = WorkCosts(host)
         self._costs: dict[SweepQueue, _SweepCost] = {}
         self._forecasts: dict[str, Forecast] = {}
         self._predicted_at, self._prediction_s = -math.inf, 0.0
@@ -192,11 +195,10 @@ class Forecaster:
         measurements = list(queue.measurements)
         queue.measurements.clear()
         for work, has_search, seconds in measurements:
-            if inputs := await self._get_inputs(work.key):
+            if inputs := await self._works.get_inputs(work.key):
                 if seconds:
-                    self._model.record_compilation(work.key, inputs, has_search, seconds)
-                self._learn_shots(work.key, inputs)
-                self._learn_estimate(work, inputs)
+                    self._works.model.record_compilation(work.key, inputs, has_search, seconds)
+                self._works.learn_work(work, inputs)
             await self._pause(_DUTY_CYCLE)
         await self._fit_regressions(_DUTY_CYCLE)
         for sweep in [s for s in self._costs if queue.sweeps.get(s.sweep_id) is not s]:
@@ -218,107 +220,17 @@ class Forecaster:
         sweep_ids = sweeps.catalog.find_ids(SweepFilter(), 0, _HISTORY_SWEEP_COUNT)
         for sweep in filter(None, map(sweeps.get, reversed(sweep_ids))):
             for index in select_sample(range(sweep.configuration_count), _HISTORY_SAMPLE_SIZE):
-                if inputs := await self._get_inputs(key := ConfigurationKey(sweep.sweep_id, index)):
-                    self._learn_shots(key, inputs)
+                if inputs := await self._works.get_inputs(
+                    key := ConfigurationKey(sweep.sweep_id, index)
+                ):
+                    self._works.learn_totals(key, inputs)
                 await self._pause(1)
         await self._fit_regressions(1)
 
     async def _fit_regressions(self, duty_cycle: float) -> None:
-        for regression in self._model.regressions:
+        for regression in self._works.model.regressions:
             regression.fit()
             await self._pause(duty_cycle)
-
-    async def _get_inputs(self, key: ConfigurationKey) -> CostInputs | None:
-        """Return None for a configuration that is deleted, or too malformed to run."""
-        state = self._host.state
-        with contextlib.suppress(QpunetError, ArithmeticError, KeyError, TypeError, ValueError):
-            if (inputs := self._inputs.get(key)) is None:
-                spec = state.get_spec(key)
-                if (digest := spec.circuit_digest or "") and digest not in self._file_profiles:
-                    text = await self._host.get_blob(digest)
-                    self._file_profiles[digest] = await asyncio.to_thread(build_file_profile, text)
-                inputs = read_cost_inputs(state, key, spec, self._file_profiles.get(digest))
-            self._inputs[key] = self._resolve_decoder(key, inputs)
-        return self._inputs.get(key)
-
-    def _resolve_decoder(self, key: ConfigurationKey, inputs: CostInputs) -> CostInputs:
-        """Apply the choice of `auto` from the plan. Until then, a file is like its sweep's last."""
-        if inputs.requested_decoder != "auto":
-            return inputs
-        state, is_file = self._host.state, inputs.circuit.code == "file"
-        decoder = self._file_decoders.get(key.sweep_id) if is_file else None
-        if state.get_existing_status(key).batch_size and (plan := state.get_stored_plan(key)):
-            decoder = get_decoder_name(plan.summary_json) or inputs.decoder
-            inputs = replace(inputs, requested_decoder=decoder)
-            if is_file:
-                self._file_decoders[key.sweep_id] = decoder
-        if decoder in (None, inputs.circuit.auto_decoder):
-            return inputs
-        return replace(inputs, circuit=inputs.circuit._replace(auto_decoder=decoder))
-
-    def _learn_shots(self, key: ConfigurationKey, inputs: CostInputs) -> tuple[int, int, float]:
-        """Return the errors, the shots, and the CPU time of a shot or 0, that the ledger has."""
-        status = self._host.state.get_status(key)
-        if status is None or not status.committed_shots:
-            return 0, 0, 0.0
-        totals, shot_seconds = self._host.state.get_packed_totals(key), 0.0
-        self._model.record_errors(key, inputs, totals.tally.errors, status.committed_shots)
-        cpu_ns = sum(cost for name, cost in totals.costs.items() if name.endswith("_cpu_ns"))
-        if cpu_ns and (sampled_count := status.committed_shots - status.reused_shots):
-            shot_seconds = cpu_ns / 1e9 / sampled_count
-            if sampled_count >= status.batch_size or cpu_ns > _MIN_MEASURED_NS:
-                self._model.record_shots(key, inputs, shot_seconds)
-        return totals.tally.errors, status.committed_shots, shot_seconds
-
-    def _learn_estimate(self, work: Work, inputs: CostInputs) -> None:
-        if work.phase == "estimate" and work.is_measured:
-            estimate = self._host.state.get_estimate(work.key)
-            if estimate and estimate.state in ("queued", "running", "completed"):
-                seconds = work.batch_seconds * _predict_final_run_count(estimate)
-                self._model.record_estimate(work.key, inputs, estimate.precision, seconds)
-
-    def _predict_sampling_cost(self, work: Work, inputs: CostInputs, is_audited: bool) -> Cost:
-        """A held batch costs nothing more, and a running one is half done."""
-        model, batch_size = self._model, work.get_shot_count(0)
-        errors, shots, shot_seconds = self._learn_shots(work.key, inputs)
-        if not shot_seconds and work.is_measured:  # Its first results may be held for minutes.
-            member_count = sum(x.timeline == work.timeline for x in work.family.works)
-            shot_seconds = work.batch_seconds - work.link_seconds * (1 - 1 / max(member_count, 1))
-            model.record_shots(work.key, inputs, shot_seconds := shot_seconds / batch_size)
-        shot_seconds = shot_seconds or max(
-            model.predict_shot_seconds(inputs), work.batch_seconds / batch_size
-        )
-        uncommitted_count = model.predict_shot_count(inputs, errors, shots) - shots
-        started_count = (len(work.group.lease_counts) + sum(work.held_counts.values())) / 2
-        batch_s = min(uncommitted_count, batch_size) * shot_seconds
-        seconds = max((uncommitted_count - started_count * batch_size) * shot_seconds, batch_s / 2)
-        return Cost(seconds, is_audited * batch_s / _AUDIT_CORE_COUNT, batch_s)
-
-    def _predict_cost(
-        self, work: Work, inputs: CostInputs, search_fraction: float, is_audited: bool
-    ) -> Cost:
-        model, estimate = self._model, self._host.state.active_estimates.get(work.key)
-        cost = Cost()
-        if work.phase == "sample" and work.batch_size:
-            cost = self._predict_sampling_cost(work, inputs, is_audited)
-        elif work.phase == "sample":
-            leases = (x for machine in work.machines for x in machine.compilations)
-            used_s = max((x.cpu_seconds for x in leases if x.works[0] is work), default=0.0)
-            cost = model.predict_unplanned_cost(inputs, search_fraction, is_audited, used_s)
-        if not estimate:
-            return cost
-        seconds, (errors, shots, _) = cost.cpu_seconds, self._learn_shots(work.key, inputs)
-        if work.phase == "estimate" and work.is_measured:
-            self._learn_estimate(work, inputs)
-            run_count = _predict_final_run_count(estimate) - work.group.committed_count
-            return Cost(max(run_count, 1) * work.batch_seconds, work.batch_seconds)
-        if not estimate.is_conditional or model.is_estimate_needed(
-            inputs, estimate.precision, errors, shots
-        ):
-            seconds += model.predict_estimate_seconds(inputs, estimate.precision)
-        if work.phase == "estimate":  # The scheduler notices first runs that take long.
-            seconds = max(seconds, MIN_RUN_COUNT * work.batch_seconds)
-        return cost._replace(cpu_seconds=seconds)
 
     async def _update_cost(
         self, scheduler: Scheduler, sweep: SweepQueue, duty_cycle: float
@@ -338,8 +250,10 @@ class Forecaster:
         for stratum, count in ((planned, len(planned)), (unplanned, unplanned_count)):
             costs = []
             for work in select_sample(stratum):
-                if inputs := await self._get_inputs(work.key):
-                    costs.append(self._predict_cost(work, inputs, search_fraction, is_audited))
+                if inputs := await self._works.get_inputs(work.key):
+                    costs.append(
+                        self._works.predict_cost(work, inputs, search_fraction, is_audited)
+                    )
                 await self._pause(duty_cycle)
             parts.append(sum_costs(costs, count))
         progressed_at, known = time.monotonic(), self._costs.pop(sweep, None)
@@ -347,15 +261,24 @@ class Forecaster:
             progressed_at = math.inf
         elif known and known.used_seconds == used_seconds:
             progressed_at = min(progressed_at, known.progressed_at)
-        self._costs[sweep] = _SweepCost(sum_costs(parts, len(parts)), used_seconds, progressed_at)
+        cost, core_count = sum_costs(parts, len(parts)), _count_reserved_cores(sweep)
+        core_count *= not stored.active_estimate_count
+        self._costs[sweep] = _SweepCost(cost, used_seconds, progressed_at, core_count)
 
     def _get_cost(self, sweep: SweepQueue, mean_cost: Cost, efficiency: float) -> Cost:
-        """A sweep that has had no CPU time for a while, for any reason, waits as long again."""
+        """A small sweep that has had no CPU time for a while waits as long again."""
         if (known := self._costs.get(sweep)) is None:
             return sum_costs([mean_cost], sweep.work_count)
         cost = known.deduct_usage(sweep.cpu_seconds)
         stalled_s = known.get_stalled_seconds(sweep.cpu_seconds, time.monotonic())
+        stalled_s *= cost.cpu_seconds < MIN_SERIAL_SECONDS  # A larger one may await its turn.
         return cost._replace(latency_seconds=max(cost.latency_seconds / efficiency, stalled_s))
+
+    def _get_max_finish_seconds(self, sweep: SweepQueue, cost: Cost, efficiency: float) -> float:
+        if (known := self._costs.get(sweep)) and known.reserved_core_count:
+            seconds = cost.cpu_seconds / known.reserved_core_count / efficiency
+            return seconds + cost.latency_seconds + COMMIT_LATENCY_S
+        return math.inf
 
     def _compute_mean_cost(self) -> Cost:
         """Return that of a configuration, for the sweeps that have no cost yet."""
@@ -374,7 +297,7 @@ class Forecaster:
         if not core_count:
             return {}
         mean_cost, efficiency = self._compute_mean_cost(), _get_efficiency(scheduler)
-        ids, preceding_counts, backlogs = [], list[int](), []
+        ids, preceding_counts, max_finishes, backlogs = [], list[int](), list[float](), []
         for user, virtual_time in users.values():
             sweeps = user.list_first(user.sweep_count)
             costs = [self._get_cost(sweep, mean_cost, efficiency) for sweep in sweeps]
@@ -394,6 +317,10 @@ class Forecaster:
                 preceding_counts += itertools.accumulate(
                     (s.unplanned_count for s in sweeps[:-1]), initial=0
                 )
+                max_finishes += (
+                    self._get_max_finish_seconds(s, x, efficiency)
+                    for s, x in zip(sweeps, costs, strict=True)
+                )
                 rows = (
                     (
                         s.priority,
@@ -408,6 +335,7 @@ class Forecaster:
         if not backlogs:
             return {}
         starts, finishes = predict_times(backlogs, core_count)
+        starts[np.isfinite(max_finishes)], finishes = 0, np.minimum(finishes, max_finishes)
         return dict(
             zip(
                 ids,
@@ -444,11 +372,13 @@ class Forecaster:
         return {i: forecast.advance(age_s) for i, forecast in forecasts if forecast}
 
     def _predict_dry_run_cost(self, dry_run: DryRun, is_audited: bool) -> Cost:
-        costs = []
+        model, costs = self._works.model, []
         for inputs in dry_run.sample:
-            cost = self._model.predict_unplanned_cost(inputs, dry_run.search_fraction, is_audited)
+            cost = model.predict_unplanned_cost(
+                inputs, dry_run.search_fraction, dry_run.member_count, is_audited
+            )
             if inputs.estimate_precision:
-                seconds = self._model.predict_estimate_seconds(inputs, inputs.estimate_precision)
+                seconds = model.predict_estimate_seconds(inputs, inputs.estimate_precision)
                 cost = cost._replace(cpu_seconds=cost.cpu_seconds + seconds)
             costs.append(cost)
         return sum_costs(costs, dry_run.configuration_count)

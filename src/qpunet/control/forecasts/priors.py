@@ -32,7 +32,7 @@ class _DecoderLaw(NamedTuple):
 
 _DECODER_LAWS = {
     "none": _DecoderLaw(0, 0, 0),
-    "matching": _DecoderLaw(8e-7, 0.1, 0.95),
+    "matching": _DecoderLaw(1e-6, 0.1, 0.82),
     "matching-correlated": _DecoderLaw(2.5e-6, 0.15, 0.85),
     "pymatching": _DecoderLaw(5e-6, 0.1, 1.1),
     "pymatching-correlated": _DecoderLaw(2.5e-5, 0.1, 1.2),
@@ -54,12 +54,14 @@ class Priors(NamedTuple):
     Attributes:
         defect_density: the probability that a detector fires, with the noise of links and waits.
         has_heralds: whether the hardware can erase a pair or a qubit.
-        sampling_seconds: of one shot.
+        timeline_seconds: of one shot, for all configurations that share its timeline.
+        sampling_seconds: of the rest of one shot, without the decoder.
         search_seconds, build_seconds: of the search, and of the rest of a compilation.
     """
 
     defect_density: float
     has_heralds: bool
+    timeline_seconds: float
     sampling_seconds: float
     search_seconds: float
     build_seconds: float
@@ -81,12 +83,12 @@ def compute_priors(settings: Document, circuit: CircuitProfile) -> Priors:
     failure_probability = min(round_s * qpu["failure_rate"], 1.0)
     flip_count = 8 * circuit.noise + 3 * cut_fraction * pair_error
     flip_count += 0.8 * (round_s / float(qpu["t2"]) + failure_probability)
-    detector_s = 3.6e-9 + 1.5e-8 * cut_fraction + 5e-6 * failure_probability
     has_erasures = link["erasure_probability"] > 0 or math.isfinite(float(link["deadline"]))
     return Priors(
         max(flip_count / (1 + 2 * flip_count), 1e-6),
         failure_probability > 0 or (has_erasures and qpu_count > 1),
-        detector_s * circuit.size,
+        (1e-11 + 1.5e-8 * cut_fraction) * circuit.size,
+        (2e-9 + 5e-6 * failure_probability) * circuit.size,
         *_predict_compile_seconds(_PLAN_DEFAULTS | settings.get("plan", {}), circuit, qpu_count),
     )
 

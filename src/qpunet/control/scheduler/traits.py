@@ -51,7 +51,7 @@ def find_plan_source(
     return source_key if status and is_plan_shareable(status) else None
 
 
-def _compute_family_key(settings: Document, decoder: str | None) -> str:
+def compute_family_key(settings: Document, decoder: str | None) -> str:
     """The key is a guess, which only guides placement. Plans say which timelines are equal."""
     sections = [settings[name] | dict.fromkeys(keys) for name, keys in _NOISE_KEYS.items()]
     generator = settings["circuit"].get("generator", "").removesuffix("_x").removesuffix("_z")
@@ -71,7 +71,7 @@ def derive_traits(state: LedgerState, key: ConfigurationKey) -> WorkTraits:
     # No host may have audited what workers find for an optional decoder, so no other one uses it.
     suffix = f"/{decoder}" if decoder else ""
     return WorkTraits(
-        _compute_family_key(settings, decoder),
+        compute_family_key(settings, decoder),
         search_key and search_key + suffix,
         compute_plan_key(settings) + suffix,
         decoder,

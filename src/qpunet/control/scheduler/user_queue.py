@@ -27,7 +27,7 @@ MAX_SIZE_RATIO = 0.02
 
 PREDICTED_LINK_FRACTION = 0.3
 _UNMEASURED_COMPILE_SECONDS = 2.0
-_MAX_FAMILY_SIZE = 12
+MAX_FAMILY_SIZE = 12
 """With this many on one timeline, a further configuration would save under 1% of a shot's time."""
 
 _MAX_LISTED_SWEEP_COUNT = 64
@@ -103,7 +103,7 @@ class SweepQueue:
         if family_key is None:
             return Family(self)
         family = self._last_families.get(family_key)
-        if family is None or len(family.works) >= _MAX_FAMILY_SIZE:
+        if family is None or len(family.works) >= MAX_FAMILY_SIZE:
             family = self._last_families[family_key] = Family(self)
         return family
 

@@ -12,6 +12,8 @@ from qpunet.control.forecasts.costs import read_cost_inputs, select_sample
 from qpunet.control.forecasts.forecaster import FORECAST_DRY_RUN, DryRun
 from qpunet.control.ledger.model import ConfigurationKey
 from qpunet.control.ledger.shared_values import insert_shared_values
+from qpunet.control.scheduler.traits import compute_family_key
+from qpunet.control.scheduler.user_queue import MAX_FAMILY_SIZE
 from qpunet.host.agent import Agent
 from qpunet.host.server import models
 from qpunet.host.server.bodies import JsonResponse, describe_body
@@ -68,7 +70,8 @@ async def forecast_submission(
 ) -> Response:
     """Return what a sweep would cost, and when it would end if it were submitted now."""
     async with read_submission(request, agent, user) as parsed:
-        entry, specs, search_keys, sample = parsed.entry, parsed.entry.configurations, set(), []
+        entry, specs = parsed.entry, parsed.entry.configurations
+        search_keys, family_keys, sample = set(), set(), []
         sample_indices = set(select_sample(range(len(specs))))
         digests = {specs[index].circuit_digest for index in sample_indices}
         texts = await asyncio.to_thread(_index_by_digest, parsed.blobs, digests)
@@ -76,7 +79,9 @@ async def forecast_submission(
         shared_values, state = entry.shared_values or {}, agent.host.state
         async for index, spec in iterate_cooperatively(enumerate(specs)):
             text = insert_shared_values(spec.configuration_json, shared_values.__getitem__)
-            search_keys.add(compute_search_key(msgspec.json.decode(text)))
+            settings = msgspec.json.decode(text)
+            search_keys.add(compute_search_key(settings))
+            family_keys.add(compute_family_key(settings, None))
             if index in sample_indices:
                 spec = msgspec.structs.replace(spec, configuration_json=text)
                 profile = profiles.get(spec.circuit_digest)
@@ -85,8 +90,15 @@ async def forecast_submission(
         sum(s.shots for s in specs),
         len(search_keys - {None}) / len(specs),
     )
+    member_count = min(len(specs) / len(family_keys), MAX_FAMILY_SIZE)
     dry_run = DryRun(
-        user.name, entry.priority or 0, len(specs), shot_count, search_fraction, sample
+        user.name,
+        entry.priority or 0,
+        len(specs),
+        shot_count,
+        search_fraction,
+        sample,
+        member_count,
     )
     cpu_seconds, forecast = await agent.host.call_leader(
         FORECAST_DRY_RUN, dry_run, _LEADER_TIMEOUT_S
