@@ -65,10 +65,6 @@ _PADDING_ROW_COUNT = 4
 """Two rows of zeros before a node's history and two after it, which vector loads reach."""
 
 
-def _allocate_history(node_count: int, max_length: int) -> Array:
-    return np.empty((node_count, max_length + _PADDING_ROW_COUNT, 2))
-
-
 @inline_kernel
 def _clear_padding(history: Array) -> None:
     row_count = history.shape[1]
@@ -110,7 +106,8 @@ def _extend_walks(
             at which they arrive and by parity.
         sums: zeros of shape (2, state_count, 2), for the walks that end in each state and in its
             copy. An odd edge then needs no branch.
-        history: empty, or from `_allocate_history`. Row l + 2 gets the walks of length l.
+        history: shape (0 or node_count, max_length + _PADDING_ROW_COUNT, 2). Row l + 2 gets the
+            walks of length l.
     """
     keep_loops_rolled()
     previous, extended = sums[0], sums[1]
@@ -202,6 +199,43 @@ def _join_walks(
         gradient[edge] = max(total, 0.0)
 
 
+@kernel
+def _sum_walks(
+    graph: tuple[Array, Array, int],
+    sources: tuple[Array, Array],
+    max_length: int,
+    all_weights: Array,
+    gradient: Array,
+) -> float:
+    """Compute `LogicalClass.sum_walks` in one call, since threads would queue for the GIL in many.
+
+    Args:
+        graph: the class's `edges`, `states` and `state_count`.
+        sources: its nodes and their multiplicities.
+        gradient: may be empty.
+    """
+    (edges, states, state_count), count, total = graph, 0, 0.0
+    weights, used_weights = np.empty(len(edges)), np.empty(len(edges))
+    used_states, derivatives = np.empty_like(states), np.empty(len(edges))
+    for index, edge in enumerate(edges):
+        weights[index] = used_weights[count] = all_weights[edge]
+        used_states[count, 0], used_states[count, 1] = states[index, 0], states[index, 1]
+        count += weights[index] != 0
+    shape = (state_count // 2 if len(gradient) else 0, max_length + _PADDING_ROW_COUNT, 2)
+    history, tails = np.empty(shape), np.empty(shape)
+    for row, source in enumerate(sources[0]):
+        sums, messages = np.zeros((2, state_count, 2)), np.zeros((count, 4))
+        both_directions = _extend_walks(
+            used_states, used_weights[:count], source, max_length, messages, sums, history
+        )
+        total += both_directions * sources[1][row] / 2
+        if len(gradient):
+            _join_walks(states, weights, source, history, tails, derivatives)
+            for index, edge in enumerate(edges):
+                gradient[edge] += derivatives[index] * sources[1][row]
+    return total
+
+
 class LogicalClass(NamedTuple):
     """The part of a graph in which walks can have odd parity. A state is `2 * node + parity`.
 
@@ -227,28 +261,18 @@ class LogicalClass(NamedTuple):
             weights: one for each edge of the whole graph.
             gradient: if given, the derivative of the total by each weight is added to it.
         """
-        total, weights = 0.0, weights[self.edges]
-        max_length = self.length_factor * self.distance + 2
-        used = np.flatnonzero(weights)
-        states = self.states.take(used, axis=0)
-        history = _allocate_history(0 if gradient is None else self.state_count // 2, max_length)
-        tails = np.empty_like(history)
-        for source, multiplicity in self.sources.items():
-            sums, messages = np.zeros((2, self.state_count, 2)), np.zeros((len(used), 4))
-            both_directions = _extend_walks(
-                states, weights[used], source, max_length, messages, sums, history
-            )
-            total += both_directions * multiplicity / 2
-            if gradient is not None:
-                derivatives = np.zeros(len(weights))
-                _join_walks(self.states, weights, source, history, tails, derivatives)
-                gradient[self.edges] += derivatives * multiplicity
-        return total
+        return _sum_walks(
+            (self.edges, np.ascontiguousarray(self.states), self.state_count),
+            (np.fromiter(self.sources, np.int64), np.fromiter(self.sources.values(), np.float64)),
+            self.length_factor * self.distance + 2,
+            np.ascontiguousarray(weights),
+            np.zeros(0) if gradient is None else gradient,
+        )
 
     def sum_walks_from(self, source: int, weights: Array) -> Array:
         """Return shape (node_count, 2): the sums of the walks from `source`, by end and parity."""
         max_length = self.length_factor * self.distance + 2
-        history = _allocate_history(self.state_count // 2, max_length)
+        history = np.empty((self.state_count // 2, max_length + _PADDING_ROW_COUNT, 2))
         sums, messages = np.zeros((2, self.state_count, 2)), np.zeros((len(self.edges), 4))
         _extend_walks(self.states, weights[self.edges], source, max_length, messages, sums, history)
         return np.asarray(history.sum(axis=1))

@@ -24,14 +24,13 @@ from qpunet.simulation.planner.network import (
 from qpunet.simulation.planner.refinement.annealing import (
     EDGE_WEIGHT,
     EIGHTH_POWER,
-    LINEAR,
     LINEAR_EDGE_WEIGHT,
     POSITIVE_PART,
 )
+from qpunet.simulation.planner.refinement.edge_prices import EdgeClasses, price_edges, weigh_edges
 from qpunet.simulation.planner.refinement.nets import QPU, RESOURCE, ROUTE, NetUsage, charge_nets
 from qpunet.support.arrays import Array
 
-_PROBABILITY_STEP = 1e-6
 _TIE_BREAK_SHARE = 1e-6
 """The share of the objective that a pair costs by itself, so that an ideal network saves pairs."""
 
@@ -123,6 +122,7 @@ class CostModel:
 
         edges, self._walks = faults.edges, faults.select_walks(hardware)
         self.walk_work = edges.predictor.work if edges else 0
+        self._edge_classes: EdgeClasses | None = None
         self._edges = slice(FIRST_EDGE, FIRST_EDGE + (len(edges.shares) if edges else 0))
         self.stays = slice(self._edges.stop, self._edges.stop + len(slots))
         self._attempts = slice(self.stays.stop, self.stays.stop + len(slots) * dephasing.any())
@@ -221,6 +221,20 @@ class CostModel:
         attempts["price"] = self._dephasing * sums
         return float((attempts["price"] * attempts["amount"]).sum())
 
+    def _list_edge_classes(self) -> EdgeClasses:
+        edges = self._faults.edges
+        assert edges is not None
+        errors, _, classes, scales, _ = edges.predictor
+        return EdgeClasses(
+            edges.shares,
+            edges.probabilities,
+            (edges.exposures * self._waiting_rates[:, None]).sum(axis=0),
+            classes.astype(np.int64),
+            scales,
+            classes[errors.is_undetectable].astype(np.int64),
+            self._walks is NOISY_WALKS,
+        )
+
     def _price_faults(self, usage: NetUsage, duration_s: float) -> tuple[float, float, float]:
         """Return the objective, its derivative by the duration, and the pairs' share of it."""
         resources, edges = usage.resources, self._faults.edges
@@ -231,32 +245,18 @@ class CostModel:
             self._price_attempts(usage, prices[:FIRST_EDGE])
             pair_total = (prices * amounts).sum()
             return pair_total + time_price * duration_s, time_price, pair_total
-        rates = (edges.exposures * self._waiting_rates[:, None]).sum(axis=0)
-        dephasing = self._sum_dephasing(usage)[self._edges] * edges.shares
-        offsets = edges.probabilities + rates * duration_s + dephasing
-        resources["offset"][self._edges] = offsets
-        probabilities = offsets + amounts[self._edges] * edges.shares
-        errors, _, classes, scales, _ = edges.predictor
-        compute_weight = self._walks.compute_weight
-        weights = compute_weight(probabilities)
-        gradient: Array = np.zeros(len(classes))
-        self.edge_weights = weights[classes]
-        value = errors.count_errors(self.edge_weights * scales, gradient, self._walks)
-        gradient = np.bincount(classes, gradient * scales)
-        slopes = (compute_weight(probabilities + _PROBABILITY_STEP) - weights) / _PROBABILITY_STEP
-        increases = weights - compute_weight(offsets)
-        # A fault without a detector is a logical error by itself.
-        exposed = classes[errors.is_undetectable]
-        gradient[exposed], slopes[exposed] = 1 / edges.shares[exposed], 1
-        increases[exposed] = (probabilities - offsets)[exposed]
-        resources["curve"][FIRST_EDGE + exposed] = LINEAR
-        value += (gradient * probabilities)[exposed].sum()
-        pair_total = (gradient * increases).sum()
+        classes = self._edge_classes = self._edge_classes or self._list_edge_classes()
+        rows, dephasing = resources[self._edges], self._sum_dephasing(usage)[self._edges]
+        weights, fault_weights = np.empty(len(rows)), np.empty((2, len(classes.classes)))
+        weigh_edges(classes, rows, (float(duration_s), dephasing), weights, fault_weights)
+        self.edge_weights, gradient = fault_weights[0], np.zeros(len(classes.classes))
+        value = edges.predictor.errors.count_errors(fault_weights[1], gradient, self._walks)
+        fault_prices = np.zeros(self._edges.stop)
+        exposed_errors, pair_total, time_price, total_amount = price_edges(
+            classes, rows, weights, gradient, fault_prices[self._edges]
+        )
         # A fault that is no edge counts as the two that it would split into.
-        prices[self._edges] = gradient
-        prices[OTHER_FAULT] = 2 * pair_total / (amounts[self._edges].sum() or 1)
+        prices[OTHER_FAULT] = 2 * pair_total / (total_amount or 1)
         prices[COMPOUND_FAULT] = prices[OTHER_FAULT] / 2 * self._compound_weight
-        value += (prices * amounts)[:FIRST_EDGE].sum()
-        fault_prices = np.append(np.zeros(FIRST_EDGE), gradient * slopes * edges.shares)
-        pair_total += self._price_attempts(usage, fault_prices)
-        return value, (gradient * slopes * rates).sum(), pair_total
+        value += exposed_errors + (prices[:FIRST_EDGE] * amounts[:FIRST_EDGE]).sum()
+        return value, time_price, pair_total + self._price_attempts(usage, fault_prices)

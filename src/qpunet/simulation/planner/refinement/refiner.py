@@ -4,6 +4,7 @@ import math
 
 import numpy as np
 
+from qpunet.simulation.kernels.jit import leaf_kernel
 from qpunet.simulation.planner.network import QubitLimits
 from qpunet.simulation.planner.refinement.annealing import (
     OCCUPANCY,
@@ -44,6 +45,12 @@ def _count_qubits(level: Level, values: Array, limits: QubitLimits) -> Array:
 def _count_violations(occupancies: Array) -> int:
     counts = occupancies["count"]
     return int(np.abs(counts.clip(occupancies["minimum"], occupancies["maximum"]) - counts).sum())
+
+
+@leaf_kernel
+def _average_prices(resources: Array, previous_prices: Array) -> None:
+    for index, previous in enumerate(previous_prices):
+        resources[index].price = previous + (resources[index].price - previous) / _PRICE_MEMORY
 
 
 def exchange_qpus(
@@ -150,7 +157,7 @@ def anneal_level(
             best_rank, best_values = rank, values.copy()
         if not remaining:
             break
-        prices[:] = previous_prices + (prices - previous_prices) / _PRICE_MEMORY
+        _average_prices(usage.resources, previous_prices)
         if violation_count > occupancies.size * remaining * _VIOLATION_SHARE:
             violation_cost *= 1.25
         else:
