@@ -1,6 +1,7 @@
 """The compiler's entry points: from a configuration to its plan and its node programs."""
 
 import operator
+import threading
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
@@ -45,7 +46,6 @@ from qpunet.simulation.compiler.summary import summarize_plan
 from qpunet.simulation.compiler.verifier import verify_plan
 from qpunet.simulation.decoding.cost import DecoderCost, estimate_decoder_cost
 from qpunet.simulation.decoding.decoders import check_installed
-from qpunet.simulation.decoding.matchability import is_matchable
 from qpunet.simulation.decoding.models import (
     add_lookup_tables,
     build_decoder_model,
@@ -53,7 +53,8 @@ from qpunet.simulation.decoding.models import (
 )
 from qpunet.simulation.decoding.readout import build_readout, resolve_postselection
 from qpunet.simulation.error_model.detector_model import ErrorModel, build_model_in_stages
-from qpunet.simulation.estimation.prediction import Prediction, measure_distances, predict_errors
+from qpunet.simulation.estimation.prediction import Prediction, predict_errors
+from qpunet.simulation.pipeline.input_analysis import InputAnalysis
 from qpunet.simulation.planner.plan_files.reader import read_plan_file, select_unlisted_links
 from qpunet.simulation.planner.plan_files.writer import write_plan_file
 from qpunet.simulation.planner.selection import Planner, SelectedPlan
@@ -81,6 +82,7 @@ class CompiledConfiguration:
     circuit: Circuit
     plan: SelectedPlan
     circuit_text: str | bytes
+    input_analysis: InputAnalysis
     search_result: bytes | None = None
     thread_count: int = 1
     call_cache_directory: Path | None = None
@@ -181,7 +183,7 @@ class CompiledConfiguration:
             self.circuit,
             input_text=self.circuit_text,
             options=self.configuration.decoder_options,
-            check_matchable=self._check_matchable,
+            check_matchable=lambda _: self.input_analysis.is_matchable,
             get_parts=lambda: self._error_model,
         )
 
@@ -241,7 +243,7 @@ class CompiledConfiguration:
         return predict_errors(
             evaluation.distributed.circuit,
             self.circuit,
-            self._get_distances,
+            lambda _: self.input_analysis.distances,
             uses_heralds=self.configuration.decoder not in DECODERS_WITHOUT_HERALDS,
             get_parts=lambda: self._error_model,
         )
@@ -253,13 +255,6 @@ class CompiledConfiguration:
         pair_rows = np.unique(distributed.circuit.operations["argument"][pair_positions])
         call = partial(call_cached, self.call_cache_directory)
         return build_model_in_stages(distributed.circuit, pair_rows, call)
-
-    def _check_matchable(self, circuit: Circuit) -> bool:
-        return bool(call_cached(self.call_cache_directory, _store_matchability, circuit)["value"])
-
-    def _get_distances(self, circuit: Circuit) -> dict[int, int]:
-        rows = call_cached(self.call_cache_directory, _tabulate_distances, circuit)["rows"]
-        return dict(rows.tolist())
 
     @locked_property
     def _decoder_cost(self) -> DecoderCost | None:
@@ -307,14 +302,6 @@ class CompiledConfiguration:
             self._result_order,
         )
         return pack_arrays(readout)
-
-
-def _store_matchability(circuit: Circuit) -> dict[str, Array]:
-    return {"value": np.array(is_matchable(circuit))}
-
-
-def _tabulate_distances(circuit: Circuit) -> dict[str, Array]:
-    return {"rows": np.array(list(measure_distances(circuit).items()), np.int64)}
 
 
 def write_decoder_file(model: bytes, directory: Path, thread_count: int = 1) -> None:
@@ -391,6 +378,10 @@ def compile_configuration(
     resolve_postselection(configuration.postselected_detectors, len(circuit.detectors))
     call_cache_directory = call_cache_directory or (cache_directory and cache_directory / "calls")
     pool, used_search_result = ThreadPool(thread_count), None
+    input_analysis = InputAnalysis(circuit, call_cache_directory)
+    if thread_count > 1 and configuration.decoder == "auto" and len(circuit.observables):
+        # The first steps of planning are serial, and so are those of the decoder's model.
+        threading.Thread(target=input_analysis.precompute_matchability).start()
 
     def create_planner() -> Planner:
         cache = StageCache(cache_directory, hash_circuit_text(circuit_text), call_cache_directory)
@@ -429,6 +420,7 @@ def compile_configuration(
         circuit,
         plan,
         circuit_text,
+        input_analysis,
         used_search_result,
         thread_count,
         call_cache_directory,

@@ -165,6 +165,11 @@ def _transfer_solution(
     return result._replace(choices=choices)
 
 
+def _charge_solution(problem: Problem, costs: CostModel, solution: Solution) -> NetUsage:
+    nets, entries, _ = problem.pin_nets
+    return costs.create_usage(entries, nets, np.concatenate(solution))
+
+
 class CandidateBuilder:
     """Every step that the search applies to a candidate. Each is deterministic.
 
@@ -286,7 +291,7 @@ class CandidateBuilder:
         may_move &= options.remote_gate != "gate"
         levels = problem.list_levels(phases, is_fixed=is_fixed, may_move=may_move, is_fine=is_fine)
         levels = [level for level in levels if level.encode_solution(solution) is not None]
-        costs = self.charge_candidate(candidate)[0]
+        costs = self._build_costs(candidate)
         limits = self.placer.compute_limits(solution.placement, int(is_fine), mode)
         modes = tuple(x for x in list_modes(options) if is_final or MODES[x][0] == MODES[mode][0])
         seed = xxhash.xxh32_intdigest(f"{mode} {temperature} {work}".encode(), seed)
@@ -438,33 +443,34 @@ class CandidateBuilder:
             self._links[key] = _Links(hardware, network, tabulate_routes(hardware, network))
         return self._links[key]
 
-    def _build_costs(self, problem: Problem, candidate: Candidate, timing: Timing) -> CostModel:
+    def _build_costs(self, candidate: Candidate) -> CostModel:
         hardware, _, routes = self._get_links(candidate.purification)
-        placement, faults = candidate.solution.placement, problem.faults
+        placement = candidate.solution.placement
+        faults = (problem := self.problem.sort_products(placement)).faults
         # A graph has the harmful compound faults as edges. With hyperedges only a trial shows their
         # harm, so the generator of shared copies ignores it, and the others avoid them.
         is_ignored = faults.has_graph or candidate.generator.mode == SHARED
         weight = 0 if is_ignored else COMPOUND_FAULT_WEIGHT
-        return CostModel(
+        costs = CostModel(
             faults,
             hardware,
             routes,
             self._options.objective,
-            timing,
+            candidate.timing,
             placement,
             weight,
             self.penalty,
         )
 
-    def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, NetUsage]:
-        """Return the cost model of a candidate, and the resources that it uses."""
-        problem = self.problem.sort_products(candidate.solution.placement)
-        costs = self._build_costs(problem, candidate, candidate.timing)
-        nets, entries, _ = problem.pin_nets
-        usage = costs.create_usage(entries, nets, np.concatenate(candidate.solution))
-        if self.has_failures and problem.faults.edges:
-            costs.linearize(usage)
+        if self.has_failures and faults.edges:
+            costs.linearize(_charge_solution(problem, costs, candidate.solution))
             risks = estimate_failure_risks(problem, candidate.solution.qpus, costs.edge_weights)
             rates = self.hardware.qpu_table["failure_rate"][: len(risks)]
             costs.failure_errors_per_s = math.fsum(rates * risks)
-        return costs, usage
+        return costs
+
+    def charge_candidate(self, candidate: Candidate) -> tuple[CostModel, NetUsage]:
+        """Return the cost model of a candidate, and the resources that it uses."""
+        problem = self.problem.sort_products(candidate.solution.placement)
+        costs = self._build_costs(candidate)
+        return costs, _charge_solution(problem, costs, candidate.solution)

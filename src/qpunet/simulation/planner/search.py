@@ -124,11 +124,15 @@ class Search:
                 self.trials[candidate] = result
 
     def _inherit_options(self, candidate: Candidate, trial: Trial) -> ScheduleOptions:
-        """Where trials are expensive, gate teleportation also inherits the policy's variant."""
+        """Where trials are expensive, they also inherit the policy's variant.
+
+        With state teleportation the best order and postponement differ between candidates.
+        """
         modes = candidate.generator.mode, trial.candidate.generator.mode
-        if self._saves_trials and TELEPORTED not in modes:
-            return trial.options
-        return dataclasses.replace(trial.options, variant=OPEN_VARIANT)
+        variant = trial.options.variant if self._saves_trials else OPEN_VARIANT
+        if TELEPORTED in modes:
+            variant = OPEN_VARIANT._replace(ancilla_timers=variant.ancilla_timers)
+        return dataclasses.replace(trial.options, variant=variant)
 
     def rank_candidates(
         self, candidates: list[Candidate], trial_count: int, *, is_static: bool = False

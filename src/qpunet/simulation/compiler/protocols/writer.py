@@ -22,7 +22,7 @@ from qpunet.simulation.compiler.protocols.slots import (
     free_slot,
     get_qpu,
 )
-from qpunet.simulation.kernels.jit import int64_kernel, leaf_kernel
+from qpunet.simulation.kernels.jit import inline_int64_kernel, int64_kernel, leaf_kernel
 from qpunet.support.arrays import Array, Row
 
 CAT_PAIR, TELEPORT_PAIR = range(2)
@@ -113,7 +113,7 @@ class Router(NamedTuple):
     free_slots: Array
 
 
-@int64_kernel
+@inline_int64_kernel
 def _emit_fields(writer: Writer, fields: tuple[int, int, int, int, int, int, int]) -> None:
     state = writer.state[0]
     row = writer.operations[min(state.operation_count, len(writer.operations) - 1)]
@@ -415,7 +415,7 @@ def _update_copies(writer: Writer, operation: Row, qubit: int, pauli: int) -> No
         copy = row.next
 
 
-@int64_kernel
+@inline_int64_kernel
 def _write_operation(writer: Writer, operation: Row) -> None:
     kind, code = operation.kind, operation.code
     qubit_a, qubit_b = operation.a, operation.b

@@ -36,6 +36,11 @@ def _count_equal(keys: Array) -> Array:
     return counts.take(inverse)
 
 
+def _count_run_lengths(runs: Array) -> Array:
+    """Return `_count_equal` of a result of `label_runs`."""
+    return np.bincount(runs).take(runs)
+
+
 def get_partner_values(pin_values: Array) -> Array:
     """Return, for each pin, the value of its gate's other pin."""
     return pin_values.reshape(-1, 2)[:, ::-1].ravel()
@@ -58,7 +63,9 @@ def choose_copied_sides(interactions: Interactions, pin_qpus: Array, sharing: in
     Pins can share a copy if their relation is at least `sharing`.
     """
     use_counts = _count_partners(label_runs(interactions, sharing), pin_qpus)
-    return select_sides(use_counts << 32 | _count_equal(label_runs(interactions, SAME_SEGMENT)))
+    return select_sides(
+        use_counts << 32 | _count_run_lengths(label_runs(interactions, SAME_SEGMENT))
+    )
 
 
 def choose_teleported_sides(interactions: Interactions, pin_qpus: Array) -> Array:
@@ -69,4 +76,4 @@ def choose_teleported_sides(interactions: Interactions, pin_qpus: Array) -> Arra
     """
     lifetimes = label_runs(interactions, SAME_LIFETIME)
     use_counts = _count_partners(lifetimes, pin_qpus)
-    return select_sides(use_counts - (_count_equal(lifetimes) << 32))
+    return select_sides(use_counts - (_count_run_lengths(lifetimes) << 32))
