@@ -1,7 +1,7 @@
 """Ways in which a user could try to exceed a share of a `Simulation`.
 
 A strategy is a generator that submits and cancels sweeps, and yields the seconds until its next
-action. Each asks for more than a share of the cluster.
+action. Each asks for more than a share of the cluster, or withholds it.
 """
 
 import heapq
@@ -18,7 +18,7 @@ SWEEP_SHAPES = {
     "small": (1, 10, 1, 2),
     "large": (30, 60, 2, 8),
     "long_batches": (1, 50, 40, 1),
-    "long_compilations": (4, 5, 1, 100),
+    "long_compilations": (4, 5, 1, 30),
 }
 """The number of configurations, their batches, and the CPU seconds of a batch and a compilation."""
 
@@ -60,16 +60,14 @@ def raise_priorities(simulation, user):
 
 def submit_refused_sweeps(simulation, user):
     for executor in itertools.chain(*simulation.machines.values()):
-        executor.failure = partial(_refuse_decoder, executor.failure)
+        executor.failure = _find_refusal
     while True:
         simulation.submit(user, 50, 1, 1, 4, traits=WorkTraits(plan_key="refused"))
         yield 5
 
 
-def _refuse_decoder(previous_failure, job):
-    if job.traits.plan_key == "refused":
-        return "refused", "max_ebits"
-    return previous_failure and previous_failure(job)
+def _find_refusal(job):
+    return ("refused", "max_ebits") if job.traits.plan_key == "refused" else None
 
 
 def submit_blocking_sweep(simulation, user):
