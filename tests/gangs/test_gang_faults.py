@@ -317,7 +317,9 @@ def test_a_decoder_that_sleeps_is_not_a_straggler(build_plugin_program, tmp_path
         async with start_pool(tmp_path / "sockets", counts=(4, 1, 3)) as pool:
             return await pool.run_batch(sleeping_program, 0, 64)
 
-    assert asyncio.run(run()).costs["attempt_count"] == 1
+    costs = asyncio.run(run()).costs
+    assert costs["attempt_count"] == 1
+    assert costs["decoder_cpu_ns"] > 1e9  # It withholds its node for over 4 s.
 
 
 def test_a_slow_decoder_blocks_no_other_user_and_can_be_cancelled(
@@ -392,6 +394,25 @@ def test_several_slow_configurations_leave_a_node_to_others(
             result = await asyncio.wait_for(pool.run_batch(program, 0, 4096, user="b"), 120)
             for slow_run in slow_runs:
                 slow_run.task.cancel()
+            return result
+
+    assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, 4096)
+
+
+def test_a_fast_decoder_that_starts_to_hang_leaves_a_node_to_others(
+    program, build_plugin_program, tmp_path
+):
+    hanging_program = build_plugin_program("hanging")
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 2)) as pool:
+            pool._get_cost_model(hanging_program).record_cpu_time("decoder", 10**6, 100)
+            [hanging_run] = pool.start_batches(0, [(hanging_program, 16384)], user="a")
+            nodes = pool._directory.list_usable_nodes
+            await wait_until(lambda: sum(bool(node.long_step) for node in nodes("decoder")) == 2)
+            result = await asyncio.wait_for(pool.run_batch(program, 0, 4096, user="b"), 120)
+            assert not hanging_run.task.done()
+            hanging_run.task.cancel()
             return result
 
     assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, 4096)

@@ -75,3 +75,26 @@ def test_replays_are_bounded_and_cancellation_releases_a_slot():
         assert await get_running_names() == "abbcdefh"
 
     asyncio.run(check_slots())
+
+
+def test_a_replay_is_charged_and_delays_only_its_users_next_one():
+    async def check_slots():
+        charges = asyncio.Queue()
+
+        async def charge_replay(user_name, seconds):
+            charges.put_nowait((user_name, seconds))
+            return 1000.0
+
+        async def run_replay(user_name):
+            async with slots.hold_slot(user_name):
+                await asyncio.sleep(0.02)
+
+        slots = ReplaySlots(charge_replay)
+        await run_replay("mallory")
+        user_name, seconds = await charges.get()
+        assert user_name == "mallory" and seconds > 0.01
+        delayed = asyncio.create_task(run_replay("mallory"))
+        await run_replay("ada")
+        assert not delayed.done()
+
+    asyncio.run(check_slots())

@@ -88,3 +88,35 @@ def test_a_waiting_sweep_saves_no_credit_beside_large_families(waiting_user):
     simulation.cpu_seconds.clear()
     StrategyRunner(simulation, {"mallory": submit_once}).run(300)
     assert simulation.cpu_seconds["mallory"] < 1.2 * simulation.cpu_seconds.total() / 2
+
+
+@pytest.mark.parametrize("has_other_users", [False, True])
+def test_replays_get_a_share_and_count_in_it(has_other_users):
+    simulation, replay_seconds = Simulation(1, 1, 4), 0
+    if has_other_users:
+        start_users(simulation, {"mallory": submit_once}).run(0.1)
+    while simulation.now < 600:
+        simulation.run(1)  # Of four replays at once.
+        replay_seconds += 4
+        simulation.run(simulation.scheduler.charge_replay("mallory", 4, simulation.now))
+    if has_other_users:
+        assert 0.85 * 600 < replay_seconds < 1.2 * 600
+        total_seconds = replay_seconds + simulation.cpu_seconds["mallory"]
+        assert total_seconds < 1.2 * simulation.cpu_seconds["ada"]
+    else:
+        assert replay_seconds >= 4 * 600
+
+
+RUNS_TO_ITS_END = pytest.mark.xfail(raises=AssertionError, reason="no compilation is interrupted")
+
+
+@pytest.mark.parametrize("seconds", [2400, pytest.param(600, marks=RUNS_TO_ITS_END)])
+def test_very_long_compilations_get_no_more_than_a_share(seconds):
+    def submit_long_searches(simulation, user):
+        while True:
+            simulation.submit(user, 4, 5, batch_seconds=1, compile_seconds=400)
+            yield 5
+
+    simulation = Simulation(1, 1, 3)
+    start_users(simulation, {"mallory": submit_long_searches}).run(seconds)
+    assert_fair_shares(simulation, ["mallory"], seconds)

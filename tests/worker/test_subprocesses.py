@@ -93,3 +93,17 @@ async def test_few_new_tasks_start_at_once_whatever_the_memory(is_urgent, expect
     assert len(admitted) == expected
     tasks[0].cancel()
     await wait_until(lambda: len(admitted) == expected + 1)
+
+
+@run_async
+async def test_a_task_that_is_cancelled_between_two_checks_is_charged(tmp_path, monkeypatch):
+    monkeypatch.setattr("qpunet.compute.worker.subprocesses._CHECK_INTERVAL_S", 1000)
+    (hold_path := tmp_path / "hold").touch()
+    account = CpuAccount()
+    async with start_pool(tmp_path) as pool:
+        allocation = Allocation(300 << 20, str(hold_path))
+        task = asyncio.create_task(pool.run(allocation, Allocation, account))
+        await wait_until(lambda: account.pid and sum(psutil.Process(account.pid).cpu_times()[:2]))
+        task.cancel()
+        await asyncio.wait([task])
+    assert account.seconds > 0

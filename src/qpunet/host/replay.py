@@ -13,6 +13,7 @@ from qpunet.compute.worker.subprocesses import CpuAccount, UnsupportedTaskError
 from qpunet.control.ledger.entries import DisputeBatch
 from qpunet.control.ledger.upgrades import describe_other_engine
 from qpunet.control.scheduler.lease_builder import build_programs
+from qpunet.control.scheduler.protocol import CHARGE_REPLAY, ReplayCharge
 from qpunet.host.agent import Agent
 from qpunet.simulation.circuit.waits import remove_bell_pair_tags
 from qpunet.spec.aliases import SampleKind
@@ -43,6 +44,13 @@ _REPLAY_DIGEST = Method("replay_digest", _BatchId, _ShotDigest)
 def register_replays(agent: Agent) -> None:
     """Let other hosts check a replay that contradicts the ledger."""
     agent.host.register(_REPLAY_DIGEST, partial(_replay_digest, agent))
+
+
+async def charge_replay(agent: Agent, user_name: str, seconds: float) -> float:
+    """Let the leader charge a replay, and return the delay of the user's next one."""
+    if not agent.runtime.executor.info.is_computing:
+        return 0.0
+    return (await agent.host.call_leader(CHARGE_REPLAY, ReplayCharge(user_name, seconds))).delay_s
 
 
 async def _replay_digest(agent: Agent, batch: _BatchId) -> _ShotDigest:

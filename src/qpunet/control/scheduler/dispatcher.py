@@ -16,6 +16,7 @@ from qpunet.control.scheduler.failures import Verdict
 from qpunet.control.scheduler.grant_credit import GrantCredit
 from qpunet.control.scheduler.ledger_feed import LedgerFeed
 from qpunet.control.scheduler.protocol import (
+    CHARGE_REPLAY,
     HOST_TIMEOUT_S,
     UPDATE,
     WAKE,
@@ -23,6 +24,8 @@ from qpunet.control.scheduler.protocol import (
     Empty,
     Grant,
     HostUpdate,
+    ReplayCharge,
+    ReplayDelay,
     ResultsHeld,
 )
 from qpunet.control.scheduler.repetitions import Repetitions
@@ -89,6 +92,7 @@ class Dispatcher:
         self._tasks = TaskSet()
         self._credit = GrantCredit()
         host.register(UPDATE, self._handle_update)
+        host.register(CHARGE_REPLAY, self._charge_replay)
         host.register(GET_SCHEDULER_STATUS, self._get_status)
         host.subscribe(self._handle_ledger_change)
 
@@ -290,6 +294,10 @@ class Dispatcher:
         is_leader = host == self._host.name
         grant.worker_limit = compute_worker_limit(session_count, len(term.streams), is_leader)
         return grant
+
+    async def _charge_replay(self, charge: ReplayCharge) -> ReplayDelay:
+        scheduler = self._get_term().scheduler
+        return ReplayDelay(scheduler.charge_replay(charge.user, charge.seconds, time.monotonic()))
 
     async def _get_status(self, _: Empty) -> SchedulerStatus:
         return self._get_term().scheduler.get_status(time.monotonic())

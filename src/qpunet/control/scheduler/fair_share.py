@@ -98,9 +98,9 @@ class PriorityBudget:
         self.compilation_count = 0
         self._drained_at, self._burst_seconds = 0.0, _MAX_BURST_S
 
-    def drain(self, now: float, core_count: int, cores_per_user: float) -> None:
-        """Subtract half of a share since the last call. The other half repays the user's debt."""
-        drained_seconds = (now - self._drained_at) * cores_per_user / 2
+    def drain(self, now: float, core_count: int, rate: float) -> None:
+        """Subtract `rate` CPU seconds for each second since the last call."""
+        drained_seconds = (now - self._drained_at) * rate
         self.used_seconds = max(self.used_seconds - drained_seconds, 0.0)
         self._drained_at, self._burst_seconds = now, _MAX_BURST_S * max(core_count, 1)
 
@@ -117,6 +117,10 @@ class PriorityBudget:
         """
         used_seconds = self.used_seconds - min(sweep_seconds, _MIN_PRIORITY_CAPACITY_SECONDS)
         return 1 - max(used_seconds, 0.0) / self._burst_seconds
+
+    def get_overdraft_seconds(self) -> float:
+        """Return the CPU time that must drain before any of the budget is free."""
+        return max(self.used_seconds - self._burst_seconds, 0.0)
 
     def compute_allowance(self, sweep_seconds: float) -> float:
         """Return the `priority_seconds` of a new lease. Half of the rest stays for later ones."""

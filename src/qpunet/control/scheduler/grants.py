@@ -161,8 +161,9 @@ class Granter:
         self._machines.changed[executor.machine] = None
 
     def _drain_budget(self, sweep: SweepQueue) -> PriorityBudget:
+        """A user's two budgets each get half of a share."""
         placement, budget = self._placement, sweep.priority_budget
-        budget.drain(placement.now, placement.core_count, placement.cores_per_user)
+        budget.drain(placement.now, placement.core_count, placement.cores_per_user / 2)
         return budget
 
     def _count_threads(self, machine: Machine, sweep: SweepQueue, is_urgent: bool) -> int:
@@ -268,7 +269,7 @@ class Granter:
         placement, now, budget = self._placement, self._placement.now, sweep.priority_budget
         if (
             budget.compilation_count >= placement.cores_per_user + 1
-            or budget.get_free_fraction() < 0
+            or budget.get_overdraft_seconds()
         ):
             return
         machines = self._machines.sample_machines(_PRIORITY_SAMPLE_SIZE) if sweep.waiting else []

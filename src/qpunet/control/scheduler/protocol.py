@@ -318,6 +318,20 @@ class Grant(msgspec.Struct, array_like=True):
     audits_host: bool | None = None
 
 
+class ReplayCharge(msgspec.Struct, frozen=True):
+    """A replay for `user` has occupied a core of a computing host for `seconds`."""
+
+    user: str
+    seconds: float
+
+
+class ReplayDelay(msgspec.Struct, frozen=True):
+    """The time until that user's replays are within a share again."""
+
+    delay_s: float
+
+
+CHARGE_REPLAY = Method("charge_replay", ReplayCharge, ReplayDelay)
 UPDATE = Method("update_sessions", HostUpdate, Grant)
 WAKE = Method("wake", Empty, Empty)
 """Asks a host for an update now, because the leader has a grant for it."""

@@ -234,6 +234,10 @@ class Scheduler:
         if machine.executors and not (is_progress and len(changed) > _MAX_BACKLOG_FOR_PROGRESS):
             changed[machine] = None
 
+    def charge_replay(self, user_name: str, seconds: float, now: float) -> float:
+        """Charge a replay, and return for how long the user's next one must wait."""
+        return self.queue.charge_replay(user_name, seconds, self._machines.core_count, now)
+
     def count_sessions(self, host: str) -> int:
         """Return the number of the open sessions of `host`."""
         return len(self._sessions.get(host, ()))

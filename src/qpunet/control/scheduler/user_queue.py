@@ -157,6 +157,7 @@ class UserQueue:
 
     Attributes:
         priority_sweeps: new sweeps that await a first result: the smallest, then the newest.
+        replay_budget: replays have no lease, so they too are out of turn.
         core_count: of the machines that hold or compile any of the user's programs.
         reserved_count: the sum of its families' `Machine.reservations`.
         serial_sweep: the one with its latest serial family.
@@ -167,6 +168,7 @@ class UserQueue:
     def __init__(self, name: str) -> None:
         self.name = name
         self.priority_sweeps: list[SweepQueue] = []
+        self.replay_budget = PriorityBudget()
         self.core_count = 0
         self.reserved_count = 0.0
         self.serial_sweep: SweepQueue | None = None

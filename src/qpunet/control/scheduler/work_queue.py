@@ -158,6 +158,17 @@ class WorkQueue:
         self._shares.charge(sweep.user, cpu_seconds)
         sweep.user.charge(sweep, cpu_seconds)
 
+    def charge_replay(self, user_name: str, seconds: float, core_count: int, now: float) -> float:
+        """See `Scheduler.charge_replay`. A replay is free while no other user has a backlog."""
+        user = self._all_users.setdefault(user_name, UserQueue(user_name))
+        if not any(self._has_backlog(other) for other in self.users.values() if other is not user):
+            return 0.0
+        share = max(core_count, 1) / (len(self.users) + (user_name not in self.users))
+        self._shares.charge(user, seconds)
+        user.replay_budget.drain(now, core_count, share)
+        user.replay_budget.used_seconds += seconds
+        return user.replay_budget.get_overdraft_seconds() / share
+
     def limit_credit(self, sweep: SweepQueue, max_credit: float) -> None:
         """Apply `FairShare.limit_credit` to the users, and to the sweeps of the user of `sweep`."""
         self._shares.limit_credit(sweep.user, max_credit)

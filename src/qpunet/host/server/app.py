@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from functools import partial
 from importlib.metadata import version
 from typing import Any
 
@@ -11,7 +12,7 @@ from pydantic.json_schema import models_json_schema
 from starlette.requests import ClientDisconnect
 
 from qpunet.host.agent import Agent
-from qpunet.host.replay import register_replays
+from qpunet.host.replay import charge_replay, register_replays
 from qpunet.host.server import (
     analysis_routes,
     cluster_routes,
@@ -111,7 +112,7 @@ def create_app(agent: Agent) -> FastAPI:
     app.state.metrics = Metrics(agent)
     app.state.submission_locks = {}
     app.state.decoder_choice_lock = asyncio.Lock()
-    app.state.replay_slots = ReplaySlots()
+    app.state.replay_slots = ReplaySlots(partial(charge_replay, agent))
     register_replays(agent)
     app.add_exception_handler(RequestValidationError, _reply_with_invalid_parameter)
     for error_type in _STATUS_CODES:
