@@ -44,3 +44,24 @@ def test_the_last_audits_use_every_worker(cluster):
     assert not cluster.state.active_statuses
     counts = Counter(name for name, lease in cluster.audits if max(lease.indices, default=0) >= 50)
     assert counts.keys() >= set(WORKER_IDS) and max(counts.values()) <= counts.total() / 2
+
+
+def test_a_worker_that_gets_no_more_batches_still_audits_without_a_compilation(cluster):
+    """The leader takes a configuration from its busy machines to repeat a slow batch elsewhere."""
+    works = list(cluster.scheduler.queue.works.values())
+    cluster.run_until_idle(
+        stop=lambda: all(x.batch_size and not x.count_pending_batches() for x in works)
+    )
+    for index in range(20):
+        cluster.connect_machine(f"new-{index}:1")
+    cluster.audits.clear()
+
+    def forget_programs():
+        for work in works:
+            work.plan_auditor_id = None
+            for machine in list(work.machines):
+                machine.forget_programs(work)
+
+    cluster.run_until_idle(stop=forget_programs)
+    assert cluster.audits and not cluster.state.active_statuses
+    assert {name for name, _ in cluster.audits} <= {*WORKER_IDS, *cluster.hosts}

@@ -331,7 +331,7 @@ class Auditors:
         ]
         return sorted(
             executors,
-            key=lambda x: (work not in x.prepared, not x.machine.is_worker and x.machine.load),
+            key=lambda x: (not x.has_programs(work), not x.machine.is_worker and x.machine.load),
         )
 
     def _needs_ring_audit(self, window: Window) -> bool:
@@ -354,10 +354,12 @@ class Auditors:
         plan_auditor = self._machines.by_worker_id.get(work.plan_auditor_id or "")
         dependents = find_dependents(window)
         holders = [plan_auditor, *map(self._machines.by_worker_id.get, dependents)]
+        holders += [x.machine for x in islice(work.executors, _PEER_COUNT)]
         workers = list_usable(dict.fromkeys(filter(None, [*neighbors, *peers, *holders])))
         prepared = [x for x in workers if _is_prepared(x, window)]
         others = [x for x in workers if x.machine in neighbors and x not in prepared]
-        prepared.sort(key=lambda x: (x.identity not in dependents, x.machine.estimate_backlog_s()))
+        prepared.sort(key=lambda x: x.machine.estimate_backlog_s())
+        prepared.sort(key=lambda x: (x.machine.load > 0, x.identity not in dependents))
         workers = prepared + others
         return sorted(workers, key=lambda x: _is_slow(x, now))
 

@@ -33,11 +33,11 @@ work, results count only if the worker or its auditor is verified, or the audito
 auditor is the first of these that can run the work and has room:
 
 1. A host, if neither the worker nor any of the workers in step 2 is verified.
-2. A worker with another hostname: one whose own window the audit confirms too, then the least busy
-   one that has the programs or works on the family, or else one of its 8 successors in a fixed
-   order of all workers. Within a sweep that is the same one, so it compiles each configuration
-   once. An unverified worker's first plan goes to a successor, and its search does so even while a
-   host repeats it. Two workers that are not verified yet keep their agreement until one of them is.
+2. A worker with another hostname that has the programs or works on the family: an idle one, one
+   whose own window the audit confirms too, or the least busy. Or else one of its 8 successors in a
+   fixed order of all workers. Within a sweep that is the same one, so it compiles each
+   configuration once. An unverified worker's first plan goes to a successor, and its search does so
+   even while a host repeats it. Two unverified workers keep their agreement until one is verified.
 3. A computing host. One with `--cores 0`, or a drained one, only if step 2 has no verified worker.
 4. Another worker with the same hostname, and last the worker itself. The configuration's `reason`
    then says so, for good.

@@ -49,6 +49,7 @@ class Executor:
         hostname: that of its host.
         prepared: its open programs. Its machine holds them only while it `accepts_runs`, and
             unless they are only for audits.
+        opened_works: those of `prepared`, and those that the leader has only stopped placing here.
         next_audit_time: when a host next takes an audit that a worker could run.
         slow_until: before then it is the last choice for audits, since one was repeated elsewhere.
         failure_counts: by sweep ID, the works that have failed on it since its last result.
@@ -66,6 +67,7 @@ class Executor:
     program_limit: float = math.inf
     leases: dict[int, ActiveLease] = field(default_factory=dict)
     prepared: dict[Work, Prepared] = field(default_factory=dict)
+    opened_works: dict[Work, None] = field(default_factory=dict)
     compile_count: float = 0
     next_audit_time: float = -math.inf
     slow_until: float = -math.inf
@@ -77,9 +79,21 @@ class Executor:
         self.failure_counts.clear()
         self.suspended_until.clear()
 
+    def record_programs(self, work: Work, prepared: Prepared | None) -> None:
+        """Record that it has opened the programs of `work`, or with None that it has not."""
+        self.prepared.pop(work, None)
+        if prepared:
+            self.prepared[work], self.opened_works[work], work.executors[self] = (
+                prepared,
+                None,
+                None,
+            )
+        elif work in self.opened_works:
+            del self.opened_works[work], work.executors[self]
+
     def has_programs(self, work: Work) -> bool:
         """Return whether it can run a batch of `work` without a compilation."""
-        return work in self.prepared or self.identity == work.plan_auditor_id
+        return work in self.opened_works or self.identity == work.plan_auditor_id
 
     def can_run(self, work: Work, now: float) -> bool:
         """Return whether nothing is known that keeps `work` from running here."""
@@ -381,6 +395,8 @@ class MachineTable:
         """Remove a session that has no lease, and its machine if that has no other."""
         machine = executor.machine
         machine.executors.remove(executor)
+        for work in list(executor.opened_works):
+            executor.record_programs(work, None)
         if self.by_host_id.get(executor.identity) is executor:
             del self.by_host_id[executor.identity]
         machine.update_capacity()

@@ -142,8 +142,8 @@ class Scheduler:
             machine.attach_work(work, -count)
         self.queue.remove_work(work)
         self._restrictions.pop(work, None)
-        for executor in work.executors:
-            executor.prepared.pop(work, None)
+        for executor in list(work.executors):
+            executor.record_programs(work, None)
         for machine in machines:
             machine.update_held(work)
 
@@ -212,10 +212,10 @@ class Scheduler:
                 self._handle_lease_event(lease, event, now)
         elif isinstance(event, Prepared | Released):
             if work := self.queue.works.get(event.key):
-                executor.prepared.pop(work, None)
+                executor.record_programs(work, None)
                 is_usable = work.batch_size and machine.can_run(work, now)
                 if isinstance(event, Prepared) and event.phase == work.phase and is_usable:
-                    executor.prepared[work], work.executors[executor] = event, None
+                    executor.record_programs(work, event)
                 machine.update_held(work)
                 if isinstance(event, Released) and not machine.has_disk_share(work.sweep.user):
                     machine.forget_programs(work)  # Its other hosts would have it opened again.

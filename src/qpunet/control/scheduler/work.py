@@ -142,7 +142,7 @@ class Work:
         restriction: the machines that cannot run it, or None if all can.
         audit_restriction: the same for its audits.
         windows: those of its held results.
-        executors: those that have had it among their `prepared` works.
+        executors: those that have it among their `opened_works`.
         plan_auditor_id: the `Executor.identity` that has repeated its plan, and cached it.
         held_counts: by worker ID, the held batches.
     """
