@@ -3,13 +3,21 @@ import functools
 import numpy as np
 import pytest
 import stim
+from scipy import stats
 
 from qpunet.simulation.circuit.generators import generate_circuit_text
 from qpunet.simulation.compiler.lowering.link_sites import lower_link_program
 from qpunet.simulation.engine.frame_format import EVENT_SITE_SHIFT, MAX_BLOCK_SITES
 from qpunet.simulation.engine.links import LinkMember, LinkProgram, LinkRun
 from qpunet.simulation.engine.streams import TILE_SHOTS
-from qpunet.simulation.engine.timeline_format import INPUT, WIDE_INPUT
+from qpunet.simulation.engine.timeline_format import (
+    DIRECT_REQUEST,
+    INPUT,
+    LANE_COUNT,
+    PLAIN_REQUEST,
+    USUAL_REQUEST,
+    WIDE_INPUT,
+)
 from qpunet.spec.batches import LinkStatistics
 from tests.support.distributions import assert_rate
 from tests.support.simulation import IDEAL_NETWORK, compile_text, simulate_batch
@@ -109,11 +117,16 @@ def count_sparse_events(buffer, packed_count, sparse_count):
     return counts
 
 
-def test_thinned_envelopes_give_each_site_its_mean_error_rate():
-    layer = {"qpu": {"t1": 4, "t2": 4}, "plan": {"partition": "graph", "remote_gate": "gate"}}
+@pytest.mark.parametrize(("t2", "short_t2", "row_count"), [(4, 4, 1), (4, 1.1, 4), (80, 2, 32)])
+def test_thinned_envelopes_give_each_site_its_mean_error_rate(t2, short_t2, row_count):
+    """A site of QPU 1, which has `short_t2`, has `row_count` rows."""
+    override = {"qpus": [1], "t1": short_t2, "t2": short_t2}
+    qpu = {"t1": t2, "t2": t2, "override": [override] * (short_t2 < t2)}
+    layer = {"qpu": qpu, "plan": {"partition": "graph", "remote_gate": "gate"}}
     evaluation = compile_text(MEMORY, {"network": {"qpu_count": 4}}, layer).plan.evaluation
     arrays, sites = lower_link_program(evaluation)
-    circuit, shot_count = evaluation.distributed.circuit, 16 * TILE_SHOTS
+    assert np.bincount(arrays["idle_sites"]["site"] + 1)[1:].max() >= row_count
+    circuit, shot_count = evaluation.distributed.circuit, 4 * t2 * TILE_SHOTS
     buffers = LinkProgram(arrays).simulate(5, 0, shot_count).events
     for qpu, buffer in enumerate(buffers):
         sizes = [np.diff(offsets)[qpu] for offsets in (sites.packed_offsets, sites.sparse_offsets)]
@@ -124,6 +137,45 @@ def test_thinned_envelopes_give_each_site_its_mean_error_rate():
         # The pilot's means come from one draw per shot and interval, without envelopes.
         assert (np.abs(counts - expected) < 5 * np.sqrt(expected + 1) + 0.1 * expected).all()
         assert counts.sum() == pytest.approx(expected.sum(), rel=0.05)
+
+
+def test_waiting_errors_of_a_lane_group_are_independent():
+    """All lanes share one process of candidates, whose rate follows the slowest lane's wait."""
+    times = {f"{name}_time": 0 for name in ("one_qubit_gate", "two_qubit_gate", "measurement")}
+    compiled = compile_text(
+        "R 0 1\nI[barrier] 0 1\nCZ 0 1\nM 0 1",
+        IDEAL_NETWORK,
+        {"network": {"qpu_count": 2}, "qpu": {"t1": 0.3, "t2": 0.3, "reset_time": 0, **times}},
+        {"plan": {"partition": [0, 1], "remote_gate": "gate"}},
+    )
+    assert not lower_link_program(compiled.plan.evaluation)[0]["segments"]["is_packed"].any()
+    flips = simulate_batch(compiled, 1 << 20).get_samples("measurements")[:, 0]
+    flips, retention = flips.reshape(-1, LANE_COUNT), np.exp(-1e-3 / 0.3)
+    probability = (1 - 0.05 * retention / (1 - 0.95 * retention)) / 2
+    for lane_flips in flips.T:
+        assert_rate(lane_flips, probability)
+    for count in range(6):
+        assert_rate(flips.sum(axis=1) == count, stats.binom.pmf(count, LANE_COUNT, probability))
+
+
+@pytest.mark.parametrize("kind", [PLAIN_REQUEST, DIRECT_REQUEST])
+@pytest.mark.parametrize("attempt_time", [1e-3, 1.234567e-3])
+def test_general_code_serves_usual_requests_with_equal_results(kind, attempt_time):
+    """The tests of the physics trace their requests, and so run only the general code."""
+    text = generate_circuit_text("surface_code:rotated_memory_x", 7, 5, 0)
+    plan = {"partition": "random", "remote_gate": "gate", "packing": "none"}
+    layer = {"network": {"qpu_count": 5}, "link": {"attempt_time": attempt_time}, "plan": plan}
+    evaluation = compile_text(text, layer, {"qpu": {"t2": 30}}).plan.evaluation
+    arrays = lower_link_program(reschedule(evaluation, 0))[0]
+    steps = arrays["steps"].copy()
+    is_usual = steps["kind"] == USUAL_REQUEST
+    assert is_usual.sum() > 500
+    steps["kind"][is_usual] = kind
+    actual, expected = (
+        LinkProgram(each).simulate(1, 0, 500) for each in (arrays, arrays | {"steps": steps})
+    )
+    assert all(map(np.array_equal, actual.events, expected.events))
+    assert actual.statistics == expected.statistics
 
 
 @pytest.mark.parametrize("prefetch_depth", [0, None])

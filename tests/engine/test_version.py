@@ -15,7 +15,7 @@ DIGESTS_BY_VERSION = {
     6: ("746cee955fa994941e96003ded763850", "fe0452573a262a9397e241c1447ec987"),
     7: ("746cee955fa994941e96003ded763850", "65763a94eddeda01ebb780c64bf3e776"),
     8: ("a28d1d01c0fa37a7d8bfb015a5f90b1d", "108964e7a588d610dfa0518ddd6dc53b"),
-    9: ("8b978dad276da73ede29d2d058860cbd", "ab11fc6d457dca5ef108516d41ec0aa0"),
+    9: ("6ccdfb0ef4d6a2f35873b0d32c0ae758", "ddc3cdc64d93370ee86a187a5ac952b2"),
 }
 
 

@@ -1,10 +1,14 @@
 """Pauli errors of qubits that wait, over each shot's own elapsed time.
 
-`sampler` is a `SAMPLER` row. One Poisson process per shot serves the sparse sites of every segment
-in turn. A lane's budget is the expected number of candidates that remain until its next one, and
-its exposure is their expected number in the current segment. Each candidate takes the next of
-`LANE_COUNT` prepared gaps and choices, and the gap refills its lane's budget. The choice is a site,
-whose wait is noted at once. Whether the candidate is an error is tested when all gaps are used.
+`sampler` is a `SAMPLER` row. One Poisson process of candidates serves the sparse sites of a whole
+lane group, segment after segment. Its budget is the expected number of candidates until the next
+one. A candidate has a uniform entry, lane and threshold, and is an error if the threshold is within
+that lane's wait. Such thinning gives every site and shot an independent Poisson process, whichever
+bound the thresholds have. Each step below handles fewer candidates than the one before:
+
+1. `sample_segment` copies each candidate's wait while the segment's registers hold it.
+2. `_test_candidates` compares a block of them with their thresholds, without reading a site.
+3. `_accept_pending` reads the sites of those that remain, one block later, when they are cached.
 """
 
 from typing import Any
@@ -13,6 +17,7 @@ import numpy as np
 
 from qpunet.simulation.circuit.model import PAULI_X, PAULI_Z
 from qpunet.simulation.engine import error_samplers as rows
+from qpunet.simulation.engine.error_samplers import BLOCK_SIZE
 from qpunet.simulation.engine.fault_format import IDLE_SITE, SEGMENT
 from qpunet.simulation.engine.frame_format import EVENT_SITE_SHIFT, OUTCOME_BITS
 from qpunet.simulation.engine.streams import (
@@ -20,28 +25,43 @@ from qpunet.simulation.engine.streams import (
     TILE_SHOTS,
     compute_decay,
     derive_key,
+    draw_line,
+    draw_vector,
     draw_words,
+    load_generator,
+    seed_generator,
+    store_generator,
+    to_coarse_exponential,
     to_exponential,
     to_uniform,
 )
 from qpunet.simulation.engine.timeline_format import DECAY_CLASS, LANE_COUNT
 from qpunet.simulation.kernels.hints import keep_code_compact
-from qpunet.simulation.kernels.intrinsics import Pointer, get_pointers, to_pointer
-from qpunet.simulation.kernels.jit import inline_kernel, int64_kernel, leaf_kernel
+from qpunet.simulation.kernels.intrinsics import Pointer, to_pointer
+from qpunet.simulation.kernels.jit import (
+    inline_int64_kernel,
+    inline_kernel,
+    int64_kernel,
+    leaf_kernel,
+)
 from qpunet.simulation.kernels.simd import (
+    SHORT_LANES,
     Vector,
     convert,
     count_trailing_zeros,
-    get_lane_indices,
+    get_lane,
+    get_line_lane_indices,
     load,
+    load_short,
     pack_mask,
     prefetch,
+    reinterpret,
+    select,
     store,
 )
 from qpunet.support.arrays import Array, Row
 
-_SITE_BYTES = IDLE_SITE.itemsize
-_SITE_FIELDS = np.dtype(IDLE_SITE.descr[-3:])
+_SEGMENT_LOOKAHEAD = 4
 
 
 @inline_kernel
@@ -82,159 +102,245 @@ def draw_packed_errors(
     masks[word + 1] = pack_mask((uniform >= x) & (uniform < x + y + z))
 
 
-@int64_kernel
-def sample_packed_sites(
-    sampler: Row, registers: Pointer, site_address: int, site_count: int
-) -> None:
-    """Draw in every lane the error of each site."""
-    keep_code_compact()
-    for index in range(site_count):
-        site = to_pointer(site_address, IDLE_SITE)[index]
-        interval = load(registers, site.stop_address) - load(registers, site.start_address)
-        decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[site.decay_class]
-        wait = measure_wait(interval, site.offset)
-        x, z = compute_error_probabilities(wait, decay.relaxation, decay.dephasing)
-        draw_packed_errors(sampler, site.site, (x, z, x))
+@inline_kernel
+def draw_packed_wait(sampler: Row, site: int, wait: Vector, decay: Row) -> None:
+    """Draw a packed site's Pauli in every lane, after float32 `wait` ticks."""
+    x, z = compute_error_probabilities(wait, decay.relaxation, decay.dephasing)
+    draw_packed_errors(sampler, site, (x, z, x))
+
+
+@inline_int64_kernel
+def read_wait(registers: Pointer, waits: Pointer, index: int) -> Vector:
+    """Return the signed length of wait `index` of the current segment."""
+    start, stop = waits[2 * index], waits[2 * index + 1]
+    return (
+        load(registers, stop.address)
+        - load(registers, start.address)
+        + (stop.offset - start.offset)
+    )
 
 
 @leaf_kernel
-def _draw_candidates(sampler: Row, draw_count: int) -> None:
+def _sample_packed_sites(sampler: Row, registers: Pointer, waits: Pointer, segment: Row) -> None:
     keep_code_compact()
-    key, index = sampler.sparse_key, 3 * (draw_count // LANE_COUNT)
-    gaps, choices = to_exponential(draw_words(key, index)), draw_words(key, index + 1) & 0x7FFFFFFF
-    store(to_pointer(sampler.candidates, np.float32), rows.GAPS, gaps)
-    store(to_pointer(sampler.candidates, np.int32), rows.SITE_CHOICES, choices)
+    for entry in range(segment.entry_count):
+        index = to_pointer(sampler.wait_indices, np.int32)[segment.index_start + entry]
+        wait = convert(read_wait(registers, waits, index), np.float32)
+        for side in range(2):
+            site = to_pointer(sampler.idle_sites, IDLE_SITE)[
+                2 * (segment.entry_start + entry) + side
+            ]
+            if site.site >= 0:
+                decay = to_pointer(sampler.decay_classes, DECAY_CLASS)[site.decay_class]
+                draw_packed_wait(sampler, site.site, max(max(wait, 0) + site.offset, 0), decay)
+            wait = 0 - wait
 
 
 @leaf_kernel
 def start_lane_group(sampler: Row, first_shot: int) -> None:
-    """Start the streams and sums of a lane group, and draw the first budget of every lane."""
+    """Start the streams and sums of a lane group, and draw the first budgets."""
     keep_code_compact()
     sampler.sparse_key = derive_key(sampler.batch_key, IDLE_STREAMS + first_shot)
     sampler.packed_key = derive_key(sampler.batch_key, IDLE_STREAMS + first_shot + 1)
-    sampler.shot_in_tile, sampler.draw_count = first_shot % TILE_SHOTS, 0
+    sampler.ageing_key = derive_key(sampler.batch_key, IDLE_STREAMS + first_shot + 2)
+    sampler.shot_in_tile = first_shot % TILE_SHOTS
+    sampler.draw_count = sampler.ageing_draw_count = sampler.pending_mask = 0
+    bits = draw_vector(sampler.sparse_key, -1, get_line_lane_indices(np.uint64))
+    sampler.budget = get_lane(to_exponential(bits), 0)
     lanes = to_pointer(sampler.lanes, np.float32)
-    store(lanes, rows.BUDGETS, to_exponential(draw_words(sampler.sparse_key, -1)))
+    store(lanes, rows.AGEING_BUDGETS, to_exponential(draw_words(sampler.ageing_key, -1)))
     store(lanes, rows.AGEING_SUMS, 0.0)
     store(lanes, rows.MAX_INFIDELITIES, 0.0)
 
 
-@leaf_kernel
-def accept_candidates(sampler: Row, draw_count: int) -> None:
-    """Append to the events the errors among the candidates since the last `_draw_candidates`.
+@inline_int64_kernel
+def _write_event(
+    sampler: Row, position: int, site: int, lane: int, decay: Row, uniform: float
+) -> None:
+    """Write the flip that `uniform` chooses at `position` of the events.
 
     X and Y flips at rate 1 / (4 T1) each and Z flips at rate 1 / (2 T2) - 1 / (4 T1) compose to
     the exact waiting channel.
     """
-    keep_code_compact()
-    if draw_count == 0:
-        return
-    block, last_position = divmod(draw_count - 1, LANE_COUNT)
-    values = to_pointer(sampler.candidates, np.float32)
-    shots = to_pointer(sampler.candidates + 4 * rows.SHOTS, np.int32)
-    sites = to_pointer(sampler.candidates + 4 * rows.SITE_FIELDS, _SITE_FIELDS)
-    repeat_counts = load(to_pointer(sampler.candidates + 4 * rows.SITE_FIELDS, np.int64), 0) >> 48
-    thresholds = to_uniform(draw_words(sampler.sparse_key, 3 * block + 2))
-    thresholds *= load(values, rows.ROW_EXPOSURES) * convert(
-        convert(repeat_counts, np.int32), np.float32
+    drawn, flip_limit = uniform * decay.error_rate, decay.relaxation * np.float32(0.25)
+    pauli = PAULI_X * (drawn < flip_limit + flip_limit) | PAULI_Z * (drawn >= flip_limit)
+    to_pointer(sampler.events, np.int64)[min(position, sampler.event_capacity)] = (
+        site << EVENT_SITE_SHIFT | sampler.shot_in_tile + lane << OUTCOME_BITS | pauli
     )
-    fractions = thresholds / load(values, rows.INTENSITIES)
-    is_used = get_lane_indices(np.int32) <= last_position
-    accepted = np.int64(pack_mask(is_used & (thresholds < load(values, rows.INTENSITIES))))
-    store(values, rows.INTENSITIES, fractions)
-    decay_classes = to_pointer(sampler.decay_classes, DECAY_CLASS)
-    events, event_count = to_pointer(sampler.events, np.int64), sampler.event_count
-    while accepted:
-        position = count_trailing_zeros(accepted)
-        decay = decay_classes[sites[position].decay_class]
-        drawn = values[rows.INTENSITIES + position] * decay.error_rate
-        flip_limit = decay.relaxation * np.float32(0.25)
-        pauli = PAULI_X * (drawn < flip_limit + flip_limit) | PAULI_Z * (drawn >= flip_limit)
-        event = sites[position].site << EVENT_SITE_SHIFT | pauli
-        events[min(event_count, sampler.event_capacity)] = (
-            event | sampler.shot_in_tile + shots[position] << OUTCOME_BITS
+
+
+@leaf_kernel
+def _accept_pending(sampler: Row) -> None:
+    """Append the pending candidates whose threshold is within their site's wait."""
+    keep_code_compact()
+    values, integers = (
+        to_pointer(sampler.candidates, np.float32),
+        to_pointer(sampler.candidates, np.int32),
+    )
+    sites, decay_classes = (
+        to_pointer(sampler.idle_sites, IDLE_SITE),
+        to_pointer(sampler.decay_classes, DECAY_CLASS),
+    )
+    pending, event_count = sampler.pending_mask, sampler.event_count
+    while pending:
+        position, pending = count_trailing_zeros(pending), pending & pending - 1
+        site = sites[integers[rows.PENDING_ROWS + position]]
+        limit = (values[rows.PENDING_WAITS + position] + site.offset) * site.weight
+        threshold, lane = (
+            values[rows.PENDING_THRESHOLDS + position],
+            integers[rows.PENDING_SHOTS + position],
         )
-        accepted, event_count = accepted & accepted - 1, event_count + 1
+        decay = decay_classes[site.decay_class]
+        _write_event(sampler, event_count, site.site, lane, decay, threshold / limit)
+        event_count += threshold < limit
     sampler.event_count = event_count
 
 
 @int64_kernel
-def _take_candidates(
-    sampler: Row, registers: Pointer, site_address: int, site_count: int, exhausted: int
-) -> None:
-    """Take candidates in the lanes of the bit set `exhausted` until no budget is negative.
+def _test_candidates(sampler: Row, count: int) -> None:
+    """Replace the pending candidates with the possible errors among the block's first `count`.
 
-    A pass takes one candidate in each lane. No branch and no address of a store depends on a site,
-    so the processor overlaps the cache misses of many candidates.
+    A threshold's range has the wait's magnitude and one margin for the side that waits, and
+    then one margin for the other side.
     """
     keep_code_compact()
-    lanes, values = (
-        to_pointer(sampler.lanes, np.float32),
+    _accept_pending(sampler)
+    values, integers = (
         to_pointer(sampler.candidates, np.float32),
-    )
-    integers, fields = (
         to_pointer(sampler.candidates, np.int32),
-        to_pointer(sampler.candidates, np.int64),
     )
-    decay_classes, draw_count = to_pointer(sampler.decay_classes, DECAY_CLASS), sampler.draw_count
-    while exhausted:
-        pending, exhausted = exhausted, 0
-        while pending:
-            lane, position = count_trailing_zeros(pending), draw_count & (LANE_COUNT - 1)
-            if position == 0:
-                accept_candidates(sampler, draw_count)
-                _draw_candidates(sampler, draw_count)
-            pending, draw_count = pending & pending - 1, draw_count + 1
-            budget = lanes[rows.BUDGETS + lane] + values[rows.GAPS + position]
-            lanes[rows.BUDGETS + lane] = budget
-            exhausted |= np.int64(budget < np.float32(0)) << lane
-            index = integers[rows.SITE_CHOICES + position] * site_count >> 31
-            site = to_pointer(site_address, IDLE_SITE)[index]
-            ticks = registers[site.stop_address + lane] - registers[site.start_address + lane]
-            error_rate = decay_classes[site.decay_class].error_rate
-            site_fields = to_pointer(site_address + (index + 1) * _SITE_BYTES, np.int64)[-1]
-            values[rows.INTENSITIES + position] = np.float32(ticks + site.offset) * error_rate
-            values[rows.ROW_EXPOSURES + position] = lanes[rows.EXPOSURES + lane]
-            integers[rows.SHOTS + position] = lane
-            fields[rows.SITE_FIELDS // 2 + position] = site_fields
-    sampler.draw_count = draw_count
-
-
-@inline_kernel
-def sample_sparse_sites(
-    sampler: Row, registers: Pointer, site_address: int, site_count: int, exposure: Vector
-) -> None:
-    """Spend `exposure` from the budgets, and test a candidate at each zero."""
-    lanes = to_pointer(sampler.lanes, np.float32)
-    budget = load(lanes, rows.BUDGETS) - exposure
-    store(lanes, rows.BUDGETS, budget)
-    exhausted = pack_mask(budget < 0)
-    if exhausted:
-        store(lanes, rows.EXPOSURES, exposure * (1 / site_count))
-        _take_candidates(sampler, registers, site_address, site_count, exhausted)
-
-
-@inline_kernel
-def prefetch_sites(sampler: Row, index: int) -> None:
-    """Start to load the sites of segment `index`."""
-    segment, sites = (
-        to_pointer(sampler.segments, SEGMENT)[index],
-        to_pointer(sampler.idle_sites, np.uint8),
-    )
-    for address in range(segment.site_start * _SITE_BYTES, segment.site_stop * _SITE_BYTES, 64):
-        prefetch(sites, address)
+    pending = np.int64(0)
+    for start in range(0, count, SHORT_LANES):
+        signed_wait = load_short(values, rows.WAITS + start)
+        wait, margin = abs(signed_wait), load_short(values, rows.MARGINS + start)
+        threshold = to_uniform(load_short(integers, rows.THRESHOLDS + start))
+        threshold *= load_short(values, rows.BOUNDS + start)
+        excess, row = threshold - (wait + margin), load_short(integers, rows.ENTRIES + start) * 2
+        row = select((signed_wait < 0) ^ (excess >= 0), row + 1, row)
+        store(integers, rows.PENDING_ROWS + start, row)
+        lanes = load_short(integers, rows.CHOICES + start) & LANE_COUNT - 1
+        store(integers, rows.PENDING_SHOTS + start, lanes)
+        store(values, rows.PENDING_WAITS + start, select(excess < 0, wait, 0))
+        store(values, rows.PENDING_THRESHOLDS + start, select(excess < 0, threshold, excess))
+        pending |= np.int64(pack_mask(excess < margin)) << start
+    pending = sampler.pending_mask = pending & ~(-2 << count - 1)
+    while pending:
+        row_index = integers[rows.PENDING_ROWS + count_trailing_zeros(pending)]
+        prefetch(to_pointer(sampler.idle_sites, IDLE_SITE), row_index)
+        pending &= pending - 1
 
 
 @int64_kernel
-def sample_segment(samplers: Array, registers: Array, index: int, envelope: Vector) -> None:
-    """Draw every configuration's errors of segment `index`, whose `envelope` is float32 ticks."""
+def _start_block(sampler: Row, draw_count: int) -> None:
+    """Test the block that ends at `draw_count`, if there is one, and draw the next."""
+    keep_code_compact()
+    states = to_pointer(sampler.generator, np.uint64)
+    if draw_count:
+        _test_candidates(sampler, BLOCK_SIZE)
+    else:
+        store_generator(states, 0, seed_generator(sampler.sparse_key, 0))
+    integers, generator = to_pointer(sampler.candidates, np.int32), load_generator(states, 0)
+    for start in range(0, BLOCK_SIZE, SHORT_LANES):
+        bits, generator = draw_line(generator)
+        store(integers, rows.CHOICES + start, reinterpret(bits, np.int32))
+        bits, generator = draw_line(generator)
+        store(integers, rows.THRESHOLDS + start, reinterpret(bits, np.int32))
+        bits, generator = draw_line(generator)
+        gaps = convert(to_coarse_exponential(reinterpret(bits, np.int32)), np.float64)
+        store(to_pointer(sampler.candidates, np.float64), rows.GAPS // 2 + start, gaps)
+    store_generator(states, 0, generator)
+
+
+@leaf_kernel
+def finish_candidates(sampler: Row) -> None:
+    """Append the errors among the lane group's remaining candidates."""
+    if sampler.draw_count:
+        _test_candidates(sampler, (sampler.draw_count - 1) % BLOCK_SIZE + 1)
+        _accept_pending(sampler)
+
+
+@inline_kernel
+def _take_candidates(
+    sampler: Row, registers: Pointer, waits: Pointer, segment: Row, bound: float
+) -> None:
+    """Take candidates with thresholds below `bound` until the budget is not negative."""
+    values, integers = (
+        to_pointer(sampler.candidates, np.float32),
+        to_pointer(sampler.candidates, np.int32),
+    )
+    indices = to_pointer(sampler.wait_indices + 4 * segment.index_start, np.int32)
+    entry_start, entry_count, margin = segment.entry_start, segment.entry_count, segment.margin
+    budget, draw_count, candidates = sampler.budget, sampler.draw_count, sampler.candidates
+    while budget < 0:
+        position = draw_count & BLOCK_SIZE - 1
+        if position == 0:
+            _start_block(sampler, draw_count)
+        draw_count -= position
+        while budget < 0 and position < BLOCK_SIZE:
+            choice = np.int64(to_pointer(candidates, np.uint32)[rows.CHOICES + position])
+            entry, lane = choice * entry_count >> 32, choice & LANE_COUNT - 1
+            start, stop = waits[2 * indices[entry]], waits[2 * indices[entry] + 1]
+            ticks = registers[stop.address + lane] - registers[start.address + lane]
+            values[rows.WAITS + position] = ticks + stop.offset - start.offset
+            integers[rows.ENTRIES + position] = entry_start + entry
+            values[rows.BOUNDS + position], values[rows.MARGINS + position] = bound, margin
+            budget += to_pointer(candidates, np.float64)[rows.GAPS // 2 + position]
+            position += 1
+        draw_count += position
+    sampler.budget, sampler.draw_count = budget, draw_count
+
+
+@int64_kernel
+def sample_segment(
+    samplers: Array, registers: Pointer, waits: Pointer, index: int, max_wait: Any
+) -> None:
+    """Draw every configuration's errors of segment `index`.
+
+    `max_wait` is the largest magnitude of its `waits` in any lane, as float32.
+    """
     keep_code_compact()
     for sampler in samplers:
         segment = to_pointer(sampler.segments, SEGMENT)[index]
-        sites = sampler.idle_sites + segment.site_start * _SITE_BYTES
-        site_count = segment.site_stop - segment.site_start
+        prefetch(to_pointer(sampler.segments, SEGMENT), index + _SEGMENT_LOOKAHEAD)
         if segment.is_packed:
-            sample_packed_sites(sampler, get_pointers(registers), sites, site_count)
-        elif site_count:
-            exposure = (envelope + segment.margin) * segment.error_rate
-            sample_sparse_sites(sampler, get_pointers(registers), sites, site_count, exposure)
+            _sample_packed_sites(sampler, registers, waits, segment)
+        else:
+            bound = max_wait + segment.margin + segment.margin
+            sampler.budget -= (
+                np.float64(bound) * segment.error_rate * (segment.entry_count * LANE_COUNT)
+            )
+            _take_candidates(sampler, registers, waits, segment, bound)
+
+
+@int64_kernel
+def _add_ageing_errors(sampler: Row, site: int, decay: Row, exhausted: int) -> None:
+    """Append errors in the lanes of the bit set `exhausted` until no budget is negative."""
+    keep_code_compact()
+    lanes, draw_count = to_pointer(sampler.lanes, np.float32), sampler.ageing_draw_count
+    while exhausted:
+        lane, position = count_trailing_zeros(exhausted), draw_count & LANE_COUNT - 1
+        if position == 0:
+            key, index = sampler.ageing_key, 2 * (draw_count // LANE_COUNT)
+            store(lanes, rows.AGEING_GAPS, to_exponential(draw_words(key, index)))
+            store(lanes, rows.AGEING_PAULIS, to_uniform(draw_words(key, index + 1)))
+        uniform = lanes[rows.AGEING_PAULIS + position]
+        _write_event(sampler, sampler.event_count, site, lane, decay, uniform)
+        sampler.event_count, draw_count = sampler.event_count + 1, draw_count + 1
+        budget = lanes[rows.AGEING_BUDGETS + lane] + lanes[rows.AGEING_GAPS + position]
+        lanes[rows.AGEING_BUDGETS + lane] = budget
+        exhausted ^= np.int64(budget >= 0) << lane
+    sampler.ageing_draw_count = draw_count
+
+
+@inline_kernel
+def sample_sparse_ageing(sampler: Row, site: int, age: Vector, decay: Row) -> None:
+    """Draw the errors of a pair that was stored for float32 `age` ticks.
+
+    One site needs no thinning, so each lane has a budget of errors, and spends its own exposure.
+    """
+    lanes = to_pointer(sampler.lanes, np.float32)
+    budgets = load(lanes, rows.AGEING_BUDGETS) - age * decay.error_rate
+    store(lanes, rows.AGEING_BUDGETS, budgets)
+    exhausted = pack_mask(budgets < 0)
+    if exhausted:
+        _add_ageing_errors(sampler, site, decay, exhausted)

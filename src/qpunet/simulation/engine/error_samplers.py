@@ -9,7 +9,7 @@ import numpy as np
 from qpunet.simulation.engine.erasures import Erasures, create_erasure_state
 from qpunet.simulation.engine.fault_format import AttemptFaults, LinkFaults
 from qpunet.simulation.engine.frame_format import EVENT_SITE_SHIFT, MAX_BLOCK_SITES
-from qpunet.simulation.engine.streams import TILE_WORDS
+from qpunet.simulation.engine.streams import GENERATOR_WORDS, TILE_WORDS
 from qpunet.simulation.engine.timeline_format import LANE_COUNT
 from qpunet.simulation.kernels.hints import keep_code_compact
 from qpunet.simulation.kernels.intrinsics import to_pointer
@@ -23,11 +23,13 @@ SAMPLER = np.dtype(
     [(name, "i8") for name in LinkFaults._fields + AttemptFaults._fields]
     + [(name, "i8") for name in ("attempt_site_count", "stored_pair_count", "attempt_sums")]
     + [(name, "i8") for name in ("attempt_segment_count", "attempt_budgets", "stored_pair_sums")]
-    + [(name, "i8") for name in ("lanes", "candidates")]
+    + [(name, "i8") for name in ("lanes", "candidates", "generator")]
     + [(name, "i8") for name in ("events", "masks", "site_offsets", "site_events")]
     + [(name, "i8") for name in ("packed_site_count", "sparse_site_count", "event_capacity")]
-    + [(name, "u8") for name in ("batch_key", "sparse_key", "packed_key")]
+    + [(name, "u8") for name in ("batch_key", "sparse_key", "ageing_key", "packed_key")]
     + [(name, "i8") for name in ("shot_in_tile", "draw_count", "event_count")]
+    + [(name, "i8") for name in ("ageing_draw_count", "pending_mask")]
+    + [("budget", "f8")]
     + [(name, "i8") for name in ("erasures", "infidelity", "max_infidelity", "erased_pair_count")]
 )
 """Addresses, sizes, stream keys, counters, and the statistics that depend on errors.
@@ -38,14 +40,19 @@ current lane group. `masks` has the X and the Z bits of each packed site, lane g
 an event of `frame_format` with the site's full number. Those beyond `event_capacity` are counted
 and dropped."""
 
-BUDGETS, EXPOSURES, AGEING_SUMS, MAX_INFIDELITIES = range(0, 4 * LANE_COUNT, LANE_COUNT)
-"""Offsets of the float32 rows of `lanes`, which have an element for each shot of a lane group."""
-
-GAPS, SITE_CHOICES, SHOTS, ROW_EXPOSURES, INTENSITIES, SITE_FIELDS = range(
-    0, 6 * LANE_COUNT, LANE_COUNT
+AGEING_BUDGETS, AGEING_GAPS, AGEING_PAULIS, AGEING_SUMS, MAX_INFIDELITIES = range(
+    0, 5 * LANE_COUNT, LANE_COUNT
 )
-"""Offsets, in 32-bit words, of the rows of `candidates`; see `engine.decoherence`. `SITE_CHOICES`
-and `SHOTS` are int32, `SITE_FIELDS` is the last 8 bytes of an `IDLE_SITE`, and the rest float32."""
+"""Offsets of the float32 rows of `lanes`."""
+
+BLOCK_SIZE = LANE_COUNT
+"""The candidates that are drawn and tested together."""
+CHOICES, THRESHOLDS, ENTRIES, WAITS, BOUNDS, MARGINS = range(0, 6 * BLOCK_SIZE, BLOCK_SIZE)
+PENDING_ROWS, PENDING_SHOTS, PENDING_WAITS, PENDING_THRESHOLDS, GAPS = range(
+    6 * BLOCK_SIZE, 11 * BLOCK_SIZE, BLOCK_SIZE
+)
+"""Offsets, in 32-bit words, of the rows of `candidates`; see `engine.decoherence`. `CHOICES`,
+`THRESHOLDS` and `GAPS` are random. `GAPS` is float64, times are float32, and the rest is int32."""
 
 
 class ErrorSampler:
@@ -65,7 +72,8 @@ class ErrorSampler:
     ) -> None:
         self._arrays = faults._asdict() | {
             "lanes": allocate_aligned(MAX_INFIDELITIES + LANE_COUNT, np.float32),
-            "candidates": allocate_aligned(SITE_FIELDS + 2 * LANE_COUNT, np.int32),
+            "candidates": allocate_aligned(GAPS + 2 * BLOCK_SIZE, np.int32),
+            "generator": allocate_aligned(GENERATOR_WORDS, np.uint64),
             "events": np.empty(event_capacity + 1, np.int64),
             "masks": np.zeros((tile_count, TILE_WORDS, 2 * site_counts[0]), np.uint64),
             "site_offsets": np.zeros((tile_count, site_counts[1] + 2), np.int32),

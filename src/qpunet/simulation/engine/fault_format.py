@@ -14,28 +14,22 @@ import numpy as np
 from qpunet.support.arrays import Array
 
 SEGMENT = np.dtype(
-    [(name, "i4") for name in ("site_start", "site_stop", "is_packed")]
+    [(name, "i4") for name in ("entry_start", "entry_count", "index_start", "is_packed")]
     + [("margin", "f4"), ("error_rate", "f4")]
 )
-"""The `IDLE_SITE` rows of the waits that end in one segment of the timeline.
+"""The entries of the sites that end in one segment of the timeline.
 
-No site waits longer than the segment's envelope plus `margin`. The envelope is the longest time
-from a step's earliest measured input to its clock. If `is_packed`, errors are drawn for each site
-and shot. Otherwise candidates arrive at `error_rate` per tick of that bound, and each is kept with
-the probability that it is an error of a uniformly chosen site."""
+An entry is two `IDLE_SITE` rows on one of the segment's waits: a site that waits if its length is
+positive, and one that waits if it is negative. `wait_indices` has the wait of each entry, from
+`index_start` on. Segments with one entry for each wait share those indices.
 
-IDLE_SITE = np.dtype(
-    [
-        ("start_address", "i4"),
-        ("stop_address", "i4"),
-        ("offset", "f8"),
-        ("site", "i4"),
-        ("decay_class", "i2"),
-        ("repeat_count", "i2"),
-    ]
-)
-"""A wait from a register to another one plus `offset` ticks, and its packed or sparse site. A
-sparse site that decays faster than the others of its segment has `repeat_count` equal rows."""
+No site's `offset` exceeds `margin`. If `is_packed`, errors are drawn for each site and shot.
+Otherwise candidates arrive in each entry and shot at `error_rate` per tick."""
+
+IDLE_SITE = np.dtype([("offset", "f4"), ("weight", "f4"), ("site", "i4"), ("decay_class", "i4")])
+"""A packed or sparse site, or -1, that waits for `offset` ticks more than its side of a wait.
+The row causes errors at `weight` times its segment's `error_rate`. That weight is at most 1, so a
+sparse site that decays faster than the others of its segment has several equal rows."""
 
 PAIR = np.dtype([("site_kind", "i4"), ("site", "i4"), ("errors", "f4", 3)])
 """A request's pair. `errors` has the X, Z and Y probabilities of the part that is equal in every
@@ -87,9 +81,10 @@ class AttemptFaults(NamedTuple):
 
 
 class LinkFaults(NamedTuple):
-    """`SEGMENT` rows, `IDLE_SITE` rows, `DECAY_CLASS` rows, and a `PAIR` row for each request."""
+    """`SEGMENT`, `IDLE_SITE`, int32 and `DECAY_CLASS` rows, and a `PAIR` row for each request."""
 
     segments: Array
     idle_sites: Array
+    wait_indices: Array
     decay_classes: Array
     pairs: Array

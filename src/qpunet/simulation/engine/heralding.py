@@ -24,6 +24,7 @@ from qpunet.simulation.engine.pools import (
 )
 from qpunet.simulation.engine.streams import draw_words, to_coarse_exponential
 from qpunet.simulation.engine.timeline_format import HERALD, READY
+from qpunet.simulation.kernels.hints import keep_loops_rolled
 from qpunet.simulation.kernels.jit import inline_kernel
 from qpunet.simulation.kernels.simd import (
     Vector,
@@ -74,7 +75,8 @@ def subtract_attempts(hop: Row, attempts: Vector, elapsed: Vector) -> Vector:
     """Return how many of `attempts` are left if they are interrupted after `elapsed` ticks."""
     last_attempt = hop.cut_attempt if hop.cut_attempt > 0 else np.float32(1)
     scale = np.float32(1) / max(hop.attempt_ticks, np.float32(1))
-    return max(attempts - floor((convert(max(elapsed, 0), np.float32) + 0.5) * scale), last_attempt)
+    count = multiply_add(convert(max(elapsed, 0), np.float32), scale, scale * np.float32(0.5))
+    return max(attempts - floor(count), last_attempt)
 
 
 @inline_kernel
@@ -85,6 +87,7 @@ def reserve_slots(
 
     A borrower yields `notice` before an owner starts, which leaves time for its remote gate.
     """
+    keep_loops_rolled()
     borrow_time = wait_for_idle_slots(registers, claims, ready)
     interruption = find_interruption(registers, claims, borrow_time)
     own_time = wait_for_own_slots(registers, claims, trigger)
@@ -95,6 +98,17 @@ def reserve_slots(
         select(is_borrowing, interruption, get_max_time(registers, start)) - notice,
         own_time,
     )
+
+
+@inline_kernel
+def find_herald(
+    hop: Row, attempts: Vector, times: tuple[Vector, Vector, Vector], time_type: Any
+) -> Vector:
+    """Return when `attempts` end, if only the `times` of `reserve_slots` interrupt them."""
+    start, stop, own_time = times
+    end = start + to_ticks(hop, attempts, time_type)
+    remainder = to_ticks(hop, subtract_attempts(hop, attempts, stop - start), time_type)
+    return select(end > stop, own_time + remainder, end)
 
 
 @inline_kernel

@@ -261,4 +261,4 @@ def load_kernels() -> None:
         timeline, np.zeros(0, SAMPLER), _NO_DRAW_LIMIT, AttemptLog(timeline).row
     )
     simulate_shots(timeline, workspace, (0, 0, 0), True, create_totals(timeline))
-    ErrorSampler(LinkFaults._make(rows[:4])).serialize_sites((0, 0), (0, 0))
+    ErrorSampler(LinkFaults._make(rows[:5])).serialize_sites((0, 0), (0, 0))

@@ -10,19 +10,39 @@ release, and instead shifts the indices below by a claim's `rank`. From `ends[de
 unreserved. From `ends[0]` on, one is idle except during the intervals [starts[i], ends[i + 1]).
 
 Each function works on as many lanes as its times have, from the first element of `registers`.
+Its loops stay rolled until a caller knows the pool's size. LLVM would otherwise unroll them partly
+for AMD processors, and then never unroll the remainder.
 """
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from qpunet.simulation.engine.timeline_format import LANE_COUNT
+from qpunet.simulation.engine.timeline_format import LANE_COUNT, USUAL_DEPTH, USUAL_SIZE
+from qpunet.simulation.kernels.hints import keep_loops_rolled
 from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel
 from qpunet.simulation.kernels.simd import Vector, load_like, select, store
 from qpunet.support.arrays import Array, Row
 
 Claims = Any
 """An array or a tuple of rows with the fields of `CLAIM`."""
+
+
+class UnrolledClaim(NamedTuple):
+    """The fields of `CLAIM`, as values that LLVM can propagate into the loops below."""
+
+    hold_time: int
+    address: int
+    size: int
+    depth: int
+    rank: int
+    borrow_rank: int
+
+
+@inline_int64_kernel
+def unroll_claim(claim: Row, rank: int, borrow_rank: int) -> UnrolledClaim:
+    """Return a claim of a pool of the usual size, with the given ranks."""
+    return UnrolledClaim(claim.hold_time, claim.address, USUAL_SIZE, USUAL_DEPTH, rank, borrow_rank)
 
 
 @inline_kernel
@@ -44,6 +64,7 @@ def _load_start(registers: Array, pool: Row, index: int, time: Vector) -> Vector
 @inline_kernel
 def wait_for_own_slots(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Return the first time from `time` on at which every claim has an unreserved slot."""
+    keep_loops_rolled()
     for claim in claims:
         time = max(time, _load_end(registers, claim, claim.rank + claim.depth, time))
     return time
@@ -52,6 +73,7 @@ def wait_for_own_slots(registers: Array, claims: Claims, time: Vector) -> Vector
 @inline_kernel
 def wait_for_idle_slots(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Wait from `time` until the request may overtake, and then for each claim's slot in turn."""
+    keep_loops_rolled()
     for claim in claims:
         time = max(time, _load_end(registers, claim, claim.borrow_rank, time))
     for claim in claims:
@@ -64,6 +86,7 @@ def wait_for_idle_slots(registers: Array, claims: Claims, time: Vector) -> Vecto
 @inline_kernel
 def find_interruption(registers: Array, claims: Claims, time: Vector) -> Vector:
     """Return the start of the first interval without an idle slot that ends after `time`."""
+    keep_loops_rolled()
     interruption = get_max_time(registers, time)
     for claim in claims:
         for index in range(claim.depth):
@@ -76,6 +99,7 @@ def find_interruption(registers: Array, claims: Claims, time: Vector) -> Vector:
 @inline_int64_kernel
 def replace_earliest(registers: Array, address: int, count: int, time: Vector) -> None:
     """Insert `time` into `count` ascending registers, and drop the earliest of all."""
+    keep_loops_rolled()
     entry = load_like(time, registers, address)
     for _ in range(count - 1):
         following = load_like(time, registers, address + LANE_COUNT)
@@ -87,12 +111,14 @@ def replace_earliest(registers: Array, address: int, count: int, time: Vector) -
 @inline_kernel
 def record_end(registers: Array, pool: Row, time: Vector) -> None:
     """Add the end of a use of one slot."""
+    keep_loops_rolled()
     replace_earliest(registers, pool.address, pool.size + pool.depth, time)
 
 
 @inline_kernel
 def record_claims(registers: Array, claims: Claims, start: Vector, end: Vector) -> None:
     """Add a use of each claim's slot, from `start` until its `hold_time` after `end`."""
+    keep_loops_rolled()
     for claim in claims:
         if claim.hold_time >= 0:
             record_end(registers, claim, end + claim.hold_time)

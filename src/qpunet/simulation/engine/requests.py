@@ -20,6 +20,7 @@ from qpunet.simulation.engine.analyzers import (
 from qpunet.simulation.engine.attempt_log import record_attempts
 from qpunet.simulation.engine.heralding import (
     count_attempts,
+    find_herald,
     limit_attempts,
     reserve_slots,
     run_attempts,
@@ -29,9 +30,11 @@ from qpunet.simulation.engine.heralding import (
 from qpunet.simulation.engine.link_totals import ATTEMPT_SUM, add_to_row, get_link_row
 from qpunet.simulation.engine.pools import (
     Claims,
+    UnrolledClaim,
     get_max_time,
     record_claims,
     record_end,
+    unroll_claim,
     wait_for_own_slots,
 )
 from qpunet.simulation.engine.repeaters import Route, create_route
@@ -44,7 +47,7 @@ from qpunet.simulation.engine.timeline_format import (
     Timeline,
     TimelineTotals,
 )
-from qpunet.simulation.kernels.hints import keep_code_compact
+from qpunet.simulation.kernels.hints import keep_code_compact, keep_loops_rolled
 from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel, leaf_kernel
 from qpunet.simulation.kernels.simd import (
     REGISTER_LANES,
@@ -64,19 +67,11 @@ DRAW_BLOCK = 16
 """The requests whose first draws are made together."""
 
 
-class _Claim(NamedTuple):
-    hold_time: int
-    address: int
-    size: int
-    depth: int
-    rank: int
-    borrow_rank: int
-
-
 class Workspace(NamedTuple):
     """Scratch space.
 
     Attributes:
+        waits: two `INPUT` rows for each wait of the current segment.
         draws: float32, the first exponential samples of `DRAW_BLOCK` requests.
         first_draws: float32, empty or the same number of rows for each request, which replace the
             stream's exponential samples for its first elementary pairs.
@@ -86,6 +81,7 @@ class Workspace(NamedTuple):
     """
 
     registers: Array
+    waits: Array
     draws: Array
     first_draws: Array
     samplers: Array
@@ -101,9 +97,10 @@ def create_workspace(
 
     A swapped or purified request stops after `max_draw_count` draws.
     """
-    size = timeline.parameters[0]["register_file_size"]
+    size, time_type = timeline.parameters[0]["register_file_size"], columns.get_time_type(timeline)
     return Workspace(
-        allocate_aligned(size, columns.get_time_type(timeline)),
+        allocate_aligned(size, time_type),
+        np.empty(2 * columns.bound_wait_count(timeline), timeline.inputs.dtype),
         allocate_aligned(DRAW_BLOCK * LANE_COUNT, np.float32),
         np.empty(0, np.float32),
         samplers,
@@ -141,9 +138,8 @@ def _is_usual(claim: Row) -> bool:
 
 
 @inline_kernel
-def _unroll_claim(claim: Row) -> _Claim:
-    sizes = columns.USUAL_SIZE, columns.USUAL_DEPTH
-    return _Claim(claim.hold_time, claim.address, *sizes, claim.rank, claim.borrow_rank)
+def _unroll_claim(claim: Row) -> UnrolledClaim:
+    return unroll_claim(claim, claim.rank, claim.borrow_rank)
 
 
 @inline_kernel
@@ -188,6 +184,7 @@ def _herald_plain_pair(
 
     A request that prefetches leaves its start in the register `HERALD`, and records no claims.
     """
+    keep_loops_rolled()
     registers = workspace.registers
     request, times = timeline.requests[np.uint64(index)], workspace.pairs.times
     hop, notice = timeline.hops[np.uint64(request.hop_start)], timeline.parameters[0].notice
@@ -208,8 +205,7 @@ def _herald_plain_pair(
         if is_switched:
             start = wait_for_configuration(lanes, hop, 0, start)
             own_time = max(own_time, start)
-        remainder = to_ticks(hop, subtract_attempts(hop, attempts, stop - start), lanes.dtype)
-        herald = select(start + duration > stop, own_time + remainder, start + duration)
+        herald = find_herald(hop, attempts, (start, stop, own_time), lanes.dtype)
         store(times, START + lane, herald - duration)
         store(times, HERALD + lane, herald)
         if is_logged:

@@ -11,12 +11,11 @@ import numpy as np
 from qpunet.simulation.engine import timeline_format as columns
 from qpunet.simulation.engine.decoherence import (
     draw_packed_errors,
-    sample_packed_sites,
-    sample_sparse_sites,
+    draw_packed_wait,
+    sample_sparse_ageing,
 )
 from qpunet.simulation.engine.error_samplers import AGEING_SUMS, MAX_INFIDELITIES
 from qpunet.simulation.engine.fault_format import (
-    IDLE_SITE,
     PACKED_SITE,
     PAIR,
     PAIR_CLASS,
@@ -49,7 +48,7 @@ from qpunet.simulation.engine.timeline_format import (
     get_time_type,
 )
 from qpunet.simulation.kernels.hints import keep_code_compact
-from qpunet.simulation.kernels.intrinsics import get_pointers, to_pointer
+from qpunet.simulation.kernels.intrinsics import to_pointer
 from qpunet.simulation.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.simulation.kernels.lanes import count_set_bits
 from qpunet.simulation.kernels.simd import (
@@ -74,13 +73,11 @@ class PairScratch(NamedTuple):
         times: the rows `READY`, `HERALD` and `START`, and for the log the interval from
             `BORROW_START` to `BORROW_STOP` after which a borrower yielded.
         sums: the float32 lane sums of `link_totals`.
-        ageing_site: one `IDLE_SITE` row over `times`.
         log: the `row` of an `AttemptLog`.
     """
 
     times: Array
     sums: Array
-    ageing_site: Array
     log: Array
 
 
@@ -90,9 +87,8 @@ def create_pair_scratch(timeline: Timeline, log: Array) -> PairScratch:
         count_sum_rows(timeline.parameters[0]["link_count"]) * LANE_COUNT, np.float32
     )
     sums[:] = 0
-    site = np.array([(HERALD, READY, 0, 0, PAIR_CLASS, 1)], IDLE_SITE)
     times = allocate_aligned(BORROW_STOP + LANE_COUNT, get_time_type(timeline))
-    return PairScratch(times, sums, site, log)
+    return PairScratch(times, sums, log)
 
 
 @inline_kernel
@@ -135,7 +131,6 @@ def store_direct_pair(
     key, request_index = derive_key(stream[0], -1 - stream[1]), stream[1]
     outputs = (scratch.sums, scratch.log[0], late_mask)
     age = age_pairs(scratch.times, attempt_pools, hop, preparation_time, key, outputs)
-    times, sites = get_pointers(scratch.times), scratch.ageing_site.ctypes.data
     dephasing_rate, dephasing = np.float32(0), age * 0
     for sampler in samplers:
         pair = to_pointer(sampler.pairs, PAIR)[request_index]
@@ -149,11 +144,10 @@ def store_direct_pair(
         lanes = to_pointer(sampler.lanes, np.float32)
         store(lanes, AGEING_SUMS, load(lanes, AGEING_SUMS) + loss)
         _update_max_infidelities(sampler, loss + (x + z + y))
-        scratch.ageing_site[0].site = pair.site
         if pair.site_kind == PACKED_SITE:
-            sample_packed_sites(sampler, times, sites, 1)
+            draw_packed_wait(sampler, pair.site, age, decay)
         elif pair.site_kind == SPARSE_SITE:
-            sample_sparse_sites(sampler, times, sites, 1, age * decay.error_rate)
+            sample_sparse_ageing(sampler, pair.site, age, decay)
 
 
 @leaf_kernel

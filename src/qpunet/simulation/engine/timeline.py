@@ -13,8 +13,8 @@ from qpunet.simulation.engine.attempt_dephasing import (
 )
 from qpunet.simulation.engine.attempt_log import clear_log, finish_log
 from qpunet.simulation.engine.decoherence import (
-    accept_candidates,
-    prefetch_sites,
+    finish_candidates,
+    read_wait,
     sample_segment,
     start_lane_group,
 )
@@ -29,6 +29,13 @@ from qpunet.simulation.engine.requests import (
     serve_plain_request,
     serve_request,
 )
+from qpunet.simulation.engine.steps import (
+    Cursor,
+    StepTables,
+    finish_step,
+    join_inputs,
+    run_usual_steps,
+)
 from qpunet.simulation.engine.stored_pairs import START, flush_infidelities
 from qpunet.simulation.engine.streams import PAIR_STREAMS, TILE_SHOTS, derive_key
 from qpunet.simulation.engine.timeline_format import (
@@ -37,161 +44,136 @@ from qpunet.simulation.engine.timeline_format import (
     Timeline,
     TimelineTotals,
 )
-from qpunet.simulation.kernels.intrinsics import to_pointer
+from qpunet.simulation.kernels.intrinsics import Pointer, get_pointers, hide_value, to_pointer
 from qpunet.simulation.kernels.jit import inline_kernel, leaf_kernel
 from qpunet.simulation.kernels.simd import (
     Vector,
     broadcast,
+    broadcast_short,
     convert,
     get_rows,
     load,
-    prefetch,
+    max_lanes,
     store,
 )
 from qpunet.support.arrays import Array
 
-_CACHED_REGISTER_BYTES = 1 << 20
-"""Beyond this size, the registers of upcoming steps are prefetched."""
-_INPUT_LOOKAHEAD = 24
 _MAX_SUMMED_REQUEST_COUNT = 1 << 14
 """The lane sums are float32, whose relative error grows by up to 2^-25 with each term."""
 
 
 @inline_kernel
-def _read_inputs(registers: Array, inputs: Array, index: int) -> tuple[Vector, Vector, int]:
-    """Return a step's latest input, its earliest measured one, and the next step's first index."""
-    row = inputs[np.uint64(index)]
-    flags = row.address
-    latest = earliest = load(registers, flags & -LANE_COUNT) + row.offset
-    while not flags & (columns.ENDS_MEASURED | columns.IS_UNMEASURED):
-        index += 1
-        row = inputs[np.uint64(index)]
-        flags = row.address
-        time = load(registers, flags & -LANE_COUNT) + row.offset
-        latest, earliest = max(latest, time), min(earliest, time)
-    if not flags & columns.ENDS_STEP:
-        is_measured = not flags & columns.IS_UNMEASURED
-        while not row.address & columns.ENDS_STEP:
-            index += 1
-            row = inputs[np.uint64(index)]
-            latest = max(latest, load(registers, row.address & -LANE_COUNT) + row.offset)
-        earliest = earliest if is_measured else latest
-    return latest, earliest, index + 1
+def _find_envelope(registers: Array, waits: Pointer, wait_count: int) -> Vector:
+    """Return in each lane the largest magnitude of the segment's waits."""
+    envelope, index = broadcast(registers.dtype.type(0)), 0
+    while index < wait_count:
+        wait = read_wait(get_pointers(registers), waits, index)
+        envelope, index = max(envelope, abs(wait)), hide_value(index + 1)
+    return envelope
 
 
 @inline_kernel
-def _prefetch_inputs(timeline: Timeline, registers: Array, start: int, stop: int) -> None:
-    for index in range(
-        start + _INPUT_LOOKAHEAD, min(stop + _INPUT_LOOKAHEAD, len(timeline.inputs))
-    ):
-        address = timeline.inputs[np.uint64(index)].address & -LANE_COUNT
-        for offset in range(0, LANE_COUNT, 512 // np.iinfo(registers.dtype).bits):
-            prefetch(registers, address + offset)
+def _trace_request(workspace: Workspace, totals: TimelineTotals, index: int, time: Vector) -> None:
+    """Keep the times of request `index`, which is consumed at `time`, for those who need them."""
+    herald, traced_count = load(workspace.pairs.times, columns.HERALD), totals.trace.shape[2]
+    if traced_count:  # Each row overwrites the surplus lanes of the one before.
+        for column, traced in enumerate((load(workspace.pairs.times, START), herald, time)):
+            store(
+                totals.trace, (index * columns.TRACE_COLUMN_COUNT + column) * traced_count, traced
+            )
+    log = workspace.pairs.log[0]
+    if log.keeps_pairs:
+        pair_times = to_pointer(log.pair_times, workspace.registers.dtype)
+        store(pair_times, 2 * index * LANE_COUNT, herald)
+        store(pair_times, (2 * index + 1) * LANE_COUNT, time)
 
 
 @inline_kernel
-def _run_binary_joins(
-    timeline: Timeline, registers: Array, steps: tuple[int, int], index: int, envelope: Vector
-) -> tuple[int, Vector]:
-    """Run the binary joins from the first of `steps` = (first, stop), whose first input is `index`.
-
-    Returns the next step, and `envelope` with their waits.
-    """
-    (step_index, stop), is_large = steps, registers.nbytes > _CACHED_REGISTER_BYTES
-    while step_index < stop and timeline.steps[np.uint64(step_index)].kind == columns.BINARY_JOIN:
-        first, second = timeline.inputs[np.uint64(index)], timeline.inputs[np.uint64(index + 1)]
-        if is_large:
-            _prefetch_inputs(timeline, registers, index, index + 2)
-        first_time = load(registers, first.address & -LANE_COUNT) + first.offset
-        second_time = load(registers, second.address & -LANE_COUNT) + second.offset
-        time = max(first_time, second_time)
-        store(registers, timeline.steps[np.uint64(step_index)].address, time)
-        envelope = max(envelope, time - min(first_time, second_time))
-        step_index, index = step_index + 1, index + 2
-    return step_index, envelope
+def _get_tables(timeline: Timeline, workspace: Workspace) -> StepTables:
+    return StepTables(
+        get_pointers(timeline.steps),
+        get_pointers(timeline.inputs),
+        get_pointers(timeline.requests),
+        get_pointers(timeline.claims),
+        get_pointers(timeline.hops),
+        get_pointers(workspace.waits),
+        get_pointers(workspace.draws),
+        get_pointers(workspace.pairs.sums),
+        timeline.parameters[0].notice,
+        len(timeline.inputs),
+    )
 
 
 @inline_kernel
 def _run_steps(
     timeline: Timeline, workspace: Workspace, key: Any, shot_count: int, totals: TimelineTotals
 ) -> bool:
-    """Run every step, or return False after abandoning a request.
-
-    A step does not store where its rows are in the other tables. Those are in step order, so each
-    has a cursor at its first unused row: `input_index` in `inputs`, `claim_start` in `claims`,
-    `request_index` in `requests` and `release_index` in `release_qpus`.
-    """
+    """Run every step, or return False after abandoning a request."""
     registers, scalars, traced_count = workspace.registers, totals.scalars, totals.trace.shape[2]
-    is_large = registers.nbytes > _CACHED_REGISTER_BYTES
-    log = workspace.pairs.log[0]
-    input_index = claim_start = request_index = release_index = step_index = flushed_count = 0
+    log, tables = workspace.pairs.log[0], _get_tables(timeline, workspace)
+    # `run_usual_steps` keeps no times of a request, so it then serves none.
+    keeps_times = traced_count or log.capacity or log.keeps_pairs
+    no_waits = broadcast_short(registers.dtype.type(0))
+    cursor, release_index, drawn_count, flushed_count = Cursor(0, 0, 0, 0, 0, no_waits), 0, 0, 0
     for segment_index in range(len(totals.envelopes)):
-        envelope = broadcast(registers.dtype.type(0))
-        stop = min(step_index + SEGMENT_STEPS, len(timeline.steps))
-        prefetch_sites(workspace.samplers[0], segment_index)
-        while step_index < stop:
-            step = timeline.steps[np.uint64(step_index)]
-            if step.kind == columns.BINARY_JOIN:
-                next_index, envelope = _run_binary_joins(
-                    timeline, registers, (step_index, stop), input_index, envelope
-                )
-                step_index, input_index = next_index, input_index + 2 * (next_index - step_index)
+        stop = min(cursor.step_index + SEGMENT_STEPS, len(timeline.steps))
+        while cursor.step_index < stop:
+            step, index = tables.steps[cursor.step_index], cursor.request_index
+            if step.kind >= columns.USUAL_REQUEST and index == drawn_count:
+                prepare_draws(timeline, workspace, (key, index))
+                drawn_count += DRAW_BLOCK
+            if step.kind <= columns.JOIN or (
+                step.kind == columns.USUAL_REQUEST and not keeps_times
+            ):
+                request_stop = 0 if keeps_times else drawn_count
+                cursor = run_usual_steps(tables, registers, cursor, stop, request_stop)
                 continue
-            time, earliest, input_stop = _read_inputs(registers, timeline.inputs, input_index)
-            if is_large:
-                _prefetch_inputs(timeline, registers, input_index, input_stop)
-            step_index, input_index = step_index + 1, input_stop
-            if step.kind >= columns.PLAIN_REQUEST:
-                request, stream = timeline.requests[np.uint64(request_index)], (key, request_index)
-                claim_count = request.claim_stops[columns.POOL_KIND_COUNT - 1]
-                claims = get_rows(timeline.claims, claim_start, claim_count)
-                if request_index & DRAW_BLOCK - 1 == 0:
-                    prepare_draws(timeline, workspace, stream)
-                store(registers, columns.READY, time)
-                if step.kind == columns.PLAIN_REQUEST:
-                    serve_plain_request(timeline, workspace, claims, stream)
-                else:
-                    is_direct = step.kind == columns.DIRECT_REQUEST
-                    serve_request(
-                        timeline, workspace, (is_direct, claims), stream, totals, shot_count
-                    )
-                    if scalars[columns.ABANDONED]:
-                        return False
-                herald = load(workspace.pairs.times, columns.HERALD)
-                time = max(herald, load(registers, columns.READY))
-                if traced_count:  # Each row overwrites the surplus lanes of the one before.
-                    times = load(workspace.pairs.times, START), herald, time
-                    for column, traced in enumerate(times):
-                        row = request_index * columns.TRACE_COLUMN_COUNT + column
-                        store(totals.trace, row * traced_count, traced)
-                if log.keeps_pairs:
-                    pair_times = to_pointer(log.pair_times, registers.dtype)
-                    store(pair_times, 2 * request_index * LANE_COUNT, herald)
-                    store(pair_times, (2 * request_index + 1) * LANE_COUNT, time)
-                claim_start, request_index = claim_start + claim_count, request_index + 1
-            elif step.kind == columns.RELEASE:
-                if timeline.claims[claim_start].size:
-                    record_end(registers, timeline.claims[claim_start], time)
-                qpu = timeline.release_qpus[release_index]
-                totals.hold_times[qpu] += sum_ticks(time - earliest, shot_count)
-                update_maximum(scalars, columns.MAX_HOLD, time - earliest, shot_count)
-                claim_start, release_index, earliest = claim_start + 1, release_index + 1, time
-            store(registers, step.address, time)
-            envelope = max(envelope, time - earliest)
-        if traced_count:
-            totals.envelopes[segment_index] += sum_ticks(envelope, LANE_COUNT)
-        sample_segment(workspace.samplers, registers, segment_index, convert(envelope, np.float32))
-        if log.capacity:
-            ticks = convert(envelope, np.float32)
-            take_attempt_candidates(workspace.samplers, log, registers, segment_index, ticks)
+            time, earliest = join_inputs(tables, registers, cursor)
+            if step.kind == columns.RELEASE:
+                if tables.claims[cursor.claim_index].size:
+                    record_end(registers, tables.claims[cursor.claim_index], time)
+                hold_time = time - earliest
+                qpu, release_index = timeline.release_qpus[release_index], release_index + 1
+                totals.hold_times[qpu] += sum_ticks(hold_time, shot_count)
+                update_maximum(scalars, columns.MAX_HOLD, hold_time, shot_count)
+                cursor = finish_step(tables, registers, cursor, (time, time), (0, 1))
+                continue
+            claim_count = tables.requests[index].claim_stops[columns.POOL_KIND_COUNT - 1]
+            claims = get_rows(timeline.claims, cursor.claim_index, claim_count)
+            store(registers, columns.READY, time)
+            if step.kind <= columns.PLAIN_REQUEST:
+                serve_plain_request(timeline, workspace, claims, (key, index))
+            else:
+                request = (step.kind == columns.DIRECT_REQUEST, claims)
+                serve_request(timeline, workspace, request, (key, index), totals, shot_count)
+                if scalars[columns.ABANDONED]:
+                    return False
+            time = max(load(workspace.pairs.times, columns.HERALD), load(registers, columns.READY))
+            if keeps_times:
+                _trace_request(workspace, totals, index, time)
+            cursor = finish_step(tables, registers, cursor, (time, earliest), (1, claim_count))
+        max_wait = np.float32(max_lanes(cursor.max_waits))
+        sample_segment(
+            workspace.samplers, get_pointers(registers), tables.waits, segment_index, max_wait
+        )
+        if traced_count or log.capacity:
+            envelope = _find_envelope(registers, tables.waits, cursor.wait_count)
+            if traced_count:
+                totals.envelopes[segment_index] += sum_ticks(envelope, LANE_COUNT)
+            if log.capacity:
+                ticks = convert(envelope, np.float32)
+                take_attempt_candidates(workspace.samplers, log, registers, segment_index, ticks)
         for sampler in workspace.samplers:
             if sampler.erasures:
                 sample_failures(sampler, registers, segment_index + 1)
-        if request_index - flushed_count >= _MAX_SUMMED_REQUEST_COUNT:
-            flushed_count = request_index
+        if cursor.request_index - flushed_count >= _MAX_SUMMED_REQUEST_COUNT:
+            flushed_count = cursor.request_index
             flush_sums(workspace.pairs.sums, timeline.hops, shot_count, scalars, totals.links)
             for sampler in workspace.samplers:
                 flush_infidelities(sampler, shot_count)
+        cursor = Cursor(
+            stop, cursor.input_index, cursor.request_index, cursor.claim_index, 0, no_waits
+        )
     return True
 
 
@@ -252,7 +234,7 @@ def simulate_shots(
         for sampler in workspace.samplers:
             if sampler.erasures:
                 sample_erased_pairs(sampler, workspace.late_masks, shot_count)
-            accept_candidates(sampler, sampler.draw_count)
+            finish_candidates(sampler)
             flush_infidelities(sampler, shot_count)
             if is_tile_end and not finish_tile(sampler):
                 return

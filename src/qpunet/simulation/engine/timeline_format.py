@@ -9,8 +9,10 @@ analyzers, the start of the shot, and the other clocks. It has the program's tim
 int32 or int64.
 
 The program is a list of steps. A step takes the latest of its inputs, may serve a request or
-release a slot, and writes one clock. After each segment of `SEGMENT_STEPS` steps, the errors of the
-waits that ended in it are drawn.
+release a slot, and writes one clock. It also lists its *waits*. A wait is two `INPUT` rows, and its
+length in a shot is the second time minus the first. A step has one from each measured input to its
+clock. A binary join that measures both inputs has only one, between them, whose sign says which
+of them waits. After each segment of `SEGMENT_STEPS` steps, errors are drawn from its waits.
 """
 
 from typing import NamedTuple
@@ -30,23 +32,26 @@ MAX_INT32_TICKS = 1 << 30
 READY, HERALD, FIRST_POOL_ADDRESS = range(0, 3 * LANE_COUNT, LANE_COUNT)
 """Scratch registers: when the current request's qubits are ready, and its pair is heralded."""
 
-BINARY_JOIN, JOIN, RELEASE, PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = range(6)
-"""Kinds of steps. A binary join has two inputs, and measures both. A repeated request swaps
-or purifies. A release's first input is the start of a cat copy's or temporarily moved qubit's stay,
-and it takes the next `CLAIM` row as its pool. A plain request is a direct one that claims
-only communication qubits, and whose analyzer, if any, cannot be recalled."""
+BINARY_JOIN, JOIN, RELEASE, USUAL_REQUEST, PLAIN_REQUEST, DIRECT_REQUEST, REPEATED_REQUEST = range(
+    7
+)
+"""Kinds of steps. A binary join has two inputs. A repeated request swaps or purifies. A release's
+first input, which is not measured, is the start of a cat copy's or temporarily moved qubit's stay.
+It takes the next `CLAIM` row as its pool. A plain request is a direct one that claims only
+communication qubits, and whose analyzer, if any, cannot be recalled. A usual request is a plain
+one without an analyzer, a deadline or prefetching, that may borrow from two pools of the usual
+size in which no qubit is kept."""
 USUAL_SIZE, USUAL_DEPTH = 4, 2
 """The default `comm_qubits` and `borrow_depth`, for which the kernel is specialized."""
 
-STEP = np.dtype([("kind", "i4"), ("address", "i4"), ("input_stop", "i4")])
-"""Each `*_stop` ends a range that starts at the previous row's stop."""
+STEP = np.dtype([(name, "i4") for name in ("kind", "address", "input_stop", "measured_count")])
+"""Each `*_stop` ends a range that starts at the previous row's stop. The first `measured_count`
+inputs are measured: a qubit's state waits from them to the step's clock."""
 
 INPUT = np.dtype([("address", "i4"), ("offset", "i4")])
-"""A time: a register plus a constant. A step first lists its measured inputs, from which waits
-start. The low bits of `address` are flags, so the loop over inputs has no trip count to unroll."""
+"""A time: a register plus a constant."""
 WIDE_INPUT = np.dtype([("address", "i4"), ("offset", "i8")])
 """Replaces `INPUT` in a program whose time type is int64."""
-ENDS_MEASURED, ENDS_STEP, IS_UNMEASURED = 1, 2, 4
 
 REQUEST = np.dtype(
     [("trigger_offset", "i8"), ("preparation_time", "i8")]
@@ -190,6 +195,12 @@ def count_segments(timeline: Timeline) -> int:
     return -(-len(timeline.steps) // SEGMENT_STEPS)
 
 
+def bound_wait_count(timeline: Timeline) -> int:
+    """Return a bound on the waits of one segment: the most inputs that one has."""
+    stops = timeline.steps["input_stop"][SEGMENT_STEPS - 1 :: SEGMENT_STEPS]
+    return int(np.diff(stops, prepend=0, append=len(timeline.inputs)).max())
+
+
 # Columns of `TimelineTotals.links`. `SLOT_TIME` runs from the first attempt to consumption.
 EBITS, ATTEMPTS, EXPIRED, SLOT_TIME, LINK_COLUMN_COUNT = range(5)
 # Entries of `TimelineTotals.scalars`. A request is abandoned when it exceeds the pilot's limit on
@@ -207,7 +218,7 @@ class TimelineTotals(NamedTuple):
     Attributes:
         hold_times: by QPU, the time from consumption to release of kept communication qubits.
         finish_times: by QPU.
-        envelopes: by segment, only with traced lanes.
+        envelopes: by segment, each shot's longest wait. Only with traced lanes.
         trace: shape (request_count, TRACE_COLUMN_COUNT, traced lanes): the times in the last
             lane group's first lanes. The start omits the time that an interruption lost.
         pair_errors: float32, shape (packed sites or 0, 3, LANE_COUNT): the probabilities of X, Z

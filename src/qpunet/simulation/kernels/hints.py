@@ -22,3 +22,5 @@ keep_loops_rolled = _create_hint("optsize")
 five iterations, and makes loops over explicit vectors exceed the instruction cache."""
 keep_code_compact = _create_hint("optsize", "noinline")
 """`keep_loops_rolled` for a large kernel, which LLVM would also compile again in each caller."""
+prevent_inlining = _create_hint("noinline")
+"""Keeps the callers' values out of a hot loop's register allocation, and its loops still unroll."""

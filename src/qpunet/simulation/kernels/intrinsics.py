@@ -48,6 +48,16 @@ def _overload_getitem(pointer: Any, index: Any) -> Any:
     return get_item if isinstance(pointer, _RecordPointer) else None
 
 
+@intrinsic
+def copy_record(_: Any, target: Any, source: Any) -> Any:
+    """Copy the bytes of one record to another of the same type."""
+
+    def generate(context: Any, builder: Any, signature: Any, arguments: Any) -> None:
+        cgutils.raw_memcpy(builder, *arguments, context.get_constant(types.intp, source.size), 1)
+
+    return types.none(source, source), generate
+
+
 def _get_pointer_type(member: Any) -> Any:
     if isinstance(member, types.BaseNamedTuple):
         return types.NamedTuple([_get_pointer_type(item) for item in member], member.instance_class)

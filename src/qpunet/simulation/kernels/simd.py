@@ -162,6 +162,12 @@ def _emit_extremum(symbol: str) -> Callable[[Any, Any, Any, Any], Any]:
     )
 
 
+def _emit_absolute(builder: Any, vector: VectorType, value: Any) -> Any:
+    if isinstance(vector.element, types.Float):
+        return _call_float_intrinsic(builder, "fabs", vector, [value])
+    return _emit_extremum(">")(builder, vector.element, value, builder.neg(value))
+
+
 def _emit_right_shift(builder: Any, element: Any, left: Any, right: Any) -> Any:
     return (builder.ashr if element.signed else builder.lshr)(left, right)
 
@@ -182,6 +188,10 @@ _register_binary([operator.ge], _emit_comparison(">="), is_comparison=True)
 _register_binary([operator.gt], _emit_comparison(">"), is_comparison=True)
 _register_binary([min], _emit_extremum("<"))
 _register_binary([max], _emit_extremum(">"))
+type_callable(abs)(lambda _context: lambda value: _find_vector(value))
+lower_builtin(abs, VectorType)(
+    lambda _context, builder, signature, values: _emit_absolute(builder, signature.args[0], *values)
+)
 type_callable(operator.invert)(lambda _context: lambda mask: _find_vector(mask))
 lower_builtin(operator.invert, VectorType)(
     lambda _context, builder, signature, values: _emit_lanes(
@@ -375,20 +385,21 @@ def _define_pack_mask(_context: Any, mask: Any) -> Any:
     return types.uint64(mask), emit
 
 
-def _define_reduction(combine: Callable[[Any, Any, Any, Any], Any]) -> Any:
-    """Reduce all lanes to a scalar, in a fixed tree order."""
+def _define_reduction(combine: Callable[[Any, Any, Any, Any], Any], lane_count: int = 1) -> Any:
+    """Reduce all lanes to a scalar, or to a vector of `lane_count`, in a fixed tree order."""
 
     def define(_context: Any, value: Any) -> Any:
         def emit(_context: Any, builder: Any, _signature: Any, values: Any) -> Any:
             vector, half = values[0], value.lane_count
-            while half := half // 2:
+            while (half := half // 2) >= lane_count:
                 low, high = (
                     _shuffle_lanes(builder, vector, [*range(i, i + half)]) for i in (0, half)
                 )
                 vector = combine(builder, value.element, low, high)
-            return builder.extract_element(vector, _INDEX(0))
+            return vector if lane_count > 1 else builder.extract_element(vector, _INDEX(0))
 
-        return value.element(value), emit
+        result = VectorType(value.element, lane_count) if lane_count > 1 else value.element
+        return result(value), emit
 
     return define
 
@@ -432,5 +443,6 @@ select = intrinsic(_define_select)
 pack_mask = intrinsic(_define_pack_mask)
 sum_lanes = intrinsic(_define_reduction(_emit_arithmetic("add")))
 max_lanes = intrinsic(_define_reduction(_emit_extremum(">")))
+fold_maxima = intrinsic(_define_reduction(_emit_extremum(">"), SHORT_LANES))
 accumulate_lanes = intrinsic(_define_accumulate_lanes)
 count_trailing_zeros = intrinsic(_define_count_trailing_zeros)

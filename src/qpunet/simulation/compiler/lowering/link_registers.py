@@ -7,8 +7,8 @@ import numpy as np
 from qpunet.simulation.engine.timeline_format import (
     HERALD,
     LANE_COUNT,
-    PLAIN_REQUEST,
     SEGMENT_STEPS,
+    USUAL_REQUEST,
     Timeline,
     count_segments,
 )
@@ -47,7 +47,7 @@ def reuse_registers(timeline: Timeline, sites: Sequence[Array], failure_sites: A
     steps, requests, parameters = timeline.steps, timeline.requests, timeline.parameters[0]
     indices = np.arange(len(steps), dtype=np.int32) // SEGMENT_STEPS
     segment_count = count_segments(timeline)
-    request_segments = indices[steps["kind"] >= PLAIN_REQUEST]
+    request_segments = indices[steps["kind"] >= USUAL_REQUEST]
     writes = [(steps["address"], indices)]
     if len(failure_sites):
         writes.append((requests["herald_address"], request_segments))

@@ -9,10 +9,14 @@ from qpunet.simulation.compiler.erasure_sites import find_herald_positions
 from qpunet.simulation.compiler.evaluation import Evaluation
 from qpunet.simulation.compiler.lowering.link_erasures import list_failure_sites, lower_erasures
 from qpunet.simulation.compiler.lowering.link_registers import reuse_registers
-from qpunet.simulation.compiler.pilot import Pilot
+from qpunet.simulation.compiler.lowering.link_waits import (
+    MIN_PACKED_CANDIDATES,
+    build_entries,
+    build_segments,
+    locate_waits,
+)
 from qpunet.simulation.engine.fault_format import (
     ATTEMPT_SEGMENT,
-    IDLE_SITE,
     PACKED_SITE,
     PAIR_CLASS,
     SPARSE_SITE,
@@ -20,25 +24,18 @@ from qpunet.simulation.engine.fault_format import (
     LinkFaults,
 )
 from qpunet.simulation.engine.timeline_format import (
-    LANE_COUNT,
     SEGMENT_STEPS,
     TRACE_CONSUME,
     TRACE_HERALD,
-    Timeline,
     list_timeline_arrays,
 )
-from qpunet.simulation.kernels.jit import kernel
 from qpunet.simulation.kernels.sorting import sort_by_key
 from qpunet.support.arrays import Array
 
-_MIN_PACKED_CANDIDATES = 0.25
-"""From this many candidates per site and shot on, a draw for each site and shot costs less."""
 _MIN_PACKED_PROBABILITY = 1 / 32
 """An attempt site with more frequent errors takes less memory as two bits a shot."""
 _MAX_ATTEMPT_CANDIDATES = 0.1
 """From this many candidates per attempt site and shot on, counting all attempts costs less."""
-_MAX_REPEAT_COUNT = 32
-"""The most rows for one site. A slower site of the segment then gets surplus candidates."""
 
 
 class LinkSites(NamedTuple):
@@ -54,48 +51,6 @@ class LinkSites(NamedTuple):
     operation_sites: Array
     packed_offsets: Array
     sparse_offsets: Array
-
-
-@kernel
-def _find_input_offsets(timeline: Timeline, sites: Array, site_offsets: Array) -> Array:
-    """Return the offset with which each site's step reads the site's start."""
-    register_offsets = np.zeros(timeline.parameters[0].register_file_size // LANE_COUNT, np.int64)
-    offsets, input_start = np.empty(len(sites), np.int64), 0
-    for index, step in enumerate(timeline.steps):
-        for source in timeline.inputs[input_start : step.input_stop]:
-            register_offsets[source.address // LANE_COUNT] = source.offset
-        for site in range(site_offsets[index], site_offsets[index + 1]):
-            offsets[site] = register_offsets[sites[site].start_address // LANE_COUNT]
-        input_start = step.input_stop
-    return offsets
-
-
-def _build_segments(pilot: Pilot, sites: Array, site_steps: Array) -> Array:
-    """Return the `SEGMENT` rows for `sites`, which ascend by step, and fill in `repeat_count`."""
-    timeline, indices = pilot.timeline, site_steps // SEGMENT_STEPS
-    segments, count = pilot.faults.segments.copy(), len(pilot.faults.segments)
-    site_offsets = np.searchsorted(site_steps, np.arange(len(timeline.steps) + 1))
-    rates = pilot.faults.decay_classes["error_rate"].astype(float)[sites["decay_class"]]
-    margins, highest, lowest = (
-        np.zeros(count),
-        np.zeros(count),
-        np.full(count, rates.max(initial=0)),
-    )
-    np.maximum.at(
-        margins, indices, sites["offset"] + _find_input_offsets(timeline, sites, site_offsets)
-    )
-    np.maximum.at(highest, indices, rates)
-    np.minimum.at(lowest, indices, rates)
-    row_rates = np.maximum(lowest, highest / _MAX_REPEAT_COUNT).clip(1e-30)
-    # The pilot may have seen no wait where one more attempt is possible.
-    lengths = pilot.envelopes + margins + timeline.hops["attempt_ticks"].max(initial=0)
-    is_packed = row_rates * lengths >= _MIN_PACKED_CANDIDATES
-    sites["repeat_count"] = np.where(is_packed[indices], 1, np.ceil(rates / row_rates[indices]))
-    row_counts = np.bincount(indices, sites["repeat_count"], count)
-    segments["site_stop"], segments["is_packed"] = np.cumsum(row_counts), is_packed
-    segments["site_start"] = segments["site_stop"] - row_counts
-    segments["margin"], segments["error_rate"] = margins, row_rates * row_counts
-    return segments
 
 
 def _number_sites(
@@ -133,10 +88,8 @@ def _build_attempt_segments(evaluation: Evaluation) -> Array:
         return np.zeros(0, ATTEMPT_SEGMENT)
     waits, rows, timeline = faults.attempt_sites, sites.segment_rows, pilot.timeline
     lengths, is_variable = waits["stop_offset"] - waits["start_offset"], rows % 2 == 1
-    site_offsets = np.searchsorted(
-        sites.stops["clock"][is_variable] - 1, np.arange(len(timeline.steps) + 1)
-    )
-    lengths[is_variable] += _find_input_offsets(timeline, waits[is_variable], site_offsets)
+    stops, starts = sites.stops["clock"][is_variable], waits["start_address"][is_variable]
+    lengths[is_variable] += locate_waits(timeline, starts, stops - 1)["input_offset"]
     rates, bounds = faults.qpu_dephasing[waits["qpu"]], np.zeros((2, 2 * len(pilot.envelopes)))
     np.maximum.at(bounds[0], rows, rates["max_rate"].astype(float) * is_variable)
     np.maximum.at(bounds[1], rows, rates["max_rate"] * lengths.clip(0) + rates["max_burst"])
@@ -172,11 +125,7 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
     aged_requests = np.searchsorted(evaluation.schedule.request_clocks, groups["stop"][is_ageing])
     rows, groups = np.append(rows[~is_ageing], rows[is_ageing]), groups.compress(~is_ageing)
 
-    sites, zero_address = np.zeros(len(groups), IDLE_SITE), timeline.parameters[0]["zero_address"]
-    for end in ("start", "stop"):
-        sites[f"{end}_address"] = zero_address + groups[end] * LANE_COUNT
-    sites["offset"], sites["decay_class"] = groups["offset"] / pilot.tick, groups["decay_class"]
-    segments = _build_segments(pilot, sites, groups["stop"] - 1)
+    segments, waits = build_segments(pilot, groups)
     # A pair's age is about its own time, unless its gate waits for a slower link.
     trace = pilot.trace[aged_requests]
     age_ticks = np.maximum(
@@ -184,7 +133,7 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
         evaluation.routes.pair_times[aged_requests] / pilot.tick_s,
     )
     has_packed_age = (
-        age_ticks * pilot.faults.decay_classes[PAIR_CLASS]["error_rate"] >= _MIN_PACKED_CANDIDATES
+        age_ticks * pilot.faults.decay_classes[PAIR_CLASS]["error_rate"] >= MIN_PACKED_CANDIDATES
     )
     is_packed = np.append(
         segments["is_packed"][(groups["stop"] - 1) // SEGMENT_STEPS] > 0, has_packed_age
@@ -203,23 +152,25 @@ def lower_link_program(evaluation: Evaluation) -> tuple[dict[str, Array], LinkSi
         np.r_[is_packed, np.ones(len(pair_positions), bool), is_attempt_packed],
     )
     numbers, erasure_numbers = np.split(numbers, [len(numbers) - len(evaluation.erasures.sites)])
-    sites["site"], aged, pairs["site"][is_repeated], attempt_numbers = np.split(
-        numbers, [len(sites), len(rows), len(rows) + len(pair_positions)]
+    wait_numbers, aged, pairs["site"][is_repeated], attempt_numbers = np.split(
+        numbers, [len(waits), len(rows), len(rows) + len(pair_positions)]
     )
     pairs["site"][aged_requests] = aged
     pairs["site_kind"][aged_requests] = np.where(has_packed_age, PACKED_SITE, SPARSE_SITE)
-    sites = sites.repeat(sites["repeat_count"])
+    sites, wait_indices = build_entries(timeline, segments, waits, wait_numbers)
     failure_sites = list_failure_sites(evaluation, erasure_numbers)
-    tables = [sites]
+    tables = []
     if attempts:
-        waits, stored_pairs = attempts.attempt_sites.copy(), attempts.stored_pairs.copy()
+        attempt_waits, stored_pairs = attempts.attempt_sites.copy(), attempts.stored_pairs.copy()
         attempt_numbers = np.where(is_attempt_packed, attempt_numbers, -1 - attempt_numbers)
-        waits["site"], stored_pairs["site"] = np.split(attempt_numbers, [len(waits)])
-        attempts = AttemptFaults(waits, stored_pairs, *attempts[2:4], attempt_segments)
-        tables.append(waits)
+        attempt_waits["site"], stored_pairs["site"] = np.split(
+            attempt_numbers, [len(attempt_waits)]
+        )
+        attempts = AttemptFaults(attempt_waits, stored_pairs, *attempts[2:4], attempt_segments)
+        tables.append(attempt_waits)
     if not attempts or len(attempt_segments):
         timeline = reuse_registers(timeline, tables, failure_sites)
-    faults = LinkFaults(segments, sites, pilot.faults.decay_classes, pairs)
+    faults = LinkFaults(segments, sites, wait_indices, pilot.faults.decay_classes, pairs)
 
     # Integers keep the program's digest independent of the order of summation.
     event_count = (

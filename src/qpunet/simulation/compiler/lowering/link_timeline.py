@@ -216,22 +216,17 @@ def _list_triggers(problem: TimingProblem) -> Array:
 
 
 @kernel
-def _flag_inputs(inputs: Array, schedule: Schedule) -> Array:
-    """Return the lowered `inputs` in the order and with the flags of `INPUT`."""
-    flagged, count = np.empty_like(inputs), 0
-    for clock in schedule.clocks[1:]:
+def _order_inputs(inputs: Array, schedule: Schedule, steps: Array) -> Array:
+    """Return the lowered `inputs` with the measured ones first, and set `measured_count`."""
+    ordered, count = np.empty_like(inputs), 0
+    for step, clock in zip(steps, schedule.clocks[1:]):  # noqa: B905
         start = count
         for has_state in (True, False):
             for index in range(start, clock.input_stop):
                 if schedule.inputs[index].has_state == has_state:
-                    flagged[count] = inputs[index]
-                    flagged[count].address |= 0 if has_state else formats.IS_UNMEASURED
-                    count += 1
-            if count > start:
-                flagged[count - 1].address |= (
-                    formats.ENDS_MEASURED if has_state else formats.ENDS_STEP
-                )
-    return flagged
+                    ordered[count], count = inputs[index], count + 1
+                    step.measured_count += has_state and clock.released_pair < 0
+    return ordered
 
 
 def _build_decay_classes(hardware: Hardware, tick_s: float) -> Array:
@@ -280,19 +275,28 @@ def _add_pair_errors(timeline: Timeline, faults: LinkFaults, problem: TimingProb
             parameters[name] = faults.decay_classes[PAIR_CLASS][name]
 
 
-def _classify_steps(problem: TimingProblem, requests: Array, hops: Array) -> Array:
-    """Return the kind of each step."""
-    clocks = problem.schedule.clocks[1:]
-    kinds = np.where(
-        np.diff(clocks["input_stop"], prepend=0) == 2, formats.BINARY_JOIN, formats.JOIN
-    )
+def _classify_steps(
+    problem: TimingProblem, steps: Array, requests: Array, claims: Array, hops: Array
+) -> Array:
+    """Return the kind of each step. `claims` are those of the requests."""
+    clocks, stops = problem.schedule.clocks[1:], requests["claim_stops"]
+    is_binary = np.diff(steps["input_stop"], prepend=0) == 2
+    kinds = np.where(is_binary, formats.BINARY_JOIN, formats.JOIN)
     kinds[clocks["released_pair"] >= 0] = formats.RELEASE
-    stops = requests["claim_stops"]
     is_plain = (stops[:, formats.COMM_POOL] == stops[:, -1]) & problem.routes.is_direct
     is_plain &= hops["can_recall"][requests["hop_start"]] == 0
+    is_usual_claim = (claims["size"] == formats.USUAL_SIZE) & (
+        claims["depth"] == formats.USUAL_DEPTH
+    )
+    is_usual_claim &= claims["borrow_rank"] == 0
+    usual_counts = np.bincount(
+        np.arange(len(stops)).repeat(stops[:, -1]), is_usual_claim, len(stops)
+    )
+    is_usual = is_plain & (stops[:, -1] == 2) & (usual_counts == 2) & ~problem.is_prefetched
+    is_usual &= ((hops["analyzer_count"] == 0) & (hops["deadline"] == 0))[requests["hop_start"]]
     kinds[clocks["pair"] >= 0] = np.select(
-        [is_plain, problem.routes.is_direct],
-        [formats.PLAIN_REQUEST, formats.DIRECT_REQUEST],
+        [is_usual, is_plain, problem.routes.is_direct],
+        [formats.USUAL_REQUEST, formats.PLAIN_REQUEST, formats.DIRECT_REQUEST],
         formats.REPEATED_REQUEST,
     )
     return kinds
@@ -358,9 +362,10 @@ def lower_timeline(
     requests["trigger_offset"][is_prefetched] = triggers["offset"]
 
     steps = np.zeros(len(clocks), formats.STEP)
-    steps["kind"] = _classify_steps(problem, requests, hops)
     steps["address"] = zero_address + np.arange(1, len(steps) + 1) * LANE_COUNT
     steps["input_stop"] = clocks["input_stop"]
+    inputs = _order_inputs(lower_times(schedule.inputs), schedule, steps)
+    steps["kind"] = _classify_steps(problem, steps, requests, claims, hops)
     register_file_size = zero_address + (len(schedule.clocks) + len(triggers)) * LANE_COUNT
     if register_file_size >= 1 << 31:
         raise RefusalError(
@@ -372,7 +377,7 @@ def lower_timeline(
     timeline = Timeline(
         np.array([(protocol_time, notice, *sizes, has_serial_hops, 1, 0, 0)], formats.PARAMETERS),
         steps,
-        _flag_inputs(lower_times(schedule.inputs), schedule),
+        inputs,
         requests,
         np.append(claims, pools[formats.COMM_POOL, release_qpus])[claim_order],
         hops,
@@ -383,6 +388,7 @@ def lower_timeline(
     faults = LinkFaults(
         np.zeros(formats.count_segments(timeline), SEGMENT),
         np.zeros(0, IDLE_SITE),
+        np.zeros(0, np.int32),
         _build_decay_classes(hardware, tick / PICOSECONDS),
         build_pairs(routes, hardware),
     )

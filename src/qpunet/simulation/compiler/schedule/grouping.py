@@ -18,7 +18,7 @@ from qpunet.support.arrays import Array
 _REGION_SIZE = 64
 _REGION_STEPS_PER_QPU, _SHAPE_STEPS = 64, 1024
 """How many steps a step may overtake in each grouping, which keeps the live clocks close."""
-_MAX_MEASURED_COUNT = 7
+_MAX_INPUT_COUNT = 3
 
 
 @kernel
@@ -72,11 +72,8 @@ def _find_shapes(schedule: Schedule) -> Array:
         for mask in (has_state, ~has_state)
     )
     has_claims = (clocks["pair"] >= 0) | (clocks["released_pair"] >= 0)
-    sizes = np.minimum(measured_counts, _MAX_MEASURED_COUNT) + has_claims * (
-        _MAX_MEASURED_COUNT + 1
-    )
-    is_binary = ~has_claims & (measured_counts + other_counts == 2)
-    return np.where(is_binary, 0, 2 * sizes + (other_counts > 0))
+    counts = (has_claims, measured_counts, other_counts)
+    return np.ravel_multi_index(counts, (2, _MAX_INPUT_COUNT + 1, _MAX_INPUT_COUNT + 1), "clip")
 
 
 def group_steps(schedule: Schedule, graph: TaskGraph, routes: Routes, policy: Policy) -> Schedule:
