@@ -121,3 +121,21 @@ def test_extreme_settings_have_a_finite_positive_cost(ledger, settings, decoder)
     inputs = read_inputs(ledger, create_configuration(settings, {"decoder": decoder}))
     cost = CostModel().predict_unplanned_cost(inputs, 1.0, 1, is_audited=True)
     assert all(0 < seconds < math.inf for seconds in cost)
+
+
+def test_one_surprising_code_distorts_no_other(ledger):
+    def read_code(generator, distance):
+        circuit = {"generator": generator, "distance": distance}
+        return read_inputs(ledger, create_configuration({"circuit": circuit}))
+
+    model, other = CostModel(), read_code("bicycle_code:memory_z", 12)
+    prior_seconds = model.predict_shot_seconds(other)
+    for index, (generator, distance, factor) in enumerate(
+        [(GENERATOR, 7, 1), ("color_code:memory_xyz", 3, 30)]
+    ):
+        inputs = read_code(generator, distance)
+        key = ConfigurationKey("sweep", index)
+        model.record_shots(key, inputs, factor * inputs.prior_shot_seconds)
+    for regression in model.regressions:
+        regression.fit()
+    assert 1 / 2 < model.predict_shot_seconds(other) / prior_seconds < 2

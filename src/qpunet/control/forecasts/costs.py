@@ -13,6 +13,7 @@ from qpunet.control.forecasts.regression import Features, RidgeRegression
 from qpunet.control.ledger.model import ConfigurationSpec
 from qpunet.control.ledger.state import LedgerState
 from qpunet.control.scheduler.reuse_keys import compute_input_digest
+from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.estimates import RATE_FLOOR, needs_estimate, predict_run_count
 from qpunet.spec.plans import ConfigurationKey
 
@@ -20,9 +21,6 @@ _Item = TypeVar("_Item")
 
 _SAMPLE_SIZE = 64
 _GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
-_EXPONENT_DEVIATION = 0.5
-"""Of the priors' exponents. It is wide, so that the first measurements determine them."""
-
 _OVERRUN_FRACTION = 0.3
 """A running compilation needs at least this fraction of its CPU time so far."""
 
@@ -93,22 +91,24 @@ class CostInputs(msgspec.Struct, frozen=True, dict=True):
 
     @cached_property
     def features(self) -> Features:
-        """Of every CPU time."""
-        log_size, code = math.log(self.size / 300), (self.circuit.code, self.circuit.auto_decoder)
+        """Of every CPU time. Most of a prior's error is particular to one kind of configuration."""
+        log_size, code = math.log(self.size / 300), self.circuit.code
+        is_file = code == "file"  # Only its size, or its sweep, relates a file to another.
+        source = self.sweep_id if is_file else code
         features: dict[Hashable, float] = {
             "size squared": 0.01 * log_size**2,
-            "qpu_count": _EXPONENT_DEVIATION * math.log(self.qpu_count / 4),
-            "effort": 0.3 * math.log(self.effort),
-            (self.decoder, "defects"): 0.3 * math.log(self.priors.defect_density / 0.03),
-            (self.decoder, self.priors.has_heralds): 0.5,
-            (code, self.size): 0.15,
-            (self.plan_options, "plan"): 0.6,
+            "qpu_count": 0.15 * math.log(self.qpu_count / 4),
+            "effort": 0.1 * math.log(self.effort),
+            (self.decoder, "defects"): 0.15 * math.log(self.priors.defect_density / 0.03),
+            (code, self.decoder): 0.3,
+            (code, self.decoder, self.size): 1.0 if is_file else 0.15,
+            (self.plan_options, "plan"): 0.2,
         }
         for group, deviation, slope_deviation in (
-            ((), 1.0, _EXPONENT_DEVIATION),
-            ((self.decoder,), 1.0, 0.1),
-            ((code, self.decoder), 1.0, 0.1),
-            (self.sweep_id, 0.25, 0.04),
+            ((), 0.8, 0.1),
+            ((self.decoder,), 3.0 if self.decoder.startswith(PLUGIN_PREFIX) else 0.3, 0.1),
+            ((source, self.decoder, self.priors.has_heralds, self.plan_options), 1.2, 0.5),
+            (self.sweep_id, 0.15, 0.04),
         ):
             features |= {group: deviation, (group, "size"): slope_deviation * log_size}
         return features
