@@ -65,3 +65,23 @@ def test_a_worker_that_gets_no_more_batches_still_audits_without_a_compilation(c
     cluster.run_until_idle(stop=forget_programs)
     assert cluster.audits and not cluster.state.active_statuses
     assert {name for name, _ in cluster.audits} <= {*WORKER_IDS, *cluster.hosts}
+
+
+def test_each_auditor_of_a_familys_plans_takes_only_those_members(ledger):
+    cluster = AuditedCluster(ledger, ["a"])
+    cluster.submit_sweep(shots=100)
+    cluster.run_until_idle()
+    cluster.timeline = "timeline"
+    key = cluster.submit_sweep(shots=3000, configuration_count=4)
+    cluster.run_until_idle(stop=lambda: cluster.get_counts(key)[1])
+    works = list(cluster.scheduler.queue.works.values())
+    cluster.run_until_idle(stop=lambda: all(x.batch_size for x in works))
+    cluster.run_until_idle(["a"], stop=lambda: not any(x.count_pending_batches() for x in works))
+    auditors = {work.key: "bc"[work.key.configuration_index % 2] for work in works}
+    for work in works:
+        work.plan_auditor_id = auditors[work.key]
+    for name in "bc":
+        cluster.connect_machine(name)
+    cluster.run_until_idle()
+    audits = [(name, x) for name, lease in cluster.audits if name in "bc" for x in lease.keys]
+    assert audits and all(auditors[x] == name for name, x in audits)

@@ -81,12 +81,12 @@ class AuditLeases:
     def _list_siblings(self, lead: Window, executor: Executor, now: float) -> list[Window]:
         """Return the worker's other windows that need the same batches of the same timeline.
 
-        If several machines run the family, an auditor compiles no sibling: another one has it.
+        An auditor that has the programs of `lead` compiles no sibling, since another one has it.
         """
         work, indices = lead.work, lead.list_unsampled_indices()
         if lead.plan_lease or lead.votes or work.audit_restriction or not work.timeline:
             return []
-        needs_programs = executor.has_programs(work) and len(work.machines) > 1
+        needs_programs = executor.has_programs(work)
         siblings = {
             other: window
             for window in self._windows.closed_by_worker[lead.worker_id]

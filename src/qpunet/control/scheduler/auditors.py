@@ -67,11 +67,13 @@ def can_audit(executor: Executor, work: Work, now: float) -> bool:
 def _can_overtake(window: Window, lease: ActiveLease, now: float) -> bool:
     """Return whether the audit of `window` need not wait for the audit `lease`.
 
-    Short ones pass long ones. Another user's is also passed if it has stalled, for a first result,
-    and for a much smaller sweep.
+    Short ones pass long ones, and batches that need no compilation pass plans. Another user's audit
+    is also passed if it has stalled, for a first result, and for a much smaller sweep.
     """
     sweep = window.work.sweep
     if lease.is_long and not window.work.is_long:
+        return True
+    if lease.is_compilation and not window.plan_lease and lease.executor.has_programs(window.work):
         return True
     return lease.sweep.user is not sweep.user and (
         window.is_urgent

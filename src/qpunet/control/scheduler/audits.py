@@ -504,6 +504,7 @@ class AuditTable:
         indices, window.votes, window.latest_index = window.rounds.pop(0), {}, None
         if not window.is_self_audited:
             window.audited_indices += indices
+        window.started_at = self._now
         self._advance_window(window)
 
     def _end_pair(self, window: Window, is_confirmed: bool) -> None:

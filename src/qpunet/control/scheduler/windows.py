@@ -64,7 +64,7 @@ class Window:
     results of a suspect worker.
 
     Attributes:
-        started_at: when its first result was held, or once it is closed, when that happened.
+        started_at: when its first result was held, or once it is closed, when its round began.
         updated_at: when its last result was held.
         held_seconds: the estimated CPU time of its results.
         is_urgent: its sweep awaits a first result.
