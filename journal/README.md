@@ -84,6 +84,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Idle cores in a sweep on one machine](batches-in-flight.md)
 - [Many nodes on one machine](many-nodes.md)
 - [The nodes' transport and memory](node-transport.md)
+- [What a shot costs outside the matcher and the timeline](shot-overheads.md)
 - [Finding stragglers](stragglers.md)
 - [Compile subprocesses and process supervision](subprocesses.md)
 - [Preparing a configuration on each machine](program-preparation.md)

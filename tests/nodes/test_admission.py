@@ -7,8 +7,9 @@ from qpunet.compute.nodes.task import Task
 
 
 class IdleTask(Task):
-    def __init__(self, start_ns):
+    def __init__(self, start_ns, run_bytes=1 << 30):
         super().__init__(TaskHeader(0, "", "", "", 0, 0, 0, start_ns), None)
+        self.run_bytes = run_bytes
 
     def is_runnable(self):
         return True
@@ -32,6 +33,14 @@ def test_two_tasks_run_at_once_and_the_oldest_go_first():
     queue.discard(tasks[1])
     assert queue.admit_tasks(0.2) == [tasks[2]]
     assert [task in queue for task in tasks] == [False, False, False, True]
+
+
+def test_smaller_tasks_run_together_within_a_total_size():
+    tasks = [IdleTask(start_ns, 10 << 20) for start_ns in range(8)]
+    queue = create_queue(tasks)
+    assert queue.admit_tasks(0.0) == tasks[:6]
+    queue.discard(tasks[3])
+    assert queue.admit_tasks(0.1) == [tasks[6]]
 
 
 def test_stalled_tasks_lose_their_slots():

@@ -8,7 +8,8 @@ from qpunet.compute.gangs.batch_program import BatchProgram, ProgramUnavailableE
 from qpunet.compute.gangs.node_handle import NodeHandle
 from qpunet.compute.nodes.messages import CloseGang, OpenGang, Request, encode_message
 
-_IDLE_TIMEOUT_S = 5.0
+_IDLE_TIMEOUT_S = 20.0
+"""Longer than the usual gap between a coordinator's batches of one member of a large family."""
 _gang_ids = itertools.count()
 
 

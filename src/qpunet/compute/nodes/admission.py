@@ -1,8 +1,8 @@
 """Limits how many large batches a QPU node holds in memory at once.
 
 A node that waits for a peer starts the next batch, so batches whose links finish together would
-all be in memory together. While every core has work, that gains nothing, so all but two wait with
-only their link events.
+all be in memory together. While every core has work, that only lets them share their wake-ups, so
+all but a few wait with only their link events.
 """
 
 from collections.abc import Callable
@@ -10,7 +10,9 @@ from collections.abc import Callable
 from qpunet.compute.nodes.task import Task
 
 POLL_INTERVAL_S = 0.05
-_SLOT_COUNT = 2
+_MIN_SLOT_COUNT = 2
+_MAX_ADMITTED_BYTES = 64 << 20
+"""Further tasks get a slot within this total. See journal/shot-overheads.md."""
 _SLOT_TIMEOUT_S = 1.0
 """A task that runs for longer gives up its slot, so a stalled batch cannot block the others."""
 
@@ -21,7 +23,7 @@ def _get_order(task: Task) -> tuple[int, int]:
 
 
 class AdmissionQueue:
-    """Admits tasks to a fixed number of slots, the oldest batch first.
+    """Admits tasks to a few slots, the oldest batch first.
 
     Nodes see batches in different orders. A batch that is older than all admitted ones therefore
     needs no slot: the oldest one runs on every node, and no cycle of waiting batches can form.
@@ -56,7 +58,8 @@ class AdmissionQueue:
         holders = [task for task, end_s in self._slot_deadlines_s.items() if end_s > now_s]
         admitted = []
         for task in sorted(self._waiting, key=_get_order):
-            is_full = len(holders) >= _SLOT_COUNT
+            total_bytes = sum(holder.run_bytes for holder in (*holders, task))
+            is_full = len(holders) >= _MIN_SLOT_COUNT and total_bytes > _MAX_ADMITTED_BYTES
             must_wait = is_full and _get_order(task) > min(map(_get_order, holders))
             if must_wait and not self._poll_idle_core(now_s):
                 break

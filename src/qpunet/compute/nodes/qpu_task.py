@@ -84,7 +84,8 @@ class QpuTask(Task):
             state.missing_shot_count -= shot_count
             if state.missing_shot_count == 0:
                 if not self._has_ready_qpu:
-                    self._has_ready_qpu, self.needs_admission = True, self._is_large(qpu)
+                    self._has_ready_qpu = True
+                    self._estimate_size(qpu)
                 self._runnable_qpus[qpu] = None
         else:
             self._deliver_correction(*label[1:], retain_payload(payload))
@@ -102,10 +103,12 @@ class QpuTask(Task):
         if run.is_finished:
             self._finish_run(qpu, run)
 
-    def _is_large(self, qpu: int) -> bool:
+    def _estimate_size(self, qpu: int) -> None:
+        """Set `run_bytes` and `needs_admission`, as if all of the node's QPUs were like `qpu`."""
         program = self._gang.get_program(qpu)
-        run_bytes = program.row_count * self.header.shot_count // 8
-        return run_bytes >= _MIN_ADMISSION_BYTES_PER_PHASE * len(program.phase_stops)
+        size = program.row_count * self.header.shot_count // 8
+        self.run_bytes = size * len(self._states)
+        self.needs_admission = size >= _MIN_ADMISSION_BYTES_PER_PHASE * len(program.phase_stops)
 
     def _deliver_correction(self, qpu: int, peer: int, sequence: int, payload: Array) -> None:
         state = self._states[qpu]

@@ -38,6 +38,7 @@ class Task(ABC):
         results: what the node has yet to report. The last result of a finished task is final.
         costs: resource use since the last report.
         needs_admission: whether the first step has yet to wait in the node's `AdmissionQueue`.
+        run_bytes: the memory that it will hold once it is admitted.
         allocated_bytes: the growth of the node's memory during this task's steps.
     """
 
@@ -50,6 +51,7 @@ class Task(ABC):
         self.is_finished = False
         self.has_progressed = True
         self.needs_admission = False
+        self.run_bytes = 0
         self.arrival_index = next(_arrival_counter)
         self.user_cpu_ns = 0
         self.program_cpu_ns = 0
