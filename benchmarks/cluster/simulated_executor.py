@@ -31,7 +31,7 @@ from qpunet.support.leases.channel import REPORT_INTERVAL_S, LeaseChannel
 from qpunet.support.network.compression import compute_digest
 
 _RESULT_COUNT = 256
-_SEARCH_SCALING_EXPONENT = 0.6
+_SEARCH_SCALING_EXPONENT = 0.4
 _CACHED_PROGRAM_COUNT, _RETENTION_S = 16, 600.0
 """Programs that are not open last for this long, and then as long as they are among the latest."""
 

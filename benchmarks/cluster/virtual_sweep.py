@@ -26,18 +26,23 @@ from qpunet.control.scheduler.gateway import Gateway
 from qpunet.spec.plans import Plan
 from qpunet.spec.search_keys import compute_search_key
 
-_COSTS = Costs(shot=148e-6, timeline=260e-6, search=14.0, plan=4.5, rebuild=3.0, policy=3.0)
+_COSTS = Costs(shot=149e-6, timeline=195e-6, search=16.0, plan=5.8, rebuild=3.5, policy=1.5)
 _COST_FACTORS = {0.95: 1.58, 0.96: 1.2, 0.97: 0.94, 0.98: 0.73, 0.99: 0.55}
 _TARGET_BATCH_COUNT, _HOST_COUNT, _HOST_SLOT_COUNT = 10, 3, 3
 _STEP_S, _PERIOD_STEP_COUNT = 0.25, 40
 
 
 class SweepSimulation(Simulation):
-    """A shot's cost depends on its family and fidelity. Half of the families have two timelines."""
+    """A shot's cost depends on its family and fidelity. A third of the families have two timelines."""
 
     def __post_init__(self) -> None:
         super().__post_init__()
         self._cost_factors: dict[str, float] = {}
+
+    def get_compile_costs(self, configuration_json: str) -> Costs:
+        generator = random.Random(compute_search_key(msgspec.json.decode(configuration_json)))
+        factor = generator.triangular(0.55, 1.8, 0.65)  # Costly shots have slow searches too.
+        return self.costs._replace(search=factor * self.costs.search)
 
     def create_plan(self, configuration_json: str) -> Plan:
         plan, settings = (
@@ -46,9 +51,9 @@ class SweepSimulation(Simulation):
         )
         search_key, fidelity = compute_search_key(settings), settings["link"]["fidelity"]
         generator = random.Random(search_key)
-        factor = generator.uniform(0.75, 1.3) * _COST_FACTORS[fidelity]
+        factor = generator.uniform(0.72, 1.28) * _COST_FACTORS[fidelity]
         self._cost_factors[plan.program_digest] = factor
-        is_separate = generator.random() < 0.5 and fidelity == max(_COST_FACTORS)
+        is_separate = generator.random() < 1 / 3 and fidelity == max(_COST_FACTORS)
         return replace(plan, timeline_digest=f"{search_key:.30}{is_separate:d}")
 
     def get_shot_seconds(self, plan: Plan, member_count: int) -> tuple[float, float]:
