@@ -652,6 +652,8 @@ class Placement:
 
     def _copy_member(self, machine: Machine, family: Family) -> Task | None:
         timelines = {work.timeline for work in family.works if machine in work.machines} - {None}
+        if not timelines:  # Its own plans have yet to commit.
+            return self._copy_work(machine, family)
         min_seconds = _MIN_SHARING_GAIN * family.sweep.estimate_compile_seconds()
         fraction = machine.core_count / family.core_count
         for work in family.works:
@@ -673,9 +675,17 @@ class Placement:
             return None
         max_age_s = _JOINABLE_AGE_S + _JOINABLE_AGE_S_PER_MACHINE * self.machine_count
         families = sweep.list_joinable(self.now, max_age_s, self._is_available)
-        if not families or any(lease.sweep is sweep for lease in machine.compilations):
+        leases = [lease for lease in machine.compilations if lease.sweep is sweep]
+        if not families or any(x.is_claiming for x in leases):
             return None
-        for family in families[:_MAX_SKIPPED_FAMILY_COUNT]:
+        # An auditor of plans stays with their family, since it will have those programs.
+        audited = [
+            family
+            for family in dict.fromkeys(lease.works[0].family for lease in leases)
+            if self._needs_machine(family, machine, copy_ratio, family.estimate_pending_seconds())
+        ]
+        candidates = [family for family in audited if family in families] if audited else families
+        for family in candidates[:_MAX_SKIPPED_FAMILY_COUNT]:
             if not self._needs_machine(family, machine, copy_ratio, family.pending_seconds):
                 continue
             if not kinds.includes(machine, family):
