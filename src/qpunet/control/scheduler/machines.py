@@ -305,6 +305,11 @@ class Machine:
             executor.prepared.pop(work, None)
         self.update_held(work)
 
+    def forget_family(self, family: Family) -> None:
+        """Stop holding the works of `family`."""
+        for work in family.works:
+            self.forget_programs(work)
+
     def set_reservation(self, family: Family, fraction: float) -> None:
         """Change the item of `family` in `reservations`, and the sum of its user."""
         family.sweep.user.reserved_count += fraction - self.reservations.get(family, 0.0)

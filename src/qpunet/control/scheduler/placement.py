@@ -2,11 +2,10 @@
 
 A machine takes a whole family, compiles it, and then runs its batches together. It prefers lost
 batches, then what it holds, then a family that no machine has, and last a copy of another machine's
-programs. A choice inspects only the machine's own families and each user's foreground, never the
-other machines.
+programs. Of its serial families only the first competes for its cores, and the others fill gaps.
+A choice inspects only the machine's own families and each user's foreground.
 """
 
-import enum
 import math
 import random
 from collections import defaultdict
@@ -15,13 +14,16 @@ from itertools import islice
 from operator import attrgetter
 
 from qpunet.control.scheduler.batch_policy import IsReusable, build_batch_task
+from qpunet.control.scheduler.family_moves import find_merge_target, list_stalled_families
 from qpunet.control.scheduler.group_size import LifetimeEstimate, needs_another_member
 from qpunet.control.scheduler.machines import FULL_LOAD, Machine, Task
 from qpunet.control.scheduler.searches import SearchTable
 from qpunet.control.scheduler.serial_families import (
+    Kinds,
     Role,
     SerialOrder,
     Turn,
+    get_advance_seconds,
     get_serial_seconds,
     is_ending,
     is_serial,
@@ -92,39 +94,6 @@ _START_RETRY_S = 0.1
 _OVERLOAD_AGE_S = 1.0
 
 
-class _Kinds(enum.Enum):
-    """The kinds of families that a choice may take. See `is_serial`.
-
-    `NEXT` is `SERIAL` without copies, for a machine that still has work.
-    """
-
-    SERIAL = enum.auto()
-    INTERLEAVED = enum.auto()
-    NEXT = enum.auto()
-    ALL = enum.auto()
-
-    def includes(self, machine: Machine, family: Family) -> bool:
-        if self is _Kinds.ALL or self is _Kinds.INTERLEAVED:
-            return self is _Kinds.ALL or not is_serial(machine, family)
-        # A prediction is no reason to displace several families.
-        is_known = family.sweep.has_result or not family.sweep.active
-        return is_known and is_serial(machine, family)
-
-
-def _get_advance(user: UserQueue) -> float:
-    """Return the part of the virtual time of `user` that does not delay its other sweeps."""
-    return get_serial_seconds(user) if user.sweep_count > 1 else 0.0
-
-
-def _list_serial_families(machine: Machine) -> list[Family]:
-    return [x for families in machine.families.values() for x in families if is_serial(machine, x)]
-
-
-def _has_excluded_family(machine: Machine, sweep: SweepQueue, kinds: _Kinds) -> bool:
-    """Return whether the next family of `sweep` must wait, because it is not one of `kinds`."""
-    return any(not kinds.includes(machine, family) for family in islice(sweep.waiting, 1))
-
-
 def _has_idle_cores(machine: Machine) -> bool:
     """Return whether its batches are too few for the cores that its compilations leave."""
     if any(lease.is_cached for lease in machine.compilations):  # That member is about to join.
@@ -155,13 +124,13 @@ class Placement:
         self._is_reusable = is_reusable
         self._random = random.Random(0)
         self._serial_order = SerialOrder(queue)
-        self._starters: dict[_Kinds, list[UserQueue]] = {}
-        self._retry_times: dict[_Kinds, dict[UserQueue, float]] = defaultdict(dict)
-        self._start_keys: dict[_Kinds, Callable[[UserQueue], float]] = {
-            _Kinds.ALL: self._get_start_time,
-            _Kinds.INTERLEAVED: lambda user: self._get_start_time(user) - _get_advance(user),
-            _Kinds.SERIAL: self._serial_order.get_reserved_time,
-            _Kinds.NEXT: self._serial_order.get_reserved_time,
+        self._starters: dict[Kinds, list[UserQueue]] = {}
+        self._retry_times: dict[Kinds, dict[UserQueue, float]] = defaultdict(dict)
+        self._start_keys: dict[Kinds, Callable[[UserQueue], float]] = {
+            Kinds.ALL: self._get_start_time,
+            Kinds.INTERLEAVED: lambda user: self._get_start_time(user) - get_advance_seconds(user),
+            Kinds.SERIAL: self._serial_order.get_reserved_time,
+            Kinds.NEXT: self._serial_order.get_reserved_time,
         }
 
     @property
@@ -207,14 +176,11 @@ class Placement:
         """
         if task := self._resume_lost_work(machine):
             return task
-        serial_families = _list_serial_families(machine)
-        turns = self._serial_order.sort_families(machine, serial_families)
+        turns, users, kinds = self._list_candidates(machine)
         first_user = turns[0].family.sweep.user if turns else None
         get_time = self._queue.get_virtual_time
-        times = {x: get_time(x) - _get_advance(x) * (x is not first_user) for x in machine.families}
-        users = sorted(times, key=times.__getitem__)
-        kinds = _Kinds.INTERLEAVED if serial_families else _Kinds.ALL
-        for user in users:
+        times = {x: get_time(x) - get_advance_seconds(x) * (x is not first_user) for x in users}
+        for user in sorted(users, key=times.__getitem__):
             task = self._start_due_user(machine, times[user], kinds)
             if task is None and user is first_user:
                 if task := self._compile_next_family(machine, turns):
@@ -224,23 +190,46 @@ class Placement:
                 task = self._continue_user(machine, user, kinds)
             if task:
                 return self._record_task(machine, task, "current")
-        for turn in turns[1:]:
+        task = self._choose_filler(machine, turns[1:], scans_users)
+        return self._record_task(machine, task, "filler") if task else None
+
+    def _list_candidates(self, machine: Machine) -> tuple[list[Turn], list[UserQueue], Kinds]:
+        """Return the turns of `machine`, the users who compete for it, and what others may start.
+
+        Those users have the first turn, or an interleaved family.
+        """
+        serial_families, users = list[Family](), dict[UserQueue, None]()
+        for user, families in machine.families.items():
+            for family in families:
+                if is_serial(machine, family):
+                    serial_families.append(family)
+                else:
+                    users[user] = None
+        if not serial_families:
+            return [], list(users), Kinds.ALL
+        turns = self._serial_order.list_turns(machine, serial_families)
+        users.update({turn.family.sweep.user: None for turn in turns[:1]})
+        return turns, list(users), Kinds.INTERLEAVED
+
+    def _choose_filler(self, machine: Machine, turns: list[Turn], scans_users: bool) -> Task | None:
+        """Return a task for the cores that the competing families of `machine` leave."""
+        for turn in turns:
             if task := self._take_turn(machine, turn):
-                return self._record_task(machine, task, "filler")
+                return task
         if scans_users and machine.has_free_slot and not self._awaits_searches(machine):
             if task := self._scan_users(machine):
-                return self._record_task(machine, task, "filler")
+                return task
             self.refusal_count += 1
-        if users and _has_idle_cores(machine):
-            for user in users:
+        if machine.families and _has_idle_cores(machine):
+            for user in sorted(machine.families, key=self._queue.get_virtual_time):
                 for family in machine.families[user]:
                     if task := self.choose_batches(machine, family.works):
-                        return self._record_task(machine, task, "filler")
+                        return task
         return None
 
     def _take_turn(self, machine: Machine, turn: Turn) -> Task | None:
-        task = self._start_due_user(machine, turn.max_time, _Kinds.SERIAL)
-        return task or self._continue_user(machine, turn.family.sweep.user, _Kinds.ALL)
+        task = self._start_due_user(machine, turn.max_time, Kinds.SERIAL)
+        return task or self._continue_user(machine, turn.family.sweep.user, Kinds.ALL)
 
     def _compile_next_family(self, machine: Machine, turns: list[Turn]) -> Task | None:
         """The last batches of a serial family fill the cores that the next one's plans leave."""
@@ -251,7 +240,7 @@ class Placement:
             return None
         family, max_time = turns[1] if turns[1:] else (None, math.inf)
         if family not in machine.reservations and (
-            task := self._start_due_user(machine, max_time, _Kinds.NEXT)
+            task := self._start_due_user(machine, max_time, Kinds.NEXT)
         ):
             return task
         if family and self._can_compile(machine, family.sweep.user):
@@ -260,9 +249,9 @@ class Placement:
 
     def _record_task(self, machine: Machine, task: Task, role: Role) -> Task:
         family = task.works[0].family
-        family.leased_at = self.now
+        family.record_task(self.now)
         if is_serial(machine, family):
-            self._serial_order.record_task(machine, family, role)
+            self._serial_order.record_task(machine, task, role)
         else:
             machine.set_reservation(family, 0.0)
         return task
@@ -276,7 +265,7 @@ class Placement:
         users = sorted(self._queue.users.values(), key=get_scan_time)
         for copy_ratio in (_MIN_COPY_RATIO, 1):
             for user in users:
-                if task := self._start_user(machine, user, copy_ratio, _Kinds.ALL):
+                if task := self._start_user(machine, user, copy_ratio, Kinds.ALL):
                     return task
         return None
 
@@ -316,10 +305,8 @@ class Placement:
             (get_time(u) - MIN_CREDIT_SECONDS * (total_load - loads[u]) for u in old_users),
             default=-math.inf,
         )
-        serial_families = _list_serial_families(machine)
-        turns = self._serial_order.sort_families(machine, serial_families)
-        kinds = _Kinds.INTERLEAVED if serial_families else _Kinds.ALL
-        for user in sorted({*machine.families, *self._list_starters(kinds)[-1:]}, key=get_time):
+        turns, users, kinds = self._list_candidates(machine)
+        for user in sorted({*users, *self._list_starters(kinds)[-1:]}, key=get_time):
             own_load = loads.get(user, 0.0)
             any_time = (
                 max_time + MIN_CREDIT_SECONDS * own_load if own_load < FULL_LOAD else -math.inf
@@ -328,16 +315,15 @@ class Placement:
             allows_long = get_time(user) < any_time - 1e-6
             if not (allows_long or get_time(user) <= short_time):
                 continue
-            user_kinds = _Kinds.ALL if turns and user is turns[0].family.sweep.user else kinds
+            user_kinds = Kinds.ALL if turns and user is turns[0].family.sweep.user else kinds
             task = self._continue_user(machine, user, user_kinds, allows_long)
             is_due = self._get_start_time(user) <= max(any_time, short_time)
             is_due = is_due and not self._is_short_lived(machine)
             if task is None and is_due and self._can_compile(machine, user):
                 task = self._start_user(machine, user, _MIN_COPY_RATIO, kinds)
             if task:
-                return self._resume_lost_work(machine) or self._record_task(
-                    machine, task, "current"
-                )
+                lost_task = self._resume_lost_work(machine)
+                return lost_task or self._record_task(machine, task, "current")
         return None
 
     def choose_batches(
@@ -455,7 +441,7 @@ class Placement:
         lifetime_s = self.lifetime.estimate_remaining_seconds(machine, self.now)
         return lifetime_s < _SHORT_LIFETIME_S and self.lifetime.expects_arrival(self.now)
 
-    def _list_starters(self, kinds: _Kinds) -> list[UserQueue]:
+    def _list_starters(self, kinds: Kinds) -> list[UserQueue]:
         """Return the users who may have such work for a further machine, the most due last."""
         if kinds not in self._starters:
             retry_times, now = self._retry_times[kinds], self.now
@@ -463,7 +449,7 @@ class Placement:
             self._starters[kinds] = sorted(users, key=self._start_keys[kinds], reverse=True)
         return self._starters[kinds]
 
-    def _start_due_user(self, machine: Machine, max_time: float, kinds: _Kinds) -> Task | None:
+    def _start_due_user(self, machine: Machine, max_time: float, kinds: Kinds) -> Task | None:
         if self._is_short_lived(machine) or self._awaits_searches(machine):
             return None
         starters = self._list_starters(kinds)
@@ -478,11 +464,12 @@ class Placement:
         return None
 
     def _start_user(
-        self, machine: Machine, user: UserQueue, copy_ratio: float, kinds: _Kinds
+        self, machine: Machine, user: UserQueue, copy_ratio: float, kinds: Kinds
     ) -> Task | None:
         if not (machine.accepts_leases(user) and machine.has_disk_share(user)):
             return None
-        sweeps = user.list_foreground()
+        foreground = user.list_foreground()
+        sweeps = [sweep for sweep in foreground if not kinds.excludes_next(machine, sweep)]
         for sweep in sweeps:
             # Until the first plan, nothing says what further compilations will cost.
             is_speculative = not sweep.has_plan and sweep.lease_count >= self.cores_per_user
@@ -493,7 +480,7 @@ class Placement:
         for sweep in sweeps:
             if task := self._join_family(machine, sweep, _CHEAP_COPY_RATIO, kinds):
                 return task
-        if any(_has_excluded_family(machine, sweep, kinds) for sweep in sweeps):
+        if len(sweeps) < len(foreground):  # Later sweeps must not use up the share meanwhile.
             return None
         while background := user.find_background_sweep():
             if task := self._add_family(machine, background, kinds):
@@ -508,40 +495,22 @@ class Placement:
                 return task
         return None
 
-    def _add_family(self, machine: Machine, sweep: SweepQueue, kinds: _Kinds) -> Task | None:
+    def _add_family(self, machine: Machine, sweep: SweepQueue, kinds: Kinds) -> Task | None:
         """Return a task of the next family of `sweep`, preferably of one that has started."""
-        for family in islice(sweep.active, _MAX_SKIPPED_FAMILY_COUNT):
-            if self._is_movable(machine, family) and kinds.includes(machine, family):
-                for work in family.works:
-                    for holder in list(work.machines):
-                        holder.forget_programs(work)
+        for family in list_stalled_families(machine, sweep, self.now):
+            if kinds.includes(machine, family):
+                for holder in list(family.machines):
+                    holder.forget_family(family)
                 return self.choose_compilation(machine, family)
-        if not sweep.waiting or _has_excluded_family(machine, sweep, kinds):
+        if not sweep.waiting or kinds.excludes_next(machine, sweep):
             return None
         if machine.load and not is_serial(machine, next(iter(sweep.waiting))):
-            task = self._join_family(machine, sweep, _CHEAP_COPY_RATIO, _Kinds.INTERLEAVED)
+            task = self._join_family(machine, sweep, _CHEAP_COPY_RATIO, Kinds.INTERLEAVED)
             return task or self.start_family(machine, sweep)
         return self.start_family(machine, sweep)
 
-    def _is_movable(self, machine: Machine, family: Family) -> bool:
-        """Whether other users have kept `family` waiting for longer than its rebuild would take."""
-        sweep, user = family.sweep, family.sweep.user
-        rebuild_seconds = max(family.machines.values()) * sweep.estimate_compile_seconds()
-        if machine in family.machines or self.now < family.leased_at + rebuild_seconds:
-            return False
-        if any(family in x.reservations and x.serial_family is not family for x in family.machines):
-            return False
-        leases = (lease for holder in family.machines for lease in holder.list_leases())
-        return (
-            sweep not in user.priority_sweeps
-            and not any(x.sweep.user is user and x.is_claiming for x in leases)
-            and any(
-                x.count_pending_batches() and machine.can_run(x, self.now) for x in family.works
-            )
-        )
-
     def _continue_user(
-        self, machine: Machine, user: UserQueue, kinds: _Kinds, allows_long: bool = True
+        self, machine: Machine, user: UserQueue, kinds: Kinds, allows_long: bool = True
     ) -> Task | None:
         """Return a task of a family that `machine` has, unless another sweep of `user` is due."""
         if not machine.accepts_leases(user):
@@ -556,19 +525,28 @@ class Placement:
         has_excluded = False
         for family in families:
             if not kinds.includes(machine, family):
-                has_excluded = has_excluded or family.estimate_pending_fraction() > 0
+                has_excluded = has_excluded or family.has_pending_work()
                 continue
             if has_excluded and user.get_rank(family.sweep)[0]:
                 break
             is_first = can_compile_first and not can_compile and not user.get_rank(family.sweep)[0]
             if task := self._continue_family(machine, family, can_compile or is_first, allows_long):
+                if can_compile and task.indices and len(machine.families) > 1:
+                    task = self._merge_family(machine, family) or task
                 if can_compile_first and user.sweep_count > 1 and not self._is_short_lived(machine):
                     return self._start_due_sweep(machine, task, can_compile, kinds)
                 return task
         return None
 
+    def _merge_family(self, machine: Machine, family: Family) -> Task | None:
+        """Give up `family` for a copy of a more advanced one, if `find_merge_target` has one."""
+        target = find_merge_target(machine, family, _CHEAP_COPY_RATIO)
+        if task := self._copy_work(machine, target) if target else None:
+            machine.forget_family(family)
+        return task
+
     def _start_due_sweep(
-        self, machine: Machine, held_task: Task, allows_background: bool, kinds: _Kinds
+        self, machine: Machine, held_task: Task, allows_background: bool, kinds: Kinds
     ) -> Task | None:
         """Return a task of a sweep that is due before that of `held_task`, or else `held_task`.
 
@@ -592,7 +570,7 @@ class Placement:
             task = self._add_family(machine, sweep, kinds)
             if task := task or self._join_family(machine, sweep, copy_ratio, kinds):
                 return task
-            if is_background and _has_excluded_family(machine, sweep, kinds):
+            if is_background and kinds.excludes_next(machine, sweep):
                 return None
         return held_task
 
@@ -667,11 +645,11 @@ class Placement:
         return None
 
     def _join_family(
-        self, machine: Machine, sweep: SweepQueue, copy_ratio: float, kinds: _Kinds
+        self, machine: Machine, sweep: SweepQueue, copy_ratio: float, kinds: Kinds
     ) -> Task | None:
         """Return a compilation for the family of `sweep` that would finish last."""
         is_speculative = copy_ratio >= _MIN_COPY_RATIO and not sweep.estimate_shot_seconds()
-        if self.machine_count == 1 or is_speculative or kinds is _Kinds.NEXT:
+        if self.machine_count == 1 or is_speculative or kinds is Kinds.NEXT:
             return None
         max_age_s = _JOINABLE_AGE_S + _JOINABLE_AGE_S_PER_MACHINE * self.machine_count
         families = sweep.list_joinable(self.now, max_age_s, self._is_available)

@@ -6,11 +6,13 @@ its user's virtual time when it starts, and its own progress then gives no other
 See journal/serial-families.md.
 """
 
+import enum
+from itertools import islice
 from operator import itemgetter
 from typing import Literal, NamedTuple
 
-from qpunet.control.scheduler.machines import Machine
-from qpunet.control.scheduler.user_queue import UserQueue
+from qpunet.control.scheduler.machines import Machine, Task
+from qpunet.control.scheduler.user_queue import SweepQueue, UserQueue
 from qpunet.control.scheduler.work import Family
 from qpunet.control.scheduler.work_queue import WorkQueue
 
@@ -41,7 +43,7 @@ def is_ending(family: Family) -> bool:
     Compilations take about twice their CPU time, since they wait for audits and for batches.
     """
     sweep = family.sweep
-    seconds = family.estimate_pending_fraction() * family.estimate_total_seconds()
+    seconds = family.pending_fraction * family.estimate_total_seconds()
     compile_s = sweep.estimate_compile_seconds(has_search=True) + sweep.user.family_compile_seconds
     return sweep.has_result and seconds < 2 * compile_s * family.core_count
 
@@ -50,6 +52,40 @@ def is_serial(machine: Machine, family: Family) -> bool:
     """Return whether `machine` runs `family` to its end before another such family."""
     seconds = family.estimate_total_seconds()
     return MIN_SERIAL_SECONDS < seconds < MAX_SERIAL_WALL_SECONDS * machine.core_count
+
+
+def is_too_long(machine: Machine, family: Family) -> bool:
+    """Return whether `family` is not serial because `machine` would need too long for it."""
+    return family.estimate_total_seconds() >= MAX_SERIAL_WALL_SECONDS * machine.core_count
+
+
+def get_advance_seconds(user: UserQueue) -> float:
+    """Return the part of the virtual time of `user` that does not delay its other sweeps.
+
+    A serial family puts its user ahead, and a small sweep would otherwise wait for a whole round.
+    """
+    return get_serial_seconds(user) if user.sweep_count > 1 else 0.0
+
+
+class Kinds(enum.Enum):
+    """The families that a choice may take. `NEXT` is `SERIAL` without copies."""
+
+    SERIAL = enum.auto()
+    NEXT = enum.auto()
+    INTERLEAVED = enum.auto()
+    ALL = enum.auto()
+
+    def includes(self, machine: Machine, family: Family) -> bool:
+        """Return whether `machine` may take `family`."""
+        if self is Kinds.ALL or self is Kinds.INTERLEAVED:
+            return self is Kinds.ALL or not is_serial(machine, family)
+        # Before its first result, a sweep takes only one machine from other serial families.
+        is_known = family.sweep.has_result or not family.sweep.active
+        return is_known and is_serial(machine, family)
+
+    def excludes_next(self, machine: Machine, sweep: SweepQueue) -> bool:
+        """Return whether `sweep` has a waiting family, which `machine` may not take."""
+        return any(not self.includes(machine, family) for family in islice(sweep.waiting, 1))
 
 
 class SerialOrder:
@@ -72,34 +108,38 @@ class SerialOrder:
         """Return the virtual time that `user` will have after its reserved families."""
         return self._queue.get_virtual_time(user) + self.unit_seconds * user.reserved_count
 
-    def sort_families(self, machine: Machine, families: list[Family]) -> list[Turn]:
-        """Return those of the serial `families` of `machine` that have pending work, in order."""
+    def list_turns(self, machine: Machine, families: list[Family]) -> list[Turn]:
+        """Return those of the serial `families` of `machine` that have pending work, in order.
+
+        Each competes with the reserved time at which it has started, or would start.
+        """
         items: list[tuple[float, bool, Family]] = []
-        for family in families:
-            if fraction := family.estimate_pending_fraction():
-                progress, is_waiting = 1 - fraction, family is not machine.serial_family
-                count = machine.reservations.get(family, 0.0) + progress
-                count += 0.0 if is_waiting else _MARGIN_COUNT + _PROGRESS_MARGIN_COUNT * progress
-                time = self.get_reserved_time(family.sweep.user) - self.unit_seconds * count
-                items.append((time, is_waiting, family))
+        for family in filter(Family.has_pending_work, families):
+            progress, is_waiting = 1 - family.pending_fraction, family is not machine.serial_family
+            count = machine.reservations.get(family, 0.0) + progress
+            count += 0.0 if is_waiting else _MARGIN_COUNT + _PROGRESS_MARGIN_COUNT * progress
+            time = self.get_reserved_time(family.sweep.user) - self.unit_seconds * count
+            items.append((time, is_waiting, family))
         items.sort(key=itemgetter(0, 1))
         margin_seconds = _MARGIN_COUNT * self.unit_seconds
-        return [Turn(x, time - margin_seconds * is_waiting) for time, is_waiting, x in items]
+        return [Turn(x, time - is_waiting * margin_seconds) for time, is_waiting, x in items]
 
-    def record_task(self, machine: Machine, family: Family, role: Role) -> None:
-        """Update the reservations of `machine`, which gets a task of the serial `family`."""
+    def record_task(self, machine: Machine, task: Task, role: Role) -> None:
+        """Update the reservations of `machine`, which gets `task` of a serial family."""
+        family, is_sampling = task.works[0].family, bool(task.indices)
         current, sweep = machine.serial_family, family.sweep
         if current and not _is_running(machine, current):
             machine.set_reservation(current, 0.0)
             current = next((x for x in machine.reservations if _is_running(machine, x)), None)
-        if current is None or (role == "current" and current.sweep is not sweep):
-            current = family
+        is_replaced = current is None or (role == "current" and current.sweep is not sweep)
+        machine.serial_family = current = family if is_replaced else current
+        # Another family is reserved only while it may soon follow.
+        if is_replaced or (family is current and is_sampling and not is_ending(family)):
             for other in list(machine.reservations):
                 machine.set_reservation(other, 0.0)
-        machine.serial_family = current
         is_next = role == "next" or machine not in family.machines or family in machine.reservations
         if is_next or family is current:
-            machine.set_reservation(family, family.estimate_pending_fraction())
+            machine.set_reservation(family, family.pending_fraction)
         if sweep.has_result:  # A prediction can be far off.
             sweep.user.serial_sweep, sweep.serial_seconds = sweep, family.estimate_total_seconds()
             self.unit_seconds = max(self.unit_seconds, sweep.serial_seconds)
@@ -112,8 +152,4 @@ def get_serial_seconds(user: UserQueue) -> float:
 
 
 def _is_running(machine: Machine, family: Family) -> bool:
-    return (
-        machine in family.machines
-        and is_serial(machine, family)
-        and family.estimate_pending_fraction() > 0
-    )
+    return machine in family.machines and is_serial(machine, family) and family.has_pending_work()

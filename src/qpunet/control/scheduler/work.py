@@ -57,7 +57,9 @@ class Family:
         core_count: the sum over `machines`.
         pending_seconds: as of the last `SweepQueue.list_joinable`.
         shot_count: of all works that it has had.
+        shot_seconds: the mean of its measured works when they run alone; 0 before the first.
         leased_at: when it last got a task in its user's turn.
+        pending_fraction: the part of `shot_count` that had no lease then.
     """
 
     sweep: SweepQueue
@@ -66,26 +68,35 @@ class Family:
     core_count: int = 0
     pending_seconds: float = 0.0
     shot_count: int = 0
+    shot_seconds: float = 0.0
+    pending_fraction: float = 1.0
     leased_at: float = -math.inf
+
+    def update_shot_seconds(self) -> None:
+        """Recompute `shot_seconds`, after one of `works` has been measured."""
+        costs = [x.batch_seconds / x.get_shot_count(0) for x in self.works if x.is_measured]
+        self.shot_seconds = sum(costs) / len(costs)
 
     def estimate_total_seconds(self) -> float:
         """Return the CPU time of `shot_count`, on one timeline; 0 if it is unknown."""
-        seconds, shot_count = 0.0, 0
-        for work in self.works:
-            if work.is_measured:
-                seconds += work.batch_seconds
-                shot_count += work.get_shot_count(0)
-        shot_seconds = seconds / shot_count if shot_count else self.sweep.estimate_shot_seconds()
-        shared_fraction = self.sweep.link_fraction * (1 - 1 / max(len(self.works), 1))
-        return self.shot_count * shot_seconds * (1 - shared_fraction)
+        sweep, count = self.sweep, len(self.works) or 1
+        seconds = self.shot_count * (self.shot_seconds or sweep.estimate_shot_seconds())
+        return seconds - seconds * sweep.link_fraction * (count - 1) / count
 
-    def estimate_pending_fraction(self) -> float:
-        """Return the part of `shot_count` that can be leased, now or once there is a plan."""
+    def has_pending_work(self) -> bool:
+        """Return whether any batch can be leased, now or once there is a plan."""
+        return any(not x.batch_size or x.find_pending_batch() is not None for x in self.works)
+
+    def record_task(self, now: float) -> None:
+        """Update `pending_fraction` and `leased_at`."""
         pending_count = sum(
             work.count_pending_batches() * work.batch_size if work.batch_size else work.shot_count
             for work in self.works
         )
-        return min(pending_count / max(self.shot_count, 1), 1.0)
+        self.pending_fraction, self.leased_at = (
+            min(pending_count / max(self.shot_count, 1), 1.0),
+            now,
+        )
 
     def estimate_pending_seconds(self) -> float:
         """Return the CPU time of what can be leased, if each timeline is computed once."""

@@ -187,6 +187,7 @@ class WorkQueue:
                 sweep.user.invalidate_sweep(sweep)
             sweep.shot_seconds = update_cost_estimate(sweep.shot_seconds, cost.seconds)
             sweep.user.shot_seconds = sweep.shot_seconds
+            work.family.update_shot_seconds()
             sweep.link_fraction = cost.link_seconds / max(cost.seconds, 1e-12)
 
     def estimate_pending_seconds(self) -> float:

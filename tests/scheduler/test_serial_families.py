@@ -1,0 +1,122 @@
+"""Machines finish large families one after another, on simulated executors."""
+
+from collections import Counter
+
+import pytest
+
+from qpunet.control.scheduler.work import WorkTraits
+from tests.support.scheduling import Job, Simulation
+
+MEMBER_COUNT, BATCH_SECONDS, LINK_FRACTION = 5, 6, 0.5
+FAMILY_BATCH_SECONDS = BATCH_SECONDS * (1 + (MEMBER_COUNT - 1) * (1 - LINK_FRACTION))
+
+
+def submit_families(simulation, user, family_count=20, family_seconds=720, priority=0):
+    jobs, batch_count = [], round(family_seconds / FAMILY_BATCH_SECONDS)
+    for index in range(family_count * MEMBER_COUNT):
+        name = f"{len(simulation.jobs)}/{index // MEMBER_COUNT}"
+        costs = batch_count, BATCH_SECONDS, 4
+        jobs.append(Job(user, *costs, WorkTraits(name, name), name, LINK_FRACTION, 4, 0, 1))
+    return simulation.submit_jobs(jobs, priority)
+
+
+def create_backlog(machine_count, core_count, user_count, **options):
+    simulation = Simulation(machine_count, 1, core_count)
+    for index in range(user_count):
+        submit_families(simulation, f"user-{index}", **options)
+        simulation.run(0.2)
+    return simulation
+
+
+def get_finished_fraction(simulation):
+    batch_counts = Counter()
+    for job in simulation.jobs.values():
+        batch_counts[bool(job.finished_at)] += len(job.committed)
+    return batch_counts[True] / batch_counts.total()
+
+
+@pytest.mark.parametrize(("machine_count", "core_count"), [(1, 16), (3, 4), (4, 4)])
+def test_more_users_than_machines_take_turns_with_whole_families(machine_count, core_count):
+    simulation = create_backlog(machine_count, core_count, user_count=30)
+    simulation.run(800)
+    assert get_finished_fraction(simulation) > 0.7
+    assert simulation.get_utilization(simulation.now) > 0.95
+    batch_count = sum(len(job.committed) for job in simulation.jobs.values())
+    assert batch_count / simulation.timeline_count > 0.85 * MEMBER_COUNT
+
+
+@pytest.mark.parametrize(("machine_count", "user_count"), [(1, 3), (4, 5), (8, 3)])
+def test_users_differ_by_at_most_two_families(machine_count, user_count):
+    simulation = create_backlog(machine_count, 4, user_count, family_count=40)
+    for _ in range(15):
+        simulation.run(100)
+        seconds = [simulation.cpu_seconds[f"user-{index}"] for index in range(user_count)]
+        assert max(seconds) - min(seconds) < 2 * 720
+
+
+def test_the_size_of_a_users_families_does_not_change_its_share():
+    simulation = Simulation(8, 1, 4)
+    submit_families(simulation, "ada", 100, family_seconds=400)
+    submit_families(simulation, "grace", 100, family_seconds=2400)
+    simulation.submit("hedy", 1000, 20, batch_seconds=2, compile_seconds=2)
+    simulation.run(2000)
+    assert max(simulation.cpu_seconds.values()) < 1.25 * min(simulation.cpu_seconds.values())
+
+
+@pytest.mark.parametrize("machine_count", [1, 6])
+def test_a_late_user_finishes_a_family_sooner_than_its_share_allows(machine_count):
+    simulation = create_backlog(machine_count, 4, user_count=3 * machine_count)
+    simulation.run(700)
+    jobs = submit_families(simulation, "late")
+    simulation.run(720 * (3 * machine_count + 1) / (4 * machine_count))
+    assert sum(bool(job.finished_at) for job in jobs) >= MEMBER_COUNT
+
+
+def test_a_small_sweep_does_not_wait_until_its_user_has_repaid_a_family():
+    simulation = create_backlog(1, 4, user_count=6)
+    while not (finished := [job for job in simulation.jobs.values() if job.finished_at]):
+        simulation.run(10)
+    jobs = simulation.submit(finished[0].user, 3, 10, batch_seconds=1, compile_seconds=1)
+    simulation.run(60)
+    assert all(job.finished_at for job in jobs)
+
+
+@pytest.mark.parametrize(("machine_count", "user_count"), [(1, 1), (1, 3), (3, 3)])
+def test_a_sweep_with_priority_gets_its_users_next_turn(machine_count, user_count):
+    simulation = create_backlog(machine_count, 4, user_count)
+    simulation.run(400)
+    earlier_jobs = [job for job in simulation.jobs.values() if job.user == "user-0"]
+    jobs = submit_families(simulation, "user-0", family_count=2, priority=1)
+    simulation.run(30)
+    earlier_count = sum(len(job.committed) for job in earlier_jobs)
+    while not all(job.finished_at for job in jobs):
+        assert simulation.now < 2500
+        simulation.run(10)
+    added_count = sum(len(job.committed) for job in earlier_jobs) - earlier_count
+    assert added_count < 0.25 * sum(job.batch_count for job in jobs)
+
+
+def test_a_user_with_a_part_of_many_machines_advances_one_long_family():
+    simulation = Simulation(6, 1, 2)
+    for index in range(4):
+        submit_families(simulation, f"user-{index}", family_seconds=9000)
+        simulation.run(20)
+    simulation.run(1000)
+    for index in range(4):
+        jobs = (job for job in simulation.jobs.values() if job.user == f"user-{index}")
+        counts = sorted((len(job.committed) for job in jobs), reverse=True)
+        assert sum(counts[:MEMBER_COUNT]) > 0.7 * sum(counts)
+
+
+def test_no_reservation_outlives_its_machine_or_its_family():
+    simulation = create_backlog(4, 4, user_count=3, family_count=3)
+    simulation.run(150)
+    users = list(simulation.scheduler.queue.users.values())
+    assert sum(user.reserved_count for user in users) > 0.1
+    simulation.disconnect(simulation.machines["0"][0])
+    for work in list(simulation.scheduler.queue.works.values()):
+        if work.sweep.user is users[0]:
+            simulation.scheduler.remove_work(work)
+    simulation.run_until_idle(timeout=1000)
+    assert not simulation.scheduler.queue.works
+    assert [user.reserved_count for user in users] == pytest.approx([0, 0, 0], abs=1e-9)
