@@ -9,6 +9,7 @@ During the run, further users submit small jobs, single reference configurations
 
 import argparse
 import asyncio
+import math
 import random
 import time
 from collections import Counter
@@ -22,6 +23,7 @@ from benchmarks.cluster.simulated_cores import KINDS
 from benchmarks.cluster.simulated_executor import Costs, SimulatedExecutor, Simulation
 from benchmarks.cluster.user_traffic import SWEEP_SIZE, create_sweep
 from benchmarks.cluster.virtual_cluster import VirtualHost, run_on_virtual_clock
+from benchmarks.cluster.virtual_sweep import REAL_COSTS, SweepSimulation
 from qpunet import Sweep
 from qpunet.control.ledger.entries import SubmitSweep
 from qpunet.control.ledger.model import ConfigurationSpec
@@ -33,7 +35,8 @@ from qpunet.spec.search_keys import compute_search_key
 _COSTS = Costs(shot=131e-6, timeline=114e-6, search=1.0, plan=3.3, rebuild=2.6)
 _SMALL_DISTANCE, _SMALL_SHOT_COUNT, _SMALL_COST_FACTOR = 5, 10_000, 0.1
 _HOST_COUNT = 3
-_POLL_INTERVAL_S = 0.1
+_POLL_INTERVAL_S, _SUBMISSION_S = 0.1, 0.15
+_BUSIEST_USER_SWEEP_COUNT = 5
 
 
 class BacklogSimulation(Simulation):
@@ -44,13 +47,13 @@ class BacklogSimulation(Simulation):
         self._small_digests: set[str] = set()
 
     def get_compile_costs(self, configuration_json: str) -> Costs:
-        if msgspec.json.decode(configuration_json)["circuit"]["distance"] != _SMALL_DISTANCE:
+        if not is_small_job(configuration_json):
             return self.costs
         return Costs(*(_SMALL_COST_FACTOR * seconds for seconds in self.costs))
 
     def create_plan(self, configuration_json: str) -> Plan:
         plan = super().create_plan(configuration_json)
-        if self.get_compile_costs(configuration_json) is not self.costs:
+        if is_small_job(configuration_json):
             self._small_digests.add(plan.program_digest)
         settings = msgspec.json.decode(configuration_json)
         return replace(plan, timeline_digest=compute_search_key(settings)[:32])
@@ -59,6 +62,30 @@ class BacklogSimulation(Simulation):
         factor = _SMALL_COST_FACTOR if plan.program_digest in self._small_digests else 1
         link_seconds, other_seconds = super().get_shot_seconds(plan, member_count)
         return factor * link_seconds, factor * other_seconds
+
+
+class VariedSimulation(BacklogSimulation):
+    """The reference configurations have the costs and the timelines of `SweepSimulation`."""
+
+    def __post_init__(self) -> None:
+        super().__post_init__()
+        self._varied = SweepSimulation(self.plan, self.model, self.result, 1, REAL_COSTS)
+
+    def get_compile_costs(self, configuration_json: str) -> Costs:
+        costs = super().get_compile_costs(configuration_json)
+        return self._varied.get_compile_costs(configuration_json) if costs is self.costs else costs
+
+    def create_plan(self, configuration_json: str) -> Plan:
+        is_small = is_small_job(configuration_json)
+        return (super() if is_small else self._varied).create_plan(configuration_json)
+
+    def get_shot_seconds(self, plan: Plan, member_count: int) -> tuple[float, float]:
+        is_small = plan.program_digest in self._small_digests
+        return (super() if is_small else self._varied).get_shot_seconds(plan, member_count)
+
+
+def is_small_job(configuration_json: str) -> bool:
+    return msgspec.json.decode(configuration_json)["circuit"]["distance"] == _SMALL_DISTANCE
 
 
 def create_small_job() -> Sweep:
@@ -93,7 +120,6 @@ class Backlog:
         self.dispatcher, self.gateway = Dispatcher(self.host), Gateway(self.host)
         self.simulation, self.user_shots, self.sweep_users = simulation, Counter(), {}
         self.durations = {"small job": [], "single": [], "late sweep": []}
-        self.backlog_ids = []
 
     def serve_executor(self, name, is_worker, is_computing):
         def record_batch(key, _):
@@ -105,7 +131,9 @@ class Backlog:
         return executor.serve_session(self.gateway.open_session(info, is_worker=is_worker))
 
     async def submit_sweep(self, user, sweep, shot_count):
-        specs = [ConfigurationSpec(x.model_dump_json(), shot_count) for x in sweep.configurations]
+        update = {"seed": random.getrandbits(31)}
+        texts = (x.model_copy(update=update).model_dump_json() for x in sweep.configurations)
+        specs = [ConfigurationSpec(text, shot_count) for text in texts]
         entry = SubmitSweep(user, str(random.random()), "", specs)
         self.sweep_users[entry.sweep_id] = user
         await self.host.append(entry)
@@ -114,12 +142,16 @@ class Backlog:
     async def submit_backlog(self):
         """With `--uneven`, the user i has sweeps of 1 / i of the shots, so that the last leave."""
         options = self.options
-        for index in range(options.sweeps):
-            user_index = index % options.users
+        user_indices = [index % options.users for index in range(options.sweeps)]
+        if options.varied:
+            counts = [math.ceil(_BUSIEST_USER_SWEEP_COUNT / (i + 1)) for i in range(options.users)]
+            user_indices = np.repeat(range(options.users), counts).tolist()
+        shared_sweep = create_sweep(options.sweep_size) if options.varied else None
+        for user_index in user_indices:
             shot_count = options.shots // (user_index + 1 if options.uneven else 1)
-            sweep = create_sweep(options.sweep_size)
-            sweep_id = await self.submit_sweep(f"user-{user_index}", sweep, shot_count)
-            self.backlog_ids.append(sweep_id)
+            sweep = shared_sweep or create_sweep(options.sweep_size)
+            await self.submit_sweep(f"user-{user_index}", sweep, shot_count)
+            await asyncio.sleep(_SUBMISSION_S * options.varied)
 
     async def time_request(self, kind, delay_s, sweep, shot_count):
         await asyncio.sleep(delay_s)
@@ -176,7 +208,7 @@ class Backlog:
 
 
 async def run_backlog(ledger, sample, options):
-    simulation = BacklogSimulation(
+    simulation = (VariedSimulation if options.varied else BacklogSimulation)(
         sample.plan, sample.model, sample.result, options.cores, sample.costs
     )
     backlog = Backlog(ledger, simulation, options)
@@ -212,6 +244,7 @@ def main():
     add("--sweep-size", type=int, default=SWEEP_SIZE)
     add("--shots", type=int, default=1_000_000)
     add("--uneven", action="store_true", help="the user i has 1 / i of the shots")
+    add("--varied", action="store_true", help="the sweeps and costs of `record_cluster backlog`")
     add("--on-hosts", action="store_true", help="hosts compute, instead of workers")
     add("--late-at", type=int, default=400, help="when the further users begin; 0 for never")
     add("--seed", type=int, default=0)

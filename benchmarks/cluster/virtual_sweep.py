@@ -26,14 +26,15 @@ from qpunet.control.scheduler.gateway import Gateway
 from qpunet.spec.plans import Plan
 from qpunet.spec.search_keys import compute_search_key
 
-_COSTS = Costs(shot=149e-6, timeline=195e-6, search=16.0, plan=5.8, rebuild=3.5, policy=1.5)
+_MEMBER_LINK_SECONDS = 17.5e-6
+REAL_COSTS = Costs(shot=131.5e-6, timeline=195e-6, search=16.0, plan=5.8, rebuild=3.5, policy=1.5)
 _COST_FACTORS = {0.95: 1.58, 0.96: 1.2, 0.97: 0.94, 0.98: 0.73, 0.99: 0.55}
 _TARGET_BATCH_COUNT, _HOST_COUNT, _HOST_SLOT_COUNT = 10, 3, 3
 _STEP_S, _PERIOD_STEP_COUNT = 0.25, 40
 
 
 class SweepSimulation(Simulation):
-    """A shot's cost depends on its family and fidelity. A third of the families have two timelines."""
+    """Costs depend on the family and the fidelity. A third of the families have two timelines."""
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -58,7 +59,7 @@ class SweepSimulation(Simulation):
 
     def get_shot_seconds(self, plan: Plan, member_count: int) -> tuple[float, float]:
         factor = self._cost_factors[plan.program_digest]
-        return self.costs.timeline / member_count, self.costs.shot * factor
+        return self.costs.timeline / member_count + _MEMBER_LINK_SECONDS, self.costs.shot * factor
 
 
 async def run_sweep(ledger, sample, options):
@@ -105,7 +106,7 @@ def main():
     )
     add_simulation_arguments(parser)
     parser.add_argument("--seed", type=int, default=0, help="of the workers' speeds and names")
-    parser.set_defaults(workers=125, costs=_COSTS)
+    parser.set_defaults(workers=125, costs=REAL_COSTS)
     options = parser.parse_args()
     random.seed(options.seed)
     run_on_virtual_clock(run_sweep, options)

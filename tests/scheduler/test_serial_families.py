@@ -108,6 +108,15 @@ def test_a_user_with_a_part_of_many_machines_advances_one_long_family():
         assert sum(counts[:MEMBER_COUNT]) > 0.7 * sum(counts)
 
 
+def test_a_user_who_lags_opens_long_families_on_few_machines():
+    simulation = create_backlog(12, 4, user_count=12)
+    simulation.run(300)
+    jobs = submit_families(simulation, "late", family_seconds=4000)
+    simulation.run(100)
+    assert len({job.timeline for job in jobs if job.has_plan}) <= 4
+    assert simulation.cpu_seconds["late"] > 300
+
+
 def test_no_reservation_outlives_its_machine_or_its_family():
     simulation = create_backlog(4, 4, user_count=3, family_count=3)
     simulation.run(150)
@@ -120,3 +129,12 @@ def test_no_reservation_outlives_its_machine_or_its_family():
     simulation.run_until_idle(timeout=1000)
     assert not simulation.scheduler.queue.works
     assert [user.reserved_count for user in users] == pytest.approx([0, 0, 0], abs=1e-9)
+
+
+def test_configurations_that_max_errors_ends_early_get_their_users_share():
+    simulation = create_backlog(1, 16, user_count=1, family_count=40)
+    jobs = simulation.submit("ada", 3000, 500, batch_seconds=1, compile_seconds=4)
+    for job in jobs:
+        job.batch_count = 2  # The sweep has requested 500.
+    simulation.run(300)
+    assert simulation.cpu_seconds["ada"] > 0.4 * simulation.cpu_seconds.total()

@@ -12,7 +12,7 @@ from qpunet.spec.plans import ConfigurationKey
 
 
 def create_machine(name, runnable_key):
-    machine = Mock(families={}, load=0, core_count=1, serial_family=None)
+    machine = Mock(families={}, core_count=1, serial_family=None, serves_others=lambda _: False)
     machine.can_run = lambda work, _: work.key == runnable_key
     machine.name = name
     return machine

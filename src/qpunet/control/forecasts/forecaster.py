@@ -125,7 +125,9 @@ def _count_reserved_cores(sweep: SweepQueue) -> float:
     """
     if sweep.waiting:
         return 0
-    shot_counts = {x: x.estimate_pending_fraction() * x.shot_count for x in sweep.active}
+    shot_counts = {
+        x: x.pending_fraction * max(x.shot_count, 1) for x in sweep.active if x.has_pending_work()
+    }
     if not (total_count := sum(shot_counts.values())):
         return sum(x.core_count for x in {x for family in sweep.active for x in family.machines})
     return total_count * min(

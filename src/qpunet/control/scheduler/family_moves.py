@@ -44,7 +44,7 @@ def find_merge_target(machine: Machine, family: Family, copy_ratio: float) -> Fa
     advance another family on each. The copy must compute for `copy_ratio` times its compilations.
     """
     sweep = family.sweep
-    if len(machine.families) == 1 or len(sweep.active) == 1 or not is_too_long(machine, family):
+    if not (machine.serves_others(sweep.user) and is_too_long(machine, family)):
         return None
     if any(lease.is_claiming and lease.works[0].family is family for lease in machine.compilations):
         return None
@@ -52,8 +52,10 @@ def find_merge_target(machine: Machine, family: Family, copy_ratio: float) -> Fa
         (*islice(sweep.active, _INSPECTED_FAMILY_COUNT), family),
         key=attrgetter("pending_fraction"),
     )
-    if machine in target.machines or not is_too_long(machine, target):
+    if target is family or not is_too_long(machine, target):
         return None
+    if machine in target.machines:
+        return target
     fraction = machine.core_count / (target.core_count + machine.core_count)
     copy_seconds = len(target.works) * sweep.estimate_compile_seconds()
     is_cheap = fraction * target.estimate_pending_seconds() > copy_ratio * copy_seconds

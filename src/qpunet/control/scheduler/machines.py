@@ -255,6 +255,10 @@ class Machine:
         """Return whether any of its active executors can run `work`."""
         return any(executor.can_run(work, now) for executor in self.list_active_executors())
 
+    def serves_others(self, user: UserQueue) -> bool:
+        """Return whether it holds or compiles programs of any user but `user`."""
+        return len(self.families) > (user in self.families)
+
     def has_disk_share(self, user: UserQueue) -> bool:
         """Return whether `user` holds less than a share of the programs that fit on its disk."""
         return self.program_counts.get(user, 0) * len(self.families) < self.program_limit

@@ -10,6 +10,7 @@ import math
 import random
 from collections import defaultdict
 from collections.abc import Callable, Iterable
+from functools import partial
 from itertools import islice
 from operator import attrgetter
 
@@ -27,6 +28,7 @@ from qpunet.control.scheduler.serial_families import (
     get_serial_seconds,
     is_ending,
     is_serial,
+    is_too_long,
 )
 from qpunet.control.scheduler.user_queue import SweepQueue, UserQueue
 from qpunet.control.scheduler.work import Family, Work
@@ -178,8 +180,7 @@ class Placement:
             return task
         turns, users, kinds = self._list_candidates(machine)
         first_user = turns[0].family.sweep.user if turns else None
-        get_time = self._queue.get_virtual_time
-        times = {x: get_time(x) - get_advance_seconds(x) * (x is not first_user) for x in users}
+        times = {user: self._get_held_time(machine, user) for user in users}
         for user in sorted(users, key=times.__getitem__):
             task = self._start_due_user(machine, times[user], kinds)
             if task is None and user is first_user:
@@ -192,6 +193,11 @@ class Placement:
                 return self._record_task(machine, task, "current")
         task = self._choose_filler(machine, turns[1:], scans_users)
         return self._record_task(machine, task, "filler") if task else None
+
+    def _get_held_time(self, machine: Machine, user: UserQueue) -> float:
+        """Return the virtual time with which `user` competes for the cores of `machine`."""
+        is_current = machine.serial_family and machine.serial_family.sweep.user is user
+        return self._queue.get_virtual_time(user) - (0 if is_current else get_advance_seconds(user))
 
     def _list_candidates(self, machine: Machine) -> tuple[list[Turn], list[UserQueue], Kinds]:
         """Return the turns of `machine`, the users who compete for it, and what others may start.
@@ -286,7 +292,7 @@ class Placement:
         """
         if machine.load < _MAX_RESUME_LOAD and (task := self._resume_lost_work(machine)):
             return task
-        get_time = self._queue.get_virtual_time
+        get_time = partial(self._get_held_time, machine)
         loads: dict[UserQueue, float] = {}
         old_users, short_load, long_time = set(), 0.0, -math.inf
         for lease in machine.list_leases():
@@ -317,7 +323,7 @@ class Placement:
                 continue
             user_kinds = Kinds.ALL if turns and user is turns[0].family.sweep.user else kinds
             task = self._continue_user(machine, user, user_kinds, allows_long)
-            is_due = self._get_start_time(user) <= max(any_time, short_time)
+            is_due = self._start_keys[kinds](user) <= max(any_time, short_time)
             is_due = is_due and not self._is_short_lived(machine)
             if task is None and is_due and self._can_compile(machine, user):
                 task = self._start_user(machine, user, _MIN_COPY_RATIO, kinds)
@@ -469,7 +475,11 @@ class Placement:
         if not (machine.accepts_leases(user) and machine.has_disk_share(user)):
             return None
         foreground = user.list_foreground()
-        sweeps = [sweep for sweep in foreground if not kinds.excludes_next(machine, sweep)]
+        sweeps = [
+            sweep for sweep in foreground if not kinds.excludes_next(machine, sweep, self.now)
+        ]
+        if machine.serves_others(user) and copy_ratio == _MIN_COPY_RATIO:
+            sweeps = [sweep for sweep in sweeps if not self._is_expanding(machine, sweep)]
         for sweep in sweeps:
             # Until the first plan, nothing says what further compilations will cost.
             is_speculative = not sweep.has_plan and sweep.lease_count >= self.cores_per_user
@@ -480,9 +490,9 @@ class Placement:
         for sweep in sweeps:
             if task := self._join_family(machine, sweep, _CHEAP_COPY_RATIO, kinds):
                 return task
-        if len(sweeps) < len(foreground):  # Later sweeps must not use up the share meanwhile.
-            return None
-        while background := user.find_background_sweep():
+        # Later sweeps would use up the share of an excluded one.
+        allows_background = len(sweeps) == len(foreground)
+        while background := allows_background and user.find_background_sweep():
             if task := self._add_family(machine, background, kinds):
                 return task
             if background.waiting:  # This machine cannot run it, which must not block the others.
@@ -495,6 +505,18 @@ class Placement:
                 return task
         return None
 
+    def _is_expanding(self, machine: Machine, sweep: SweepQueue) -> bool:
+        """Whether `sweep` has long families, and one here or its user's share in compilations.
+
+        To make up for one lag, its user would otherwise open one in every slot of every machine.
+        """
+        if not any(is_too_long(machine, x) for x in islice(sweep.waiting or sweep.active, 1)):
+            return False
+        return sweep.lease_count - sweep.run_count >= self.cores_per_user or any(
+            family.sweep is sweep and is_too_long(machine, family) and family.has_pending_work()
+            for family in machine.families.get(sweep.user, ())
+        )
+
     def _add_family(self, machine: Machine, sweep: SweepQueue, kinds: Kinds) -> Task | None:
         """Return a task of the next family of `sweep`, preferably of one that has started."""
         for family in list_stalled_families(machine, sweep, self.now):
@@ -502,9 +524,9 @@ class Placement:
                 for holder in list(family.machines):
                     holder.forget_family(family)
                 return self.choose_compilation(machine, family)
-        if not sweep.waiting or kinds.excludes_next(machine, sweep):
+        if not sweep.waiting or kinds.excludes_next(machine, sweep, self.now):
             return None
-        if machine.load and not is_serial(machine, next(iter(sweep.waiting))):
+        if machine.serves_others(sweep.user) and not is_serial(machine, next(iter(sweep.waiting))):
             task = self._join_family(machine, sweep, _CHEAP_COPY_RATIO, Kinds.INTERLEAVED)
             return task or self.start_family(machine, sweep)
         return self.start_family(machine, sweep)
@@ -531,7 +553,7 @@ class Placement:
                 break
             is_first = can_compile_first and not can_compile and not user.get_rank(family.sweep)[0]
             if task := self._continue_family(machine, family, can_compile or is_first, allows_long):
-                if can_compile and task.indices and len(machine.families) > 1:
+                if can_compile and allows_long and task.indices:
                     task = self._merge_family(machine, family) or task
                 if can_compile_first and user.sweep_count > 1 and not self._is_short_lived(machine):
                     return self._start_due_sweep(machine, task, can_compile, kinds)
@@ -539,9 +561,17 @@ class Placement:
         return None
 
     def _merge_family(self, machine: Machine, family: Family) -> Task | None:
-        """Give up `family` for a copy of a more advanced one, if `find_merge_target` has one."""
+        """Give up `family` for a more advanced one, if `find_merge_target` has one."""
         target = find_merge_target(machine, family, _CHEAP_COPY_RATIO)
-        if task := self._copy_work(machine, target) if target else None:
+        if target is None:
+            return None
+        is_held = machine in target.machines
+        task = (
+            self.choose_batches(machine, target.works)
+            if is_held
+            else self._copy_work(machine, target)
+        )
+        if task:
             machine.forget_family(family)
         return task
 
@@ -570,7 +600,7 @@ class Placement:
             task = self._add_family(machine, sweep, kinds)
             if task := task or self._join_family(machine, sweep, copy_ratio, kinds):
                 return task
-            if is_background and kinds.excludes_next(machine, sweep):
+            if is_background and kinds.excludes_next(machine, sweep, self.now):
                 return None
         return held_task
 
@@ -653,8 +683,8 @@ class Placement:
             return None
         max_age_s = _JOINABLE_AGE_S + _JOINABLE_AGE_S_PER_MACHINE * self.machine_count
         families = sweep.list_joinable(self.now, max_age_s, self._is_available)
-        leases = [lease for lease in machine.compilations if lease.sweep is sweep]
-        if not families or any(x.is_claiming for x in leases):
+        leases = [x for x in machine.compilations if x.sweep is sweep] if families else []
+        if not families or any(lease.is_claiming for lease in leases):
             return None
         # An auditor of plans stays with their family, since it will have those programs.
         audited = [

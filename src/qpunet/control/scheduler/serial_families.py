@@ -7,7 +7,6 @@ See journal/serial-families.md.
 """
 
 import enum
-from itertools import islice
 from operator import itemgetter
 from typing import Literal, NamedTuple
 
@@ -51,12 +50,16 @@ def is_ending(family: Family) -> bool:
 def is_serial(machine: Machine, family: Family) -> bool:
     """Return whether `machine` runs `family` to its end before another such family."""
     seconds = family.estimate_total_seconds()
-    return MIN_SERIAL_SECONDS < seconds < MAX_SERIAL_WALL_SECONDS * machine.core_count
+    return seconds > MIN_SERIAL_SECONDS and not is_too_long(machine, family)
 
 
 def is_too_long(machine: Machine, family: Family) -> bool:
-    """Return whether `family` is not serial because `machine` would need too long for it."""
-    return family.estimate_total_seconds() >= MAX_SERIAL_WALL_SECONDS * machine.core_count
+    """Return whether `family` is not serial because `machine` would need too long for it.
+
+    That needs a measurement, since an interleaved sweep may open a family on every machine.
+    """
+    max_seconds = MAX_SERIAL_WALL_SECONDS * machine.core_count
+    return family.sweep.has_result and family.estimate_total_seconds() >= max_seconds
 
 
 def get_advance_seconds(user: UserQueue) -> float:
@@ -64,7 +67,7 @@ def get_advance_seconds(user: UserQueue) -> float:
 
     A serial family puts its user ahead, and a small sweep would otherwise wait for a whole round.
     """
-    return get_serial_seconds(user) if user.sweep_count > 1 else 0.0
+    return get_serial_seconds(user) if user.sweep_count > 1 and user.list_foreground()[1:] else 0.0
 
 
 class Kinds(enum.Enum):
@@ -83,9 +86,12 @@ class Kinds(enum.Enum):
         is_known = family.sweep.has_result or not family.sweep.active
         return is_known and is_serial(machine, family)
 
-    def excludes_next(self, machine: Machine, sweep: SweepQueue) -> bool:
-        """Return whether `sweep` has a waiting family, which `machine` may not take."""
-        return any(not self.includes(machine, family) for family in islice(sweep.waiting, 1))
+    def excludes_next(self, machine: Machine, sweep: SweepQueue, now: float) -> bool:
+        """Return whether `machine` could run the next family of `sweep`, but may not take it."""
+        family = next(iter(sweep.waiting), None)
+        if family is None or self.includes(machine, family):
+            return False
+        return machine.can_run(family.works[0], now)
 
 
 class SerialOrder:

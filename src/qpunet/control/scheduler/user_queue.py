@@ -25,7 +25,6 @@ MAX_PRIORITY_SWEEPS = 8
 MAX_SIZE_RATIO = 0.02
 """Below this ratio, a sweep runs beside its user's first, which it thus hardly delays."""
 
-PREDICTED_LINK_FRACTION = 0.3
 _UNMEASURED_COMPILE_SECONDS = 2.0
 MAX_FAMILY_SIZE = 12
 """With this many on one timeline, a further configuration would save under 1% of a shot's time."""
@@ -53,7 +52,7 @@ class SweepQueue:
         searched_at: when its last search began.
         plugin_wait_s: the longest time without progress from which an optional decoder returned.
         priority_budget: the one of its user's that pays for its urgent leases.
-        link_fraction: the part of the latest measured shot that a shared timeline saves.
+        family_shot_seconds: the latest `Family.shot_seconds`.
         serial_seconds: the CPU time of its latest serial family. See `serial_families`.
     """
 
@@ -80,7 +79,7 @@ class SweepQueue:
     predicted_shot_seconds: float = 0.0
     searched_at: float = -math.inf
     plugin_wait_s: float = 0.0
-    link_fraction: float = PREDICTED_LINK_FRACTION
+    family_shot_seconds: float = 0.0
     serial_seconds: float = 0.0
     _last_families: dict[str, Family] = field(default_factory=dict)
     _joinable: list[Family] = field(default_factory=list)

@@ -21,6 +21,8 @@ _Key = TypeVar("_Key")
 LONG_BATCH_SECONDS = 20.0
 """Batches with more CPU time never make shorter ones wait, on a machine or in a lease."""
 
+PREDICTED_LINK_FRACTION = 0.3
+
 UNMEASURED_SHOT_SECONDS = 1e-3
 """Pessimistic, so that a started sweep counts as smaller than an equal one that has not started."""
 
@@ -57,7 +59,7 @@ class Family:
         core_count: the sum over `machines`.
         pending_seconds: as of the last `SweepQueue.list_joinable`.
         shot_count: of all works that it has had.
-        shot_seconds: the mean of its measured works when they run alone; 0 before the first.
+        shot_seconds: the mean of its measured works on one timeline; 0 before the first.
         leased_at: when it last got a task in its user's turn.
         pending_fraction: the part of `shot_count` that had no lease then.
     """
@@ -72,16 +74,33 @@ class Family:
     pending_fraction: float = 1.0
     leased_at: float = -math.inf
 
+    def add_work(self, work: Work) -> None:
+        """Append `work`. An estimate has no known size, so it adds nothing to `shot_count`."""
+        self.works.append(work)
+        self.shot_count += work.shot_count if work.phase == "sample" else 0
+
     def update_shot_seconds(self) -> None:
-        """Recompute `shot_seconds`, after one of `works` has been measured."""
-        costs = [x.batch_seconds / x.get_shot_count(0) for x in self.works if x.is_measured]
-        self.shot_seconds = sum(costs) / len(costs)
+        """Recompute `shot_seconds`, after one of `works` has been measured.
+
+        Shots beyond a `batch_limit` count as free, since `max_errors` usually ends the work sooner.
+        """
+        shared_fraction = 1 - 1 / len(self.works)
+        costs = [
+            (work.batch_seconds - shared_fraction * work.link_seconds)
+            / work.get_shot_count(0)
+            * min(work.batch_limit * work.batch_size / work.shot_count, 1)
+            for work in self.works
+            if work.is_measured
+        ]
+        self.shot_seconds = self.sweep.family_shot_seconds = max(sum(costs) / len(costs), 1e-12)
 
     def estimate_total_seconds(self) -> float:
         """Return the CPU time of `shot_count`, on one timeline; 0 if it is unknown."""
-        sweep, count = self.sweep, len(self.works) or 1
-        seconds = self.shot_count * (self.shot_seconds or sweep.estimate_shot_seconds())
-        return seconds - seconds * sweep.link_fraction * (count - 1) / count
+        sweep = self.sweep
+        if shot_seconds := self.shot_seconds or sweep.family_shot_seconds:
+            return self.shot_count * shot_seconds
+        shared_fraction = PREDICTED_LINK_FRACTION * (1 - 1 / max(len(self.works), 1))
+        return self.shot_count * sweep.estimate_shot_seconds() * (1 - shared_fraction)
 
     def has_pending_work(self) -> bool:
         """Return whether any batch can be leased, now or once there is a plan."""

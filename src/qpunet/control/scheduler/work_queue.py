@@ -7,8 +7,14 @@ from itertools import islice
 
 from qpunet.control.scheduler.fair_share import FairShare
 from qpunet.control.scheduler.protocol import ShotCost
-from qpunet.control.scheduler.user_queue import PREDICTED_LINK_FRACTION, SweepQueue, UserQueue
-from qpunet.control.scheduler.work import Family, ReuseGroup, Work, WorkTraits
+from qpunet.control.scheduler.user_queue import SweepQueue, UserQueue
+from qpunet.control.scheduler.work import (
+    PREDICTED_LINK_FRACTION,
+    Family,
+    ReuseGroup,
+    Work,
+    WorkTraits,
+)
 from qpunet.spec.plans import ConfigurationKey, Phase
 from qpunet.support.leases.cpu_costs import update_cost_estimate
 
@@ -81,8 +87,7 @@ class WorkQueue:
         sweep = self.sweeps[key.sweep_id]
         family = sweep.choose_family(traits.family_key)
         self.works[key] = work = Work(key, sweep, family, shot_count, phase, traits)
-        family.works.append(work)
-        family.shot_count += shot_count
+        family.add_work(work)
         sweep.work_count += 1
         sweep.shot_count += shot_count
         sweep.unplanned_count += 1
@@ -121,9 +126,8 @@ class WorkQueue:
             machine.attach_work(work, -count)
         previous.works.remove(work)
         work.family, work.former_family = family or Family(work.sweep), None
-        work.family.works.append(work)
-        work.family.shot_count += work.shot_count
-        previous.shot_count -= work.shot_count
+        work.family.add_work(work)
+        previous.shot_count = max(previous.shot_count - work.shot_count, 0)
         work.sweep.update_family(previous)
         work.sweep.update_family(work.family)
         for machine, count in machines.items():
@@ -179,7 +183,8 @@ class WorkQueue:
         sweep, shot_count = work.sweep, work.get_shot_count(0)
         previous = work.batch_seconds if work.is_measured else None
         work.batch_seconds = update_cost_estimate(previous, cost.seconds * shot_count)
-        work.link_seconds = cost.link_seconds * shot_count
+        previous = work.link_seconds if work.is_measured else None
+        work.link_seconds = update_cost_estimate(previous, cost.link_seconds * shot_count)
         work.result_bytes = cost.result_bytes
         work.is_measured = sweep.has_result = True
         if work.phase == "sample":
@@ -188,7 +193,6 @@ class WorkQueue:
             sweep.shot_seconds = update_cost_estimate(sweep.shot_seconds, cost.seconds)
             sweep.user.shot_seconds = sweep.shot_seconds
             work.family.update_shot_seconds()
-            sweep.link_fraction = cost.link_seconds / max(cost.seconds, 1e-12)
 
     def estimate_pending_seconds(self) -> float:
         """Return the CPU time of all that is not leased. This visits every configuration."""
