@@ -62,7 +62,7 @@ More admitted batches cost up to 64 MiB for each QPU node, within the memory for
 Nodes read the page cache, whose bytes change only by a write or by a new read after an eviction. A write changes the file's `ctime`.
 An eviction removes the page from every mapping, so the executor maps the files before it hashes them, never touches that mapping,
 and later looks in `/proc/self/pagemap` for whether all pages are still there. A failure of the work still hashes everything. So does every batch
-on a file system without a block device, such as tmpfs, NFS or an overlay, or under `ulimit -v`.
+on a file system without a block device, such as tmpfs, NFS or an overlay, under `ulimit -v`, or beyond 8,192 mapped files.
 
 It costs two things. The mapped files count in the executor's resident size, though they take no further memory. And a bit that flips in the
 *memory* of the page cache is now found within about a minute instead of before the next report. Until then only audits guard against it, as they do for the nodes' own memory.

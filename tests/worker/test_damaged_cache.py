@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ctypes
+import gc
 import mmap
 import os
 import random
@@ -13,8 +14,8 @@ import psutil
 import pytest
 
 from qpunet.compute.gangs.batch_program import ProgramUnavailableError
-from qpunet.compute.worker import program_cache, program_checksums
-from qpunet.compute.worker.program_cache import ProgramCache
+from qpunet.compute.worker import cached_pages, program_cache, program_checksums
+from qpunet.compute.worker.program_cache import ProgramCache, ProgramDirectory
 from qpunet.compute.worker.program_checksums import Checksums
 from tests.support.cluster import (
     SMALL_SIZE,
@@ -154,6 +155,22 @@ def test_files_are_hashed_again_after_their_pages_were_read_again(verified_direc
         assert file.read() == b"program"
     asyncio.run(run_no_work(verified_directory))
     assert hashed_paths == [path]
+
+
+def test_files_beyond_the_limit_of_mappings_are_hashed(
+    verified_directory, hashed_paths, monkeypatch
+):
+    gc.collect()  # The tracebacks of earlier tests may hold mappings.
+    # A directory has two files.
+    monkeypatch.setattr(cached_pages, "_MAX_MAPPING_COUNT", len(cached_pages._mappings) + 1)
+    with ProgramDirectory(verified_directory.path) as second:
+        for _ in range(3):
+            asyncio.run(run_no_work(second))
+        assert len(hashed_paths) == 3
+        verified_directory.close()
+        for _ in range(3):
+            asyncio.run(run_no_work(second))
+        assert len(hashed_paths) == 4
 
 
 def test_failed_work_and_an_expiry_hash_unchanged_files(

@@ -13,6 +13,6 @@ part of the nodes' key. Private copies in every node were the alternative: they 
 tables by the number of nodes.
 
 **Cost.** Every batch reads its programs once more (about 90 MB for the reference circuit). A batch whose files are deleted while
-it runs is now discarded. Damage that is undone again before the batch ends is not seen.
+it runs is now discarded. [A later change](../../shot-overheads.md#hashing) skips most of those reads. Damage that is undone again before the batch ends is not seen.
 
 **Test.** `tests/worker/test_damaged_cache.py`, which flips seeded bits in each kind of file, also while nodes run.

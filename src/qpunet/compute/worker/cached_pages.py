@@ -11,7 +11,8 @@ import mmap
 import os
 import resource
 import time
-from collections.abc import Iterable
+import weakref
+from collections.abc import Collection
 from operator import attrgetter
 from pathlib import Path
 from typing import Any
@@ -25,6 +26,10 @@ _TIME_RESOLUTION_NS = 2_000_000_000
 _ENTRY_BYTES, _PRESENT_BIT = 8, 0x80
 """Of an entry of `/proc/self/pagemap`. The bit is in its last byte."""
 
+_MAX_MAPPING_COUNT = 8192
+"""An eighth of the default `vm.max_map_count`. A program has a file for each QPU."""
+
+_mappings = weakref.WeakValueDictionary[int, Any]()
 _get_version = attrgetter("st_dev", "st_ino", "st_size", "st_mtime_ns", "st_ctime_ns")
 
 
@@ -35,9 +40,11 @@ class CachedPages:
         OSError: changes to the files could go unnoticed, or their pages cannot be mapped.
     """
 
-    def __init__(self, paths: Iterable[Path]) -> None:
+    def __init__(self, paths: Collection[Path]) -> None:
         if get_limit(resource.RLIMIT_AS) < math.inf:
             raise OSError("the address space is limited")
+        if len(_mappings) + len(paths) > _MAX_MAPPING_COUNT:
+            raise OSError(f"{len(_mappings)} files are mapped already")
         self._files: list[tuple[Path, object, Any]] = []
         for path in paths:
             status = path.stat()
@@ -47,6 +54,7 @@ class CachedPages:
             if time.time_ns() - status.st_ctime_ns < _TIME_RESOLUTION_NS:
                 raise OSError(f"{path} has just been written")
             pages = map_file(path, mmap.PROT_READ, mmap.MAP_SHARED | mmap.MAP_POPULATE)
+            _mappings[id(pages)] = pages
             self._files.append((path, _get_version(status), pages))
 
     def is_unchanged(self) -> bool:
