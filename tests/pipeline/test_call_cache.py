@@ -110,3 +110,12 @@ def test_key_covers_fields_but_not_padding(tmp_path):
     assert len(list(tmp_path.iterdir())) == 2
     with pytest.raises(TypeError):
         cache.call_cached(tmp_path, copy_values, {"value": rows})
+
+
+def test_entry_above_half_of_the_limit_evicts_no_other(tmp_path, monkeypatch):
+    monkeypatch.setattr(cache, "_MAX_CALL_CACHE_BYTES", 4 << 20)
+    rows = np.ones(1 << 19, [("value", "i8")])
+    cache.call_cached(tmp_path, copy_values, rows[:1])
+    paths = list(tmp_path.iterdir())
+    assert cache.call_cached(tmp_path, copy_values, rows)["values"].sum() == len(rows)
+    assert list(tmp_path.iterdir()) == paths

@@ -166,8 +166,11 @@ def _load_or_build(
         arrays, is_eviction_due = _read_entry(path), False
         if arrays is None:
             arrays = build()
-            with contextlib.suppress(OSError):
-                is_eviction_due = _write_entry(path, arrays) > _SMALL_ENTRY_BYTES or key[0] == "0"
+            # A larger entry would evict the other stages of its compilation, and they it.
+            if (size := sum(array.nbytes for array in arrays.values())) <= max_bytes // 2:
+                with contextlib.suppress(OSError):
+                    _write_entry(path, arrays)
+                    is_eviction_due = size > _SMALL_ENTRY_BYTES or key[0] == "0"
     with contextlib.suppress(OSError):
         free_bytes = shutil.disk_usage(directory).free
         if is_eviction_due or free_bytes < _LOW_SPACE_BYTES:
@@ -199,8 +202,8 @@ def _read_entry(path: Path) -> dict[str, Array] | None:
     return None
 
 
-def _write_entry(path: Path, arrays: dict[str, Array]) -> int:
-    """Write the packed `arrays` and their checksum, and return their size in bytes."""
+def _write_entry(path: Path, arrays: dict[str, Array]) -> None:
+    """Write the packed `arrays` and their checksum."""
     content, temporary_path = pack_arrays(arrays), Path(f"{path}.{os.getpid()}")
     try:
         with temporary_path.open("wb") as file:
@@ -208,7 +211,6 @@ def _write_entry(path: Path, arrays: dict[str, Array]) -> int:
         temporary_path.replace(path)
     finally:
         _remove_file(temporary_path)
-    return len(content)
 
 
 def _evict_oldest(directory: Path, max_bytes: int, free_bytes: int) -> None:
