@@ -253,3 +253,25 @@ def test_lowered_distance_is_found_on_any_cycle_without_a_boundary(short_ring):
     after, before = (len(stim.Circuit(text).shortest_graphlike_error()) for text in texts)
     prediction = predict_errors(*map(parse_circuit, texts))
     assert prediction.lowered_distance == {"before": before, "after": after} and after == 5
+
+
+@pytest.mark.parametrize("length_factor", [2, 3])
+@pytest.mark.parametrize("has_boundary", [True, False])
+def test_edges_far_from_the_sources_are_skipped_without_changing_a_sum(has_boundary, length_factor):
+    nodes = 1 + np.arange(63).reshape(9, 7)
+    below = np.vstack([nodes[1:], nodes[:1] * (not has_boundary)])
+    ends = [
+        [nodes, below],
+        [nodes[:, :-1], nodes[:, 1:]],
+        *[[nodes[0], nodes[0] * 0]] * has_boundary,
+    ]
+    ends = np.hstack([np.reshape(pair, (2, -1)) for pair in ends])
+    observables = np.isin(np.arange(ends.shape[1]), np.arange(56, 63)).astype(np.uint64)
+    item = DetectorGraph(ends, observables[:, None], {}).classes[0]
+    item = item._replace(length_factor=length_factor)
+    weights = np.random.default_rng(0).uniform(-0.05, 0.3, ends.shape[1]).clip(0)
+    gradient, expected = np.zeros((2, len(weights)))
+    total = item._replace(depths=item.depths * 0).sum_walks(weights, expected)
+    assert item.depths.max() >= 4
+    assert item.sum_walks(weights, gradient) == pytest.approx(total, rel=1e-12)
+    assert gradient == pytest.approx(expected, rel=1e-9)

@@ -71,6 +71,12 @@ class LogicalGraph(NamedTuple):
             distance = _search_cycles(self.states, self.node_count, sources[start:][:64], distance)
         return distance if distance < _UNREACHED else None
 
+    def measure_depths(self, nodes: Iterable[int]) -> Array:
+        """Return the fewest edges from one of `nodes` to each node."""
+        arcs = _link_arcs(self.states, self.node_count)
+        depths = _compute_depths(*arcs, np.fromiter(nodes, np.int64))
+        return np.asarray(np.minimum(depths[::2], depths[1::2]))
+
 
 def find_logical_graph(ends: Array, is_odd: Array) -> LogicalGraph | None:
     """Return the graph of the observable that the edges `is_odd` flip, unless it has no edge."""

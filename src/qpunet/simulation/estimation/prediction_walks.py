@@ -21,6 +21,7 @@ from qpunet.simulation.kernels.simd import (
     Vector,
     create_constructors,
     multiply_add,
+    prefetch,
     store,
     sum_lanes,
 )
@@ -61,6 +62,7 @@ _concatenate_pairs = create_shuffle(lambda _: range(4))
 _get_lower_pair = create_shuffle(lambda _: range(2))
 _swap_pairs = create_shuffle(lambda _: (2, 3, 0, 1))
 _swap_parities = create_shuffle(lambda count: [lane ^ 1 for lane in range(count)])
+_PREFETCH_DISTANCE = 16
 _PADDING_ROW_COUNT = 4
 """Two rows of zeros before a node's history and two after it, which vector loads reach."""
 
@@ -78,15 +80,22 @@ def _extend_by_edges(
     states: Array, weights: Array, floor: float, messages: Array, previous: Array, extended: Array
 ) -> None:
     """Add to `extended` the walks of `previous` with one more edge. See `_extend_walks`."""
-    ends = get_pointers(states)
-    for edge, weight in enumerate(weights):
-        first, second = 2 * np.int64(ends[2 * edge]), 2 * np.int64(ends[2 * edge + 1])
-        walks = _concatenate_pairs(_load_pair(previous, first), _load_pair(previous, second))
-        walks = max(walks - _load_quad(messages, 4 * edge), floor) * weight
+    ends, edge_weights = get_pointers(states), get_pointers(weights)
+    first: Any = 0
+    at_first, arrived = _load_pair(previous, 0), _broadcast_quad(0.0)
+    for edge in range(len(weights)):
+        if 2 * ends[2 * edge] != first:  # The sums of a run's first state stay in registers.
+            store(extended, first, _load_pair(extended, first) + _get_lower_pair(arrived, arrived))
+            first = 2 * np.int64(ends[2 * edge])
+            at_first, arrived = _load_pair(previous, first), _broadcast_quad(0.0)
+        second = 2 * np.int64(ends[2 * edge + 1])
+        walks = _concatenate_pairs(at_first, _load_pair(previous, second))
+        walks = max(walks - _load_quad(messages, 4 * edge), floor) * edge_weights[edge]
         arrivals = _swap_pairs(walks, walks)
         store(messages, 4 * edge, arrivals)
         store(extended, second, _load_pair(extended, second) + _get_lower_pair(walks, walks))
-        store(extended, first, _load_pair(extended, first) + _get_lower_pair(arrivals, arrivals))
+        arrived += arrivals
+    store(extended, first, _load_pair(extended, first) + _get_lower_pair(arrived, arrived))
 
 
 @leaf_kernel
@@ -94,7 +103,7 @@ def _extend_walks(
     states: Array,
     weights: Array,
     source: int,
-    max_length: int,
+    edge_counts: Array,
     messages: Array,
     sums: Array,
     history: Array,
@@ -102,6 +111,8 @@ def _extend_walks(
     """Return the sum over the walks from node `source` that return to it with odd parity.
 
     Args:
+        edge_counts: for each length from 1 to `max_length`: how many of the first edges can end a
+            walk that matters.
         messages: zeros of shape (edge_count, 4), for the walks that end with each edge, by the end
             at which they arrive and by parity.
         sums: zeros of shape (2, state_count, 2), for the walks that end in each state and in its
@@ -117,7 +128,7 @@ def _extend_walks(
         if weight < 0:
             floor = -_MAX_SUM
     _clear_padding(history)
-    for length in range(1, max_length + 1):
+    for length in range(1, len(edge_counts) + 1):
         for node in range(len(extended) // 2):
             both = _load_quad(extended, 4 * node)
             swapped = get_upper_lanes(both, both)
@@ -125,8 +136,11 @@ def _extend_walks(
             store(previous, 4 * node, _concatenate_pairs(pair, _swap_parities(pair, pair)))
             store(extended, 4 * node, _broadcast_quad(0.0))
             if len(history):
-                store(history, 2 * (node * history.shape[1] + length + 1), pair)
-        _extend_by_edges(states, weights, floor, messages, previous, extended)
+                offset = 2 * (node * history.shape[1] + length + 1)
+                prefetch(history, offset + 2 * _PREFETCH_DISTANCE * history.shape[1])
+                store(history, offset, pair)
+        active_weights = weights[: edge_counts[length - 1]]
+        _extend_by_edges(states, active_weights, floor, messages, previous, extended)
         total += extended[2 * source, 1] + extended[2 * source + 1, 0]
         for node in (source, BOUNDARY):
             store(extended, 4 * node, _broadcast_quad(0.0))
@@ -147,12 +161,19 @@ def _load_two_lengths(rows: Array, offset: int, is_odd: bool) -> Vector:
 
 @inline_kernel
 def _join_at_edge(
-    history: Array, tails: Array, ends: tuple[Any, Any], factors: tuple[float, float], is_odd: bool
+    history: Array,
+    tails: Array,
+    ends: tuple[Any, Any, Any],
+    factors: tuple[float, float],
+    is_odd: bool,
 ) -> float:
-    """Return one edge's sum for `_join_walks`. `factors` has its weight in each direction."""
-    (first, second), (forward, backward), row_count = ends, factors, history.shape[1]
+    """Return one edge's sum for `_join_walks`. `factors` has its weight in each direction.
+
+    `ends` has its two even states and its depth.
+    """
+    (first, second, depth), (forward, backward), row_count = ends, factors, history.shape[1]
     once = twice = total = _broadcast_quad(0.0)
-    for offset in range(4, 2 * (row_count - _PADDING_ROW_COUNT) + 4, 4):
+    for offset in range(4 + 2 * depth, 2 * (row_count - _PADDING_ROW_COUNT - depth) + 4, 4):
         at_first, at_second = first * row_count + offset, second * row_count + offset
         head = _load_two_lengths(history, at_second - 2, is_odd)
         head = multiply_add(head, -backward, _load_quad(history, at_first))
@@ -166,7 +187,7 @@ def _join_at_edge(
 
 @leaf_kernel
 def _join_walks(
-    states: Array, weights: Array, source: int, history: Array, tails: Array, gradient: Array
+    edges: tuple[Array, Array, Array], source: int, history: Array, tails: Array, gradient: Array
 ) -> None:
     """Join the walks to the two ends of each edge, up to the longest total length that counts.
 
@@ -175,10 +196,12 @@ def _join_walks(
     in each direction. Both divisions are applied to the first, two lengths at a time.
 
     Args:
+        edges: their states, depths and weights.
         history: from `_extend_walks`.
         tails: of the same shape, for the walks of the other parity that are short enough to join
             those of each row of `history`.
     """
+    states, depths, weights = edges
     final_nodes, row_count = (source, np.int64(BOUNDARY)), history.shape[1]
     max_length = row_count - _PADDING_ROW_COUNT
     _clear_padding(tails)
@@ -193,15 +216,15 @@ def _join_walks(
         # No walk returns from a node at which walks end.
         factors = weight * (state >> 1 not in final_nodes), weight * (first >> 1 not in final_nodes)
         if state & 1:  # Each call is inlined with a constant, so that its loop has no branch.
-            total = _join_at_edge(history, tails, (first, state - 1), factors, True)
+            total = _join_at_edge(history, tails, (first, state - 1, depths[edge]), factors, True)
         else:
-            total = _join_at_edge(history, tails, (first, state), factors, False)
+            total = _join_at_edge(history, tails, (first, state, depths[edge]), factors, False)
         gradient[edge] = max(total, 0.0)
 
 
 @kernel
 def _sum_walks(
-    graph: tuple[Array, Array, int],
+    graph: tuple[Array, Array, Array, int],
     sources: tuple[Array, Array],
     max_length: int,
     all_weights: Array,
@@ -210,27 +233,35 @@ def _sum_walks(
     """Compute `LogicalClass.sum_walks` in one call, since threads would queue for the GIL in many.
 
     Args:
-        graph: the class's `edges`, `states` and `state_count`.
+        graph: the class's `edges`, `states`, `depths` and `state_count`.
         sources: its nodes and their multiplicities.
         gradient: may be empty.
     """
-    (edges, states, state_count), count, total = graph, 0, 0.0
+    (edges, states, depths, state_count), count, total = graph, 0, 0.0
     weights, used_weights = np.empty(len(edges)), np.empty(len(edges))
     used_states, derivatives = np.empty_like(states), np.empty(len(edges))
+    edge_counts = np.zeros(max_length, np.int64)
     for index, edge in enumerate(edges):
         weights[index] = used_weights[count] = all_weights[edge]
         used_states[count, 0], used_states[count, 1] = states[index, 0], states[index, 1]
         count += weights[index] != 0
+        if 2 * depths[index] < max_length:
+            edge_counts[depths[index]] = count
+    # A walk needs `depth` edges before it reaches an edge, and as many after it to return.
+    for index in range(1, max_length):
+        edge_counts[index] = max(edge_counts[index], edge_counts[index - 1])
+        if 2 * index >= max_length:
+            edge_counts[index] = edge_counts[max_length - 1 - index]
     shape = (state_count // 2 if len(gradient) else 0, max_length + _PADDING_ROW_COUNT, 2)
     history, tails = np.empty(shape), np.empty(shape)
     for row, source in enumerate(sources[0]):
         sums, messages = np.zeros((2, state_count, 2)), np.zeros((count, 4))
         both_directions = _extend_walks(
-            used_states, used_weights[:count], source, max_length, messages, sums, history
+            used_states, used_weights[:count], source, edge_counts, messages, sums, history
         )
         total += both_directions * sources[1][row] / 2
         if len(gradient):
-            _join_walks(states, weights, source, history, tails, derivatives)
+            _join_walks((states, depths, weights), source, history, tails, derivatives)
             for index, edge in enumerate(edges):
                 gradient[edge] += derivatives[index] * sources[1][row]
     return total
@@ -242,6 +273,8 @@ class LogicalClass(NamedTuple):
     Attributes:
         edges: the indices of its edges in the whole graph.
         states: uint32, shape (edge_count, 2): two states that each edge joins. The first is even.
+            Sums are fastest if consecutive edges share it.
+        depths: by edge, ascending: a lower bound on the edges between it and any source.
         sources: the nodes at which walks start and end, with the number that each one stands for.
         distance: the length of the shortest odd walk.
         length_factor: walks count up to this multiple of `distance`, plus 2.
@@ -249,6 +282,7 @@ class LogicalClass(NamedTuple):
 
     edges: Array
     states: Array
+    depths: Array
     state_count: int
     sources: dict[int, float]
     distance: int
@@ -262,7 +296,7 @@ class LogicalClass(NamedTuple):
             gradient: if given, the derivative of the total by each weight is added to it.
         """
         return _sum_walks(
-            (self.edges, np.ascontiguousarray(self.states), self.state_count),
+            (self.edges, np.ascontiguousarray(self.states), self.depths, self.state_count),
             (np.fromiter(self.sources, np.int64), np.fromiter(self.sources.values(), np.float64)),
             self.length_factor * self.distance + 2,
             np.ascontiguousarray(weights),
@@ -274,7 +308,8 @@ class LogicalClass(NamedTuple):
         max_length = self.length_factor * self.distance + 2
         history = np.empty((self.state_count // 2, max_length + _PADDING_ROW_COUNT, 2))
         sums, messages = np.zeros((2, self.state_count, 2)), np.zeros((len(self.edges), 4))
-        _extend_walks(self.states, weights[self.edges], source, max_length, messages, sums, history)
+        counts = np.full(max_length, len(self.edges))
+        _extend_walks(self.states, weights[self.edges], source, counts, messages, sums, history)
         return np.asarray(history.sum(axis=1))
 
 
@@ -292,4 +327,11 @@ def build_logical_class(graph: LogicalGraph, max_source_work: int) -> LogicalCla
         sources[BOUNDARY] = 1.0
     if not (distance := graph.measure_distance(sample[:1])):
         return None
-    return LogicalClass(edges, states.T.astype(np.uint32, "C"), 2 * node_count, sources, distance)
+    depths = graph.measure_depths(sources)
+    keys = (depths * node_count + np.arange(node_count))[states >> 1]
+    states = np.where(keys[0] <= keys[1], states, states[::-1] ^ states[1] & 1)
+    order = np.argsort(np.minimum(*keys), kind="stable")
+    states = states.T.astype(np.uint32, "C").take(order, axis=0)
+    return LogicalClass(
+        edges[order], states, depths[states[:, 0] >> 1], 2 * node_count, sources, distance
+    )

@@ -25,14 +25,18 @@ def _sum_loops(item: LogicalClass, weights: Array, joined_states: Array) -> floa
     new_states[joined_states], new_states[joined_states ^ 1] = source, source + 1
     states = new_states[item.states]
     states ^= states[:, :1] & 1
-    return item._replace(states=states, sources={source >> 1: 1.0}).sum_walks(weights)
+    depths = np.zeros_like(item.depths)
+    return item._replace(states=states, depths=depths, sources={source >> 1: 1.0}).sum_walks(
+        weights
+    )
 
 
 def _sum_shortcut_walks(
     item: LogicalClass, weights: Array, groups: Array, edges: Array, group_count: int
 ) -> Array:
     """Return by group the sum over the odd walks if its `edges` of the whole graph are erased."""
-    positions = np.searchsorted(item.edges, edges).clip(max=len(item.edges) - 1)
+    order = np.argsort(item.edges)
+    positions = order[np.searchsorted(item.edges, edges, sorter=order).clip(max=len(order) - 1)]
     is_member = item.edges[positions] == edges
     states, groups = item.states[positions[is_member]].T, groups[is_member]
     node_count = item.state_count // 2
