@@ -1,5 +1,7 @@
 """A slow auditor delays no configuration while another machine could run the audit."""
 
+import math
+
 import pytest
 
 from qpunet.control.scheduler.protocol import PlanStarted
@@ -58,6 +60,18 @@ def test_a_slow_auditor_gets_no_further_audit_that_another_machine_can_run(ledge
     cluster.submit_sweep(shots=BATCH_SIZE)
     cluster.run_until_idle()
     assert cluster.audits and auditor not in [name for name, _ in cluster.audits]
+
+
+def test_a_computing_host_comes_before_the_only_other_worker_if_that_is_slow(ledger):
+    cluster = AuditedCluster(ledger, "ab", host_count=1, has_host_cores=True)
+    cluster.submit_sweep(shots=BATCH_SIZE, configuration_count=20)
+    cluster.run_until_idle()
+    cluster.scheduler._machines.find_executor("b").slow_until = math.inf
+    cluster.audits.clear()
+    key = cluster.submit_sweep(shots=BATCH_SIZE, configuration_count=3)
+    cluster.run_until_idle()
+    assert cluster.list_counts(key) == [("completed", BATCH_SIZE, 0)] * 3
+    assert "b" not in [name for name, _ in cluster.audits]
 
 
 def test_no_worker_replaces_a_slow_host_that_checks_a_sweeps_first_batch(ledger):

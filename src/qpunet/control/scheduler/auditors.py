@@ -230,7 +230,8 @@ class Auditors:
             workers[1:] = [
                 x for x in workers[1:] if _is_prepared(x, window) and not _is_slow(x, now)
             ]
-        return first_hosts + workers + computing_hosts or self._list_last_candidates(window, now)
+        candidates = first_hosts + sorted(workers + computing_hosts, key=lambda x: _is_slow(x, now))
+        return candidates or self._list_last_candidates(window, now)
 
     def needs_second_auditor(self, window: Window, executor: Executor) -> bool:
         """Return whether a worker should repeat the search of `window` beside the host `executor`.

@@ -37,7 +37,8 @@ def _get_max_duration_s(window: Window, lease: ActiveLease, now: float) -> float
     worker_s = max((event.elapsed_s for event in window.holds), default=math.inf)
     seconds = window.plan_lease.cpu_seconds if window.plan_lease else lease.expected_seconds
     remaining_s = age_s * max(seconds / max(lease.cpu_seconds, 1e-3) - 1, 1 / 2)
-    return min(age_s - worker_s - _MIN_DELAY_S, remaining_s / _MIN_SPEEDUP)
+    is_overdue = age_s > worker_s + _MIN_DELAY_S
+    return min(age_s - _MIN_DELAY_S, remaining_s / _MIN_SPEEDUP) if is_overdue else 0.0
 
 
 def find_slow_audit(window: Window, now: float) -> ActiveLease | None:
