@@ -33,6 +33,7 @@ _HYPERGRAPH_DISTANCES = {
     "bicycle_code:memory_x": (6,),
 }
 _LIBRARIES = ("bposd", "bplsd", "relay-bp", "tesseract")
+_TIMEOUT_S = 90
 
 
 def draw_sweep(generator: random.Random) -> qpunet.Sweep:
@@ -61,19 +62,26 @@ def draw_sweep(generator: random.Random) -> qpunet.Sweep:
 
 
 def run_sweep(client: qpunet.Client, sweep: qpunet.Sweep) -> dict[str, float] | None:
-    """Return the measured values of a dry run's keys, or None if the sweep does not complete."""
+    """Return the measured values of a dry run's keys, or None if the sweep is refused or fails."""
 
     def get_cpu_seconds() -> float:
         return sum(user["cpu_seconds"] for user in client.get_cluster_status()["users"])
 
     cpu_seconds, started_at = get_cpu_seconds(), time.monotonic()
     sweep_id = client.submit(sweep)
-    while (state := client.get_progress(sweep_id)["state"]) in ("queued", "running"):
+    while (progress := client.get_progress(sweep_id))["state"] in ("queued", "running"):
+        if time.monotonic() > started_at + _TIMEOUT_S and progress["committed_shots"]:
+            print(f"{sweep.name}: extrapolated from {progress['committed_shots']} shots")
+            client.cancel(sweep_id)
+            break
         time.sleep(0.2)
+    if progress["state"] not in ("completed", "running"):
+        return None
     duration_s = time.monotonic() - started_at
     time.sleep(1.5)  # The status is cached.
-    values = {"cpu_seconds": get_cpu_seconds() - cpu_seconds, "remaining_seconds": duration_s}
-    return values if state == "completed" else None
+    factor = progress["requested_shots"] / progress["committed_shots"]
+    cpu_seconds = get_cpu_seconds() - cpu_seconds
+    return {"cpu_seconds": factor * cpu_seconds, "remaining_seconds": factor * duration_s}
 
 
 def main() -> None:

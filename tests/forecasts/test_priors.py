@@ -89,6 +89,25 @@ def test_the_hardware_sets_the_decoder_and_the_defects(ledger, settings):
     assert 1 / 3 < inputs.priors.defect_density * inputs.size / events < 3
 
 
+@pytest.mark.parametrize(
+    ("generator", "distance"),
+    [
+        (GENERATOR, 7),
+        ("repetition_code:memory", 15),
+        ("color_code:memory_z", 7),
+        ("bicycle_code:memory_z", 6),
+    ],
+)
+def test_a_files_text_gives_the_size_of_its_error_model(generator, distance):
+    text = generate_circuit_text(generator, distance, distance, 0.001)
+    errors = (x for x in stim.Circuit(text).detector_error_model().flattened() if x.type == "error")
+    entry_count, profile = (
+        sum(len(x.targets_copy()) for x in errors),
+        build_file_profile(text.encode()),
+    )
+    assert 0.5 < profile.size * profile.entries_per_detector / entry_count < 2
+
+
 @pytest.mark.parametrize("noise", [0, 1e-5, 0.003])
 def test_a_files_noise_is_read_from_its_text(noise):
     text = generate_circuit_text(GENERATOR, 7, 20, noise)
@@ -123,19 +142,18 @@ def test_extreme_settings_have_a_finite_positive_cost(ledger, settings, decoder)
     assert all(0 < seconds < math.inf for seconds in cost)
 
 
-def test_one_surprising_code_distorts_no_other(ledger):
-    def read_code(generator, distance):
-        circuit = {"generator": generator, "distance": distance}
-        return read_inputs(ledger, create_configuration({"circuit": circuit}))
+def test_one_surprising_file_distorts_no_other(ledger):
+    def read_file(sweep_id, distance):
+        profile = build_file_profile(generate_circuit_text(GENERATOR, distance, 5, 0.001).encode())
+        spec = ConfigurationSpec(json.dumps({"circuit": {}}), 1000, None, None)
+        return read_cost_inputs(ledger.state, ConfigurationKey(sweep_id, 0), spec, profile)
 
-    model, other = CostModel(), read_code("bicycle_code:memory_z", 12)
-    prior_seconds = model.predict_shot_seconds(other)
-    for index, (generator, distance, factor) in enumerate(
-        [(GENERATOR, 7, 1), ("color_code:memory_xyz", 3, 30)]
-    ):
-        inputs = read_code(generator, distance)
-        key = ConfigurationKey("sweep", index)
-        model.record_shots(key, inputs, factor * inputs.prior_shot_seconds)
+    model, measured = CostModel(), read_file("first", 7)
+    model.record_shots(ConfigurationKey("first", 0), measured, 30 * measured.prior_shot_seconds)
     for regression in model.regressions:
         regression.fit()
-    assert 1 / 2 < model.predict_shot_seconds(other) / prior_seconds < 2
+    same, other = (
+        model.predict_shot_seconds(x) / x.prior_shot_seconds
+        for x in (read_file("dry run", 7), read_file("dry run", 9))
+    )
+    assert other < 3 < same

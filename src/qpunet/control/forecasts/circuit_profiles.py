@@ -17,6 +17,8 @@ _NOISY_INSTRUCTION = re.compile(
     rb"^[ \t]*(?!DETECTOR|OBSERVABLE|SHIFT|QUBIT|I_|II_)(\w+)(?:\[[^]\n]*\])?\(([^)\n]*)\)(.*)",
     re.MULTILINE,
 )
+_TWO_QUBIT_GATE = re.compile(rb"^[ \t]*(?:[XYZ]?C[XYZ]|CNOT)\b(.*)", re.MULTILINE)
+_MEASUREMENT = re.compile(rb"^[ \t]*MR?[XYZ]?\b\S*(.*)", re.MULTILINE)
 _PROBABILITY = re.compile(rb"\d*\.?\d+(?:E[-+]?\d+)?")
 
 
@@ -28,8 +30,8 @@ class CircuitProfile(NamedTuple):
         size: about the number of detectors.
         noise: the `circuit.noise` that gives as many faults.
         auto_decoder: what `auto` probably selects, unless the hardware adds heralds.
-        cut_exponent: of the QPUs for each qubit, in the fraction of qubits that have remote gates.
         entries_per_detector: of the error model's check matrix.
+        cut_exponent: of the QPUs for each qubit, in the fraction of qubits that have remote gates.
     """
 
     code: str
@@ -38,18 +40,19 @@ class CircuitProfile(NamedTuple):
     round_count: float
     noise: float
     auto_decoder: str
+    entries_per_detector: float
     cut_exponent: float = 0.5
-    entries_per_detector: float = 70
 
 
 class _Code(NamedTuple):
-    """A round has `size_factor` times d^`size_exponent` detectors."""
+    """A round has `size_factor` times d^`size_exponent` detectors, and at least `min_size`."""
 
     size_factor: float = 1.0
     auto_decoder: str = "matching"
     size_exponent: int = 2
     cut_exponent: float = 0.5
     entries_per_detector: float = 55
+    min_size: int = 1
 
 
 _CODES = {
@@ -62,7 +65,9 @@ _CODES = {
     "repetition_code:memory": _Code(size_exponent=1, cut_exponent=1, entries_per_detector=6),
     "color_code:memory": _Code(0.75, "bp-ensemble", entries_per_detector=110),
     "color_code:memory_xyz": _Code(0.4, "bp-ensemble", entries_per_detector=110),
-    "bicycle_code:memory": _Code(1.2, "bp-ensemble", cut_exponent=0.1, entries_per_detector=250),
+    "bicycle_code:memory": _Code(
+        1, "bp-ensemble", cut_exponent=0.1, entries_per_detector=250, min_size=72
+    ),
 }
 
 
@@ -71,10 +76,10 @@ def build_generator_profile(circuit: Document) -> CircuitProfile:
     name, distance = circuit["generator"].removesuffix("_x").removesuffix("_z"), circuit["distance"]
     code = _CODES[name]
     round_count = count_generated_rounds(circuit["generator"], circuit["rounds"])
-    size = min(code.size_factor * distance**code.size_exponent * round_count, _MAX_SIZE)
+    round_size = max(code.size_factor * distance**code.size_exponent, code.min_size)
     return CircuitProfile(
         code=name,
-        size=max(size, 1.0),
+        size=min(round_size * round_count, _MAX_SIZE),
         distance=distance,
         round_count=round_count,
         noise=circuit.get("noise", 0.0),
@@ -93,13 +98,26 @@ def _count_faults(text: bytes) -> float:
     return fault_count
 
 
+def _count_targets(pattern: re.Pattern[bytes], text: bytes) -> int:
+    return sum(len(targets.split()) for targets in pattern.findall(text))
+
+
+def _estimate_entries_per_detector(gate_count: float, measurement_count: float) -> float:
+    """The law fits the generators, whose checks have 2 to 6 gates. `MPP` shows no gates."""
+    check_weight = gate_count / measurement_count if gate_count and measurement_count else 4
+    return math.pow(min(max(check_weight, 2), 8), 3.3)
+
+
 def build_file_profile(text: bytes) -> CircuitProfile:
     """Return the profile of Stim text, which need not be valid. A long one is extrapolated."""
     head, repetitions = text[:_MAX_SCANNED_BYTES].upper(), [1.0]
     parts, token_count, fault_count = _BLOCK_BOUNDARY.split(head), 0.0, 0.0
+    gate_count = measurement_count = 0.0
     for block, repetition_count in zip(parts[::2], [*parts[1::2], None], strict=True):
         token_count += repetitions[-1] * len(block.split())
         fault_count += repetitions[-1] * _count_faults(block)
+        gate_count += repetitions[-1] * _count_targets(_TWO_QUBIT_GATE, block) / 2
+        measurement_count += repetitions[-1] * _count_targets(_MEASUREMENT, block)
         if repetition_count:
             repetitions.append(min(repetitions[-1] * int(repetition_count), _MAX_SIZE))
         elif len(repetitions) > 1:
@@ -110,4 +128,5 @@ def build_file_profile(text: bytes) -> CircuitProfile:
     if len(text) <= _MAX_SCANNED_BYTES and b"OBSERVABLE_INCLUDE" not in head:
         decoder = "none"
     distance, noise = math.cbrt(size), fault_count / head_size / _FAULT_SITES_PER_SIZE
-    return CircuitProfile("file", size, round(distance), distance, noise, decoder)
+    entry_count = _estimate_entries_per_detector(gate_count, measurement_count)
+    return CircuitProfile("file", size, round(distance), distance, noise, decoder, entry_count)
