@@ -6,6 +6,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 ## Timing and the engine
 
 - [Exact timing](exact-timing.md)
+- [The timeline kernel and the waiting errors](timeline-kernel.md)
 - [The order of requests](request-order.md)
 - [Ancillas start late](ancilla-timers.md)
 - [An independent simulator for the timing rules](timing-simulator.md)

@@ -26,6 +26,8 @@ storage times, and each member applies its own rates at the end. That also made 
 
 ## The part for each member
 
+This sampler was replaced; see [timeline-kernel.md](timeline-kernel.md).
+
 A shot has about 550 candidates for 135 waiting errors. Baseline plan on 40 QPUs:
 
 | Sampler | Alone | Each further member |
