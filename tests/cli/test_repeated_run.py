@@ -256,3 +256,14 @@ def test_a_copy_that_was_made_during_a_run_starts(tmp_path):
     process = run_command(*command, copy)
     assert "rolled back" not in process.stderr
     process.check_returncode()
+
+
+def test_a_copy_with_one_torn_ledger_of_three_starts(tmp_path):
+    output, copy = tmp_path / "output", tmp_path / "copy"
+    (tmp_path / "sweep.toml").write_text(SWEEP)
+    command = ["run", tmp_path / "sweep.toml", "--hosts", 3, "--cores", 1, "-o"]
+    run_command(*command, output).check_returncode()
+    shutil.copytree(output, copy)
+    (copy / "cluster/host-1/ledger/replica.sqlite").write_bytes(b"torn" * 4096)
+    (tmp_path / "sweep.toml").write_text(f"{SWEEP}seed = 1")
+    run_command(*command, copy).check_returncode()

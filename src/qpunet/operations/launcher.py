@@ -22,6 +22,7 @@ from msgspec.structs import asdict, replace
 from qpunet.compute.gangs.node_options import NodeCounts
 from qpunet.control.replication.etcd.binary import find_etcd
 from qpunet.control.replication.protocol.readiness import ReadinessCause, ReadinessIssue, is_serving
+from qpunet.control.replication.synced_position import has_copied_position
 from qpunet.operations import provisioning, removal
 from qpunet.operations.administrator_files import ensure_status_token, update_client_file
 from qpunet.operations.client_file import ClientSettings
@@ -35,9 +36,10 @@ from qpunet.operations.machine import (
 )
 from qpunet.operations.member_hosts import repair_member, write_single_host_declaration
 from qpunet.operations.ports import PortReservations
+from qpunet.operations.temporary_keys import has_temporary_keys
 from qpunet.support.errors import InvalidInputError, QpunetError
 from qpunet.support.file_locks import FileLock
-from qpunet.support.network.identity import SINGLE_HOST_FILE_NAME, load_identity
+from qpunet.support.network.identity import SINGLE_HOST_FILE_NAME, list_identities, load_identity
 from qpunet.support.processes.supervisor import build_module_command
 from qpunet.support.resource_limits import append_limits, require_file_limit
 
@@ -129,6 +131,9 @@ def start_local_cluster(
                 directory.stop_watchdog()  # Its agents have the lost machine ID and ports.
             usage.enter_context(_register_user(directory))
             watchdog_pid = directory.get_watchdog_pid()
+            is_output_copy = has_temporary_keys(directory) and any(
+                map(has_copied_position, list_identities(directory.path))
+            )
             settings, client = _prepare_directory(
                 directory, size, port, etcd_path, reservations, watchdog_pid is not None
             )
@@ -140,6 +145,9 @@ def start_local_cluster(
         prepare_client()
         try:
             issue = _wait_until_ready(directory, settings, client)
+            if issue and issue.cause is ReadinessCause.RECOVERY_REQUIRED and is_output_copy:
+                _recover_copy(directory)
+                issue = _wait_until_ready(directory, settings, client)
         except JoinRefusedError:
             directory.stop_watchdog()  # It is stopping, and the next command needs its ports.
             raise
@@ -152,6 +160,17 @@ def start_local_cluster(
         if not detach:
             _usages.setdefault(directory.path, []).append(usage.pop_all())
     return client
+
+
+def _recover_copy(directory: DataDirectory) -> None:
+    """Resume from a majority: a copy made during a run can have a torn ledger."""
+    import asyncio
+    from concurrent.futures import ThreadPoolExecutor
+
+    from qpunet.operations.administration import recover_cluster
+
+    with ThreadPoolExecutor(1) as pool:  # The caller's thread may have an event loop.
+        pool.submit(asyncio.run, recover_cluster(directory.path)).result()
 
 
 def release_local_cluster(data_directory: Path) -> None:

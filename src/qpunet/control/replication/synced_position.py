@@ -34,13 +34,18 @@ def read_synced_position(identity: HostIdentity) -> Position:
     return Position()
 
 
-def delete_copied_position(identity: HostIdentity) -> None:
-    """Delete the file of a stopped host if it is a copy, which may be newer than the ledger's."""
+def has_copied_position(identity: HostIdentity) -> bool:
+    """Return whether the file is a copy, which may have been made later than the ledger's."""
     path = get_position_path(identity)
     with suppress(OSError, ValueError, msgspec.DecodeError):
-        _, _, inode = decode_checksummed(path.read_bytes(), tuple[int, int, int])
-        if inode != path.stat().st_ino:
-            path.unlink()
+        return decode_checksummed(path.read_bytes(), tuple[int, int, int])[2] != path.stat().st_ino
+    return False
+
+
+def delete_copied_position(identity: HostIdentity) -> None:
+    """Delete the file of a stopped host if it is a copy."""
+    if has_copied_position(identity):
+        get_position_path(identity).unlink()
 
 
 def write_synced_position(identity: HostIdentity, position: Position, *, is_durable: bool) -> None:
