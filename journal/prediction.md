@@ -1,5 +1,7 @@
 # A predicted error rate
 
+The planner's objective still uses this fit. The published figure has [a later one](bugs/estimates/prediction-of-wide-codes.md).
+
 ## Problem
 
 `plan`, and the verdict on cuts without errors, ranked by the expected number of faults. At distance 11 that

@@ -140,7 +140,8 @@ def test_zero_errors_without_predictions_share_a_rank():
     ("predictions", "winner", "verdict"),
     [
         ([1e-4, 1e-30, 1e-20, 1e-5], 1, "#1 has the lowest predicted error rate"),
-        ([1e-4, 2e-5, 1e-3, 1e-5], 3, "Predictions can misorder cuts"),
+        ([1e-4, 4e-5, 1e-3, 1e-5], 3, "Predictions can misorder cuts"),
+        ([1e-4, 2e-5, 1e-3, 1e-5], None, "#3, #1 are too close"),
         ([1e-4, 1.1e-5, 1e-3, 1e-5], None, "#3, #1 are too close"),
         ([1e-4, None, 1e-3, 1e-5], None, "no reliable prediction for #1."),
         ([None] * 4, None, "no reliable prediction for #0, #1, #2, #3."),

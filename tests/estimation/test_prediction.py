@@ -3,6 +3,7 @@
 import itertools
 
 import numpy as np
+import pymatching
 import pytest
 import stim
 
@@ -17,6 +18,7 @@ from qpunet.simulation.estimation.prediction import (
     predict_errors,
 )
 from qpunet.simulation.estimation.prediction_walks import build_logical_class
+from tests.analysis.test_comparison import compare_partitions
 from tests.support.estimates import create_estimator
 from tests.support.plans import sample_error_rate
 from tests.support.simulation import compile_text
@@ -156,8 +158,7 @@ def test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two(tmp_path_f
     assert 2 * min(rows)[1] < max(rows)[1], rows
 
 
-@pytest.mark.xfail(reason="a walk sum only approximates the rate", raises=AssertionError)
-def test_prediction_orders_cuts_with_and_without_shared_copies():
+def test_plan_orders_or_ties_cuts_with_and_without_shared_copies():
     text = generate_circuit_text("surface_code:rotated_memory_x", 7, 3, 0.0001)
     sections = {"network": {"qpu_count": 5}, "link": {"fidelity": 0.99}, "qpu": {"t2": 60}}
     rows = []
@@ -172,7 +173,9 @@ def test_prediction_orders_cuts_with_and_without_shared_copies():
         rows.append(
             (compiled.summary["predicted_error_rate"], sample_error_rate(compiled, 2 * 10**6))
         )
-    assert min(rows)[1] < 1.2 * max(rows)[1]
+    plans = ({"shots": 0, "faults": i + 1, "predicted": row[0]} for i, row in enumerate(rows))
+    group, _ = compare_partitions(*plans, "over budget", "over budget")
+    assert group["winner"] in (None, int(np.argmin([rate for _, rate in rows])))
 
 
 def test_prediction_of_a_long_code_is_within_a_factor_of_twenty():
@@ -201,15 +204,63 @@ def test_noisy_pairs_that_cause_no_logical_error_do_not_raise_the_prediction(tmp
     assert expected / 10 < compiled.summary["predicted_error_rate"] < 10 * expected
 
 
-@pytest.mark.xfail(reason="the conversion was fitted to longer circuits", raises=AssertionError)
-def test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_twenty(tmp_path):
-    text = generate_circuit_text("surface_code:rotated_memory_x", 31, 5, 0.002)
+@pytest.mark.parametrize(
+    ("generator", "distance", "round_count", "packing", "is_predicted"),
+    [
+        ("surface_code:rotated_memory_x", 31, 5, "none", False),
+        ("surface_code:rotated_memory_x", 21, 5, "full", True),
+        ("honeycomb_code:memory_x", 9, 3, "none", True),
+    ],
+)
+def test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_ten_or_null(
+    generator, distance, round_count, packing, is_predicted, tmp_path
+):
+    text = generate_circuit_text(generator, distance, round_count, 0.002)
     network = {"qpu_count": 27, "data_qubits": 200}
-    plan = {"partition": "graph", "remote_gate": "gate", "packing": "none"}
+    plan = {"partition": "graph", "remote_gate": "gate", "packing": packing}
     sections = {"network": network, "link": {"fidelity": 0.95}, "qpu": {"t2": 60}, "plan": plan}
     compiled = compile_text(text, sections)
-    expected = create_estimator(compiled, tmp_path).execute_run(0, 0).rate
-    assert compiled.summary["predicted_error_rate"] < 20 * expected
+    prediction = compiled.summary["predicted_error_rate"]
+    assert prediction or not is_predicted
+    if prediction is not None:
+        expected = create_estimator(compiled, tmp_path).execute_run(0, 0).rate
+        assert expected / 10 < prediction < 10 * expected
+
+
+def test_prediction_is_proportional_to_the_rounds():
+    texts = (generate_circuit_text("surface_code:rotated_memory_z", 7, n, 0.002) for n in (20, 400))
+    short, long = (predict_error_rate(x, x) for x in map(parse_circuit, texts))
+    assert long / short == pytest.approx(20, rel=0.25)
+
+
+def test_rare_shortcut_does_not_lower_the_prediction():
+    text = generate_circuit_text("surface_code:rotated_memory_z", 21, 21, 0.001)
+    uncut = parse_circuit(text)
+    column = " ".join(f"X{1 + 43 * row}" for row in range(1, 20))
+    shortened = parse_circuit(text.replace("TICK", f"E(1e-60) {column}", 1))
+    prediction = predict_errors(shortened, uncut)
+    assert prediction.lowered_distance["after"] < 5
+    assert prediction.error_rate is None
+
+
+@pytest.mark.xfail(reason="the fit is too steep near threshold", raises=AssertionError)
+def test_prediction_of_a_large_code_near_threshold_is_within_a_factor_of_ten():
+    memory = stim.Circuit.generated(
+        "surface_code:rotated_memory_x",
+        distance=21,
+        rounds=21,
+        before_round_data_depolarization=0.033,
+        before_measure_flip_probability=0.022,
+    )
+    matching = pymatching.Matching(memory.detector_error_model(decompose_errors=True))
+    detectors, flips = memory.compile_detector_sampler(seed=0).sample(
+        8000, separate_observables=True
+    )
+    expected, circuit = (
+        (matching.decode_batch(detectors) != flips).mean(),
+        parse_circuit(str(memory)),
+    )
+    assert expected / 10 < predict_error_rate(circuit, circuit)
 
 
 @pytest.mark.parametrize("basis", "xz")

@@ -18,3 +18,18 @@ A late pair could also be dismissed because its logical paths were minor beside 
 **Cost.** None with one cause. With two, a run has a third stratum with the levels of both, and took 17 s on such a code.
 Sampling a stratum now skips the tests and levels that cannot affect it, which gives the same bits in 7 to 11 s.
 A code with three causes got 12 strata, and its pilot took about 75 s.
+
+## Three causes, against exact rates
+
+`compile_waiting_groups` of the test built five codes of distance 11, with three groups of two qubits and random new parameters. Any two of the causes give under 0.3% of the rate.
+The settings were the defaults. Nothing was refused or missed, so nothing was changed.
+
+| Causes | Exact rate | Pilot, CPU s | Runs, over the exact rate |
+|---|---|---|---|
+| Early, retry, late | 1.2e-15 | 77 | 0.55, 0.44, 1.24 |
+| Late, retry, early | 3.2e-14 | 66 | 0.52, 1.13, 1.03 |
+| Late, retry, late | 6.9e-15 | 39 | 1.10, 0.72, 0.88, 1.63, 0.55, 0.47 |
+| Late, retry, retry | 5.5e-16 | 54 | 0.98, 1.36, 0.69, 1.33, 0.87, 0.83, 1.12 |
+| Early, retry, retry | 1.1e-14 | 112 | 0.79, 1.15 |
+
+The 21 runs have a mean of 0.92 with a standard error of 0.07, and no heavy tail. A run takes 45 to 95 s, so none of these estimates reached the 12 runs of its first interval. **The coverage of the intervals themselves is unchecked.**

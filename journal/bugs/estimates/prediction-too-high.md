@@ -54,7 +54,9 @@ No bound moved one of these predictions below its rate. The planner's objective 
 
 **Cost.** The summaries of the main job's six default plans took 1.3 to 1.8 s of CPU time each, before 0.9 to 1.6 s, in single runs. Their predictions are the same.
 
-## Still open
+## What the second fit left open
+
+The [third fit](prediction-of-wide-codes.md) has replaced the conversion, and the tests that this section names.
 
 Both bounds are far too high on large surface codes. Prediction over estimate, from one estimation run each, of X memories with `graph` and `gate`:
 

@@ -26,8 +26,8 @@ from qpunet.spec.aliases import Document
 from qpunet.spec.bases import BASES
 from qpunet.spec.states import ACTIVE_STATES
 
-_PREDICTION_RESOLUTION = 1.3
-"""Two predictions within this ratio tie. Others can still be in the wrong order."""
+_PREDICTION_RESOLUTION = 3
+"""Two predictions within this ratio tie, since their cuts can be in the other order."""
 _UNPAIRED_VERDICT = (
     "No overall winner: the other basis can have another order, so sweep "
     '"circuit.basis" = ["x", "z"] and compare X plus Z.'

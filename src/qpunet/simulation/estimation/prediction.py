@@ -38,11 +38,14 @@ MAX_HYPEREDGE_SHARE = 0.1
 """With a larger share of faults that flip over two detectors, walks miss the likely errors."""
 _RATE_FACTOR, _DISTANCE_FACTOR = 0.028, 1.36
 """They convert a walk sum to a rate, and were fitted to samples: see journal/prediction.md."""
-_LOW_RATE_FACTOR, _LOW_DISTANCE_FACTOR = 0.034, 1.74
-"""The same for the walk sum's power 7/8, fitted to estimates down to 1e-40."""
 _LINEAR_RATE_FACTOR, _LINEAR_DISTANCE_FACTOR = 0.06, 1.2
 """The same for linear weights and the power 3/8, fitted to rates above 1e-4."""
 _MAX_SOURCE_WORK = 2_000_000
+_MAX_FITTED_DISTANCE, _MAX_THIN_DISTANCE, _THIN_NODE_SHARE = 45, 22, 0.1
+"""Beyond these distances the fit can be over 10 times off. A graph is thin if it has fewer nodes
+than this share of its distance cubed, as a surface code with a fifth as many rounds does."""
+_MAX_UNFITTED_RATIO = 10
+"""There a prediction counts only if an upper bound on the rate is within this factor of it."""
 
 
 def is_graphlike(detector_counts: Array, max_share: float = MAX_HYPEREDGE_SHARE) -> bool:
@@ -55,13 +58,6 @@ def convert_walk_sum(walk_sum: float, distance: int) -> float:
     return (
         _RATE_FACTOR * math.prod([_DISTANCE_FACTOR] * distance) * float(raise_to_exponent(walk_sum))
     )
-
-
-def _convert_walk_sum_at_any_rate(walk_sum: float, distance: int) -> float:
-    """Like `convert_walk_sum`, which holds only near threshold, where many walks share an error."""
-    power = math.sqrt(walk_sum) * math.sqrt(math.sqrt(walk_sum) * math.sqrt(math.sqrt(walk_sum)))
-    low_count = math.prod([_LOW_DISTANCE_FACTOR] * distance, start=_LOW_RATE_FACTOR * power)
-    return min(low_count, convert_walk_sum(walk_sum, distance))
 
 
 def _convert_linear_walk_sum(walk_sum: float, distance: int) -> float:
@@ -95,12 +91,42 @@ NOISY_WALKS = WalkModel(compute_linear_weight, 3, _convert_linear_walk_sum, 3 / 
 charges for each edge and omits long chains: see journal/planner-noisy-links.md."""
 
 
-def _predict_class_errors(item: LogicalClass, probabilities: Array) -> float:
-    """The fitted conversion exceeds the bounds on long codes and with uneven noise."""
-    walk_sum = item.sum_walks(compute_weight(probabilities))
-    fitted_count = walk_sum and _convert_walk_sum_at_any_rate(walk_sum, item.distance)
-    bounds = compute_union_bound(item, probabilities), compute_cut_bound(item, probabilities)
-    return min(fitted_count, *bounds)
+def _fit_class_errors(item: LogicalClass, probabilities: Array, cut_distance: int) -> float:
+    """Return the lower of two power laws, each of which is proportional to the number of rounds.
+
+    The first holds at low noise, and the second near threshold, where many walks share an error.
+    Their constants were fitted to samples and estimates: see
+    journal/bugs/estimates/prediction-of-wide-codes.md.
+    """
+    walk_sum = item._replace(length_factor=3).sum_walks(compute_weight(probabilities))
+    linear_sum = item.sum_walks(compute_linear_weight(probabilities))
+    if not walk_sum:
+        return 0.0
+    distance, log_sum = (3 * cut_distance + item.distance) / 4, math.log(walk_sum)
+    log_count = (7 * log_sum + math.log(item.state_count / 2)) / 8
+    log_count += 0.598 * distance - math.log(distance) - 2.14
+    if linear_sum:  # It underflows only far below threshold.
+        log_fault_count = math.log(probabilities.sum())
+        terms = 0.311 * log_sum + 0.162 * math.log(linear_sum) + 0.527 * log_fault_count
+        log_count = min(log_count, terms - 1.79)
+    return math.exp(log_count)
+
+
+def _predict_class_errors(item: LogicalClass, probabilities: Array, cut_distance: int) -> float:
+    """Return the mean number of errors in a shot, or NaN where the fit is unreliable.
+
+    The fit exceeds the bounds on long codes and with uneven noise.
+    """
+    bound = compute_union_bound(item, probabilities)
+    has_one_walk = len(item.edges) <= item.state_count / 2  # The union then counts no error twice.
+    count = bound if has_one_walk else _fit_class_errors(item, probabilities, cut_distance)
+    if count > probabilities.min(initial=1, where=probabilities > 0):
+        bound = min(bound, compute_cut_bound(item, probabilities))
+    is_thin = item.state_count / 2 < _THIN_NODE_SHARE * item.distance**3
+    is_fitted = item.distance <= (_MAX_THIN_DISTANCE if is_thin else _MAX_FITTED_DISTANCE)
+    # The few rare faults of a shortcut would make the fit take the code for a short one.
+    is_fitted &= item.distance <= 2 * cut_distance + 10
+    return min(count, bound) if is_fitted or bound <= _MAX_UNFITTED_RATIO * count else math.nan
 
 
 class DetectorGraph:
@@ -205,7 +231,7 @@ def _sum_class_errors(
     model: ErrorModel,
     distances: Mapping[int, int],
     max_source_work: int,
-    count_class_errors: Callable[[LogicalClass, Array], float],
+    count_class_errors: Callable[[LogicalClass, Array, int], float],
 ) -> float:
     model = split_hyperedges(model)
     ends = list_edge_ends(model.list_detectors())
@@ -213,9 +239,11 @@ def _sum_class_errors(
     # A decoder corrects a fault with p > 1/2 by default, unless it flips no detector.
     probabilities = np.minimum(model.probabilities, 1 - model.probabilities)
     error_count = 0.0
-    for item in graph.classes.values():
+    for index, item in graph.classes.items():
         renumbered = item._replace(edges=np.arange(len(item.edges)))
-        error_count += count_class_errors(renumbered, probabilities[item.edges])
+        error_count += count_class_errors(
+            renumbered, probabilities[item.edges], graph.distances[index]
+        )
     return error_count + math.fsum(model.probabilities[graph.is_undetectable])
 
 
@@ -227,7 +255,12 @@ def count_logical_errors(
     Raises:
         HyperedgeError: a fault of `model` does not split into edges.
     """
-    return _sum_class_errors(model, distances, max_source_work, walks.count_class_errors)
+    return _sum_class_errors(
+        model,
+        distances,
+        max_source_work,
+        lambda item, probabilities, _: walks.count_class_errors(item, probabilities),
+    )
 
 
 class Prediction(NamedTuple):
@@ -235,10 +268,10 @@ class Prediction(NamedTuple):
 
     Attributes:
         error_rate: the probability that matching mispredicts an observable. None without a reliable
-            prediction: the circuit has no observable or no error model, has erasure heralds, or is
-            far from a graph.
+            prediction: the circuit has no observable or no error model, has erasure heralds, is far
+            from a graph, or lies outside the range of the fit.
         lowered_distance: `before` and `after` the cut, of the observable that ends lowest among
-            those that lose distance. None if none does, or if `error_rate` is None.
+            those that lose distance. None if none does, or without a graph.
     """
 
     error_rate: float | None = None
@@ -275,6 +308,8 @@ def predict_errors(
         lowered_distance = _find_lowered_distance(model, uncut, distances)
     except RefusalError:
         return Prediction()
+    if math.isnan(error_count):
+        return Prediction(None, lowered_distance)
     max_rate = 1 - 0.5**model.observable_count
     return Prediction(error_count / (1 + error_count / max_rate), lowered_distance)
 
