@@ -17,6 +17,10 @@ then runs the same batches of all that have one `timeline_digest` in one lease. 
 commits, stops, fails and is cancelled by itself. A lease has more batches in a larger cluster, up
 to 15 s of its machine.
 
+A machine runs one *serial* family at a time (see `serial_families`), and compiles the next during
+its last batches. Users may then be two such families further apart. A family that other users keep
+waiting moves to the next machine that serves its sweep (see `family_moves`).
+
 A machine prefers batches that were lost with a machine or a window, whoever's turn it is. Then come
 the programs that it holds, a family that no machine has, and last a copy of another machine's
 programs. A full machine starts lost batches beside its leases. A worker builds a family for them
@@ -24,8 +28,10 @@ only if workers have been living 10 times as long as that takes. Programs that w
 audit get no batches otherwise.
 
 On an empty cluster, each family gets an equal number of idle machines as soon as its search ends.
-They divide its plans, and audit each other. While workers live under 5 minutes and keep being
-replaced, they keep their programs, and new workers serve the users who lag.
+They divide its plans and audit each other, and an auditor of its plans joins it too.
+
+While workers live under 5 minutes and keep being replaced, they keep their programs, and new
+workers serve the users who lag.
 
 The leader grants leases only with the CPU time that its other work leaves of 80% of a core, or with
 20% in any case. Beyond its capacity, machines therefore wait in turn for their next leases. It
