@@ -4,8 +4,9 @@ from collections import Counter
 
 import pytest
 
+from qpunet.control.scheduler.protocol import ShotCost
 from qpunet.control.scheduler.work import WorkTraits
-from tests.support.scheduling import Job, Simulation
+from tests.support.scheduling import BATCH_SIZE, Job, Simulation
 
 MEMBER_COUNT, BATCH_SECONDS, LINK_FRACTION = 5, 6, 0.5
 FAMILY_BATCH_SECONDS = BATCH_SECONDS * (1 + (MEMBER_COUNT - 1) * (1 - LINK_FRACTION))
@@ -138,3 +139,24 @@ def test_configurations_that_max_errors_ends_early_get_their_users_share():
         job.batch_count = 2  # The sweep has requested 500.
     simulation.run(300)
     assert simulation.cpu_seconds["ada"] > 0.4 * simulation.cpu_seconds.total()
+
+
+def test_the_end_of_a_family_does_not_inflate_the_estimates_of_the_others():
+    simulation = create_backlog(1, 4, user_count=1)
+    queue = simulation.scheduler.queue
+    *others, last = next(iter(queue.works.values())).family.works
+    while not last.is_measured or last.find_pending_batch() is not None:
+        simulation.run(0.1)
+    for work in others:
+        simulation.scheduler.remove_work(work)
+    short_batch_seconds = 10 * BATCH_SECONDS / BATCH_SIZE
+    queue.record_cost(last, ShotCost(last.key, short_batch_seconds, short_batch_seconds / 10))
+    assert next(iter(last.sweep.waiting)).estimate_total_seconds() == pytest.approx(720)
+
+
+def test_a_single_large_configuration_does_not_wait_for_a_turn():
+    simulation = create_backlog(1, 4, user_count=1, family_seconds=3000)
+    simulation.run(300)
+    [job] = simulation.submit("late", 1, 100, batch_seconds=4, compile_seconds=4)
+    simulation.run(250)
+    assert job.finished_at

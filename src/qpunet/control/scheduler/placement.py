@@ -528,7 +528,10 @@ class Placement:
             return None
         if machine.serves_others(sweep.user) and not is_serial(machine, next(iter(sweep.waiting))):
             task = self._join_family(machine, sweep, _CHEAP_COPY_RATIO, Kinds.INTERLEAVED)
-            return task or self.start_family(machine, sweep)
+            # Beside a serial family, a sweep with long ones only copies what it has open.
+            is_blocked = machine.reservations and any(map(Family.has_pending_work, sweep.active))
+            if task or (is_blocked and is_too_long(machine, next(iter(sweep.waiting)))):
+                return task
         return self.start_family(machine, sweep)
 
     def _continue_user(

@@ -21,6 +21,9 @@ MIN_SERIAL_SECONDS = 300.0
 MAX_SERIAL_WALL_SECONDS = 900.0
 """So is one that would take a machine for longer, since others would wait too long for it."""
 
+_MIN_COPIED_SECONDS = 3600.0
+"""Up to this CPU time the limit is twice as long, since such a family is too costly to copy."""
+
 _MARGIN_COUNT, _PROGRESS_MARGIN_COUNT = 0.5, 2.0
 """A user displaces a family if behind by this many families: at its start, and more at its end."""
 
@@ -48,7 +51,13 @@ def is_ending(family: Family) -> bool:
 
 
 def is_serial(machine: Machine, family: Family) -> bool:
-    """Return whether `machine` runs `family` to its end before another such family."""
+    """Return whether `machine` runs `family` to its end before another such family.
+
+    A sweep of one configuration has nothing else to open, so it need not wait for a turn.
+    """
+    sweep = family.sweep
+    if sweep.work_count == 1 and sweep.shot_count == family.shot_count:
+        return False
     seconds = family.estimate_total_seconds()
     return seconds > MIN_SERIAL_SECONDS and not is_too_long(machine, family)
 
@@ -59,6 +68,7 @@ def is_too_long(machine: Machine, family: Family) -> bool:
     That needs a measurement, since an interleaved sweep may open a family on every machine.
     """
     max_seconds = MAX_SERIAL_WALL_SECONDS * machine.core_count
+    max_seconds = max(max_seconds, min(2 * max_seconds, _MIN_COPIED_SECONDS))
     return family.sweep.has_result and family.estimate_total_seconds() >= max_seconds
 
 

@@ -6,6 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import TYPE_CHECKING, NamedTuple, TypeVar
 
 from qpunet.spec.plans import ConfigurationKey, Phase
@@ -58,6 +59,7 @@ class Family:
         machines: by machine, the number of `works` that it holds or compiles.
         core_count: the sum over `machines`.
         pending_seconds: as of the last `SweepQueue.list_joinable`.
+        member_count: the most works that it has had at once.
         shot_count: of all works that it has had.
         shot_seconds: the mean of its measured works on one timeline; 0 before the first.
         leased_at: when it last got a task in its user's turn.
@@ -69,6 +71,7 @@ class Family:
     machines: dict[Machine, int] = field(default_factory=dict)
     core_count: int = 0
     pending_seconds: float = 0.0
+    member_count: int = 1
     shot_count: int = 0
     shot_seconds: float = 0.0
     pending_fraction: float = 1.0
@@ -77,29 +80,31 @@ class Family:
     def add_work(self, work: Work) -> None:
         """Append `work`. An estimate has no known size, so it adds nothing to `shot_count`."""
         self.works.append(work)
+        self.member_count = max(self.member_count, len(self.works))
         self.shot_count += work.shot_count if work.phase == "sample" else 0
 
     def update_shot_seconds(self) -> None:
         """Recompute `shot_seconds`, after one of `works` has been measured.
 
         Shots beyond a `batch_limit` count as free, since `max_errors` usually ends the work sooner.
+        A work at its end is left out if possible, since a short last batch costs more for a shot.
         """
-        shared_fraction = 1 - 1 / len(self.works)
-        costs = [
-            (work.batch_seconds - shared_fraction * work.link_seconds)
-            / work.get_shot_count(0)
-            * min(work.batch_limit * work.batch_size / work.shot_count, 1)
-            for work in self.works
-            if work.is_measured
-        ]
-        self.shot_seconds = self.sweep.family_shot_seconds = max(sum(costs) / len(costs), 1e-12)
+        costs, shared_fraction = [], 1 - 1 / self.member_count
+        for work in filter(attrgetter("is_measured"), self.works):
+            fraction = min(work.batch_limit * work.batch_size / work.shot_count, 1)
+            if fraction < 1 or not self.shot_seconds or work.find_pending_batch() is not None:
+                seconds = work.batch_seconds - shared_fraction * work.link_seconds
+                costs.append(fraction * seconds / work.get_shot_count(0))
+        if costs:
+            self.shot_seconds = max(sum(costs) / len(costs), 1e-12)
+            self.sweep.family_shot_seconds = self.shot_seconds
 
     def estimate_total_seconds(self) -> float:
         """Return the CPU time of `shot_count`, on one timeline; 0 if it is unknown."""
         sweep = self.sweep
         if shot_seconds := self.shot_seconds or sweep.family_shot_seconds:
             return self.shot_count * shot_seconds
-        shared_fraction = PREDICTED_LINK_FRACTION * (1 - 1 / max(len(self.works), 1))
+        shared_fraction = PREDICTED_LINK_FRACTION * (1 - 1 / self.member_count)
         return self.shot_count * sweep.estimate_shot_seconds() * (1 - shared_fraction)
 
     def has_pending_work(self) -> bool:
