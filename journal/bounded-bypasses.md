@@ -71,12 +71,17 @@ One run each on 3 shared vCPUs, at 1d26fab6 and now.
 
 | Case | Before | Now |
 |---|--:|--:|
-| The share of one of four users, who submits twice a second | 87% | 31% |
+| The share of one of four users, who submits twice a second | 87% | 31%, and 20% in a second run |
 | The share of one of two, while a third one's sweep waits for a decoder | 21% | 51% |
 | Another user's rate beside a blocked estimate | 7% | 85% |
 | A sweep with a batch that blocks on one worker | Never ends | 34 s |
 
-SMALL_JOBS
+A job of 100,000 shots at distance 5 beside four endless sweeps took these median seconds, in three alternating runs of 7 jobs each. The newer commit has other changes too, and the machine was busy.
+
+| | Before | Now |
+|---|---|---|
+| A guest's | 4.5, 4.0, 6.2 | 4.1, 5.7, 5.1 |
+| That of a user with a backlog | 4.4, 4.8, 5.8 | 4.4, 5.6, 5.6 |
 
 ## What stands in the way
 

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import os
+import subprocess
+import sys
 from pathlib import Path
 
 import psutil
@@ -14,6 +16,7 @@ from qpunet.compute.worker.subprocesses import (
     SubprocessPool,
     SubprocessUnavailableError,
     UnsupportedTaskError,
+    _Subprocess,
 )
 from tests.support.allocating_tasks import Allocation
 from tests.support.ledger_cluster import run_async, wait_until
@@ -107,3 +110,23 @@ async def test_a_task_that_is_cancelled_between_two_checks_is_charged(tmp_path, 
         task.cancel()
         await asyncio.wait([task])
     assert account.seconds > 0
+
+
+@run_async
+async def test_the_waits_of_an_estimate_are_charged_once_they_end():
+    code = "import time\nprint(flush=True)\ninput()\nwhile time.process_time() < 1: pass\ninput()"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", code], **pipes) as child:
+        process, task = psutil.Process(child.pid), _Subprocess(None, pid=child.pid)
+        task.is_estimate = True
+        child.stdout.readline()
+        await wait_until(lambda: process.status() == psutil.STATUS_SLEEPING)
+        task.measure_cpu_time()
+        task.measure_cpu_time(100)
+        assert task.account.seconds < 50
+        child.stdin.write(b"\n")
+        child.stdin.flush()
+        await wait_until(lambda: sum(process.cpu_times()[:2]) > task.cpu_seconds + 0.05)
+        task.measure_cpu_time()
+        child.kill()
+    assert 100 <= task.account.seconds < 102

@@ -13,7 +13,7 @@ from pathlib import Path
 
 _HEARTBEAT_INTERVAL_S = 0.25
 
-_MAX_CHARGED_SLEEP_NS = 300 * 10**9
+MAX_CHARGED_SLEEP_S = 300
 """Of one step. A longer sleep is an outage, which must not leave its user a debt of days."""
 
 
@@ -78,4 +78,4 @@ class BusyClock:
         """Waiting for a core is no sleep. It is read only here, since most steps never sleep."""
         previous_queued_ns, self._queued_ns = self._queued_ns, get_queued_ns()
         sleep_ns = off_cpu_ns - (self._queued_ns - previous_queued_ns)
-        self._sleep_ns += min(max(sleep_ns, 0), _MAX_CHARGED_SLEEP_NS)
+        self._sleep_ns += min(max(sleep_ns, 0), MAX_CHARGED_SLEEP_S * 10**9)

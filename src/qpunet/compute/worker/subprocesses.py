@@ -17,6 +17,7 @@ from typing import IO, Any
 import msgspec
 import psutil
 
+from qpunet.compute.nodes.busy_clock import MAX_CHARGED_SLEEP_S
 from qpunet.compute.worker.memory_admission import SMALL_TASK_BYTES, MemoryAdmission, MemoryClaim
 from qpunet.compute.worker.size_history import SizeHistory
 from qpunet.compute.worker.subprocess_tasks import (
@@ -97,18 +98,31 @@ class _Subprocess:
     claim: MemoryClaim = field(default_factory=lambda: MemoryClaim(0, False))
     peak_bytes: int = 0
     cpu_seconds: float = 0.0
+    is_estimate: bool = False
     keeps_priority: bool | None = None
     has_priority_group: bool = False
     pid: int | None = None
     paused_check_count: int = 0
+    sleep_s: float = 0.0
+    """Since its CPU time last grew."""
 
     def update_cpu_time(self, cpu_seconds: float) -> None:
         self.account.seconds += cpu_seconds - self.cpu_seconds
         self.cpu_seconds = self.claim.cpu_seconds = cpu_seconds
 
-    def measure_cpu_time(self) -> None:
-        """Include its ended children, such as a plug-in's external program."""
-        self.update_cpu_time(sum(psutil.Process(self.pid).cpu_times()[:4]))
+    def measure_cpu_time(self, interval_s: float = 0.0) -> None:
+        """Include its ended children, and an estimate's ended waits in the last `interval_s`.
+
+        A plug-in that waits for another program withholds a core as if it computed.
+        """
+        process = psutil.Process(self.pid)
+        seconds = sum(process.cpu_times()[:4]) - self.cpu_seconds
+        self.update_cpu_time(self.cpu_seconds + seconds)
+        if self.is_estimate and process.status() == psutil.STATUS_SLEEPING:
+            self.sleep_s += interval_s
+        if seconds > 1e-6:
+            self.account.seconds += max(min(self.sleep_s, MAX_CHARGED_SLEEP_S) - seconds, 0.0)
+            self.sleep_s = 0.0
 
     def lower_priority(self) -> None:
         self.keeps_priority = False
@@ -257,7 +271,8 @@ class SubprocessPool:
     async def _run_attempt(
         self, subprocess: _Subprocess, task: msgspec.Struct, result_type: Any
     ) -> SubprocessReply[Any] | ChildExit:
-        marker = ESTIMATE_MARKER if isinstance(task, EstimateTask) else b"."
+        subprocess.is_estimate = isinstance(task, EstimateTask)
+        marker = ESTIMATE_MARKER if subprocess.is_estimate else b"."
         with open(create_memory_file("task"), "r+b") as file:
             file.write(msgspec.msgpack.encode(task))
             file.seek(0)
@@ -350,7 +365,7 @@ class SubprocessPool:
     def _enforce_limits(self, subprocess: _Subprocess, subprocesses: list[_Subprocess]) -> None:
         """Most long tasks lose priority, so that agents and short tasks get a core at once."""
         process = psutil.Process(subprocess.pid)
-        subprocess.measure_cpu_time()
+        subprocess.measure_cpu_time(_CHECK_INTERVAL_S)
         max_seconds = max(_SHORT_TASK_SECONDS, subprocess.account.priority_seconds)
         if subprocess.keeps_priority is None and subprocess.cpu_seconds > max_seconds:
             if sum(bool(other.keeps_priority) for other in subprocesses) < self._max_urgent_count:

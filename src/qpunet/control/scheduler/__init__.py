@@ -11,6 +11,11 @@ Audits come first: a worker runs one for each compile slot, and a full host one 
 commits its users' results in turn. A user whose results wait for the ledger gets no new lease, but
 other users do.
 
+First results. A budget may be overdrawn, since a lease's cost is unknown until it ends. It pays for
+at most one compilation more than its user's share of cores at once, and for a batch of over 2 CPU
+seconds only while it is half full. A user below the median virtual time keeps half of it, unless
+that user has later sweeps that would starve.
+
 A *family* is up to 12 configurations of a sweep that differ only in circuit file, basis, noise,
 fidelity, coherence times, built-in decoder or shots. A machine compiles a family's members, and
 then runs the same batches of all that have one `timeline_digest` in one lease. Each member still
