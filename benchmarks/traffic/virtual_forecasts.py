@@ -36,12 +36,13 @@ async def submit_small_jobs(backlog):
 async def read_forecasts(backlog, timeout_s):
     """Return the rows of `print_report`, for the sweeps that end before the backlog does."""
     rows, ended_ids, sweeps = [], set(), backlog.host.state.sweeps
-    while time.monotonic() < timeout_s and not ended_ids >= set(backlog.backlog_ids or [None]):
+    backlog_ids = {x for x, user in backlog.sweep_users.items() if user.startswith("user-")}
+    while time.monotonic() < timeout_s and not ended_ids >= backlog_ids:
         sweep_ids = [x for x in backlog.sweep_users if x not in ended_ids and sweeps.get(x)]
         forecasts = await backlog.host.call_leader(GET_FORECASTS, sweep_ids)
         for sweep_id in sweep_ids:
             row = {"sweep_id": sweep_id, "time": time.monotonic(), "remaining_seconds": None}
-            row["name"] = "backlog" if sweep_id in backlog.backlog_ids else "small jobs"
+            row["name"] = "backlog" if sweep_id in backlog_ids else "small jobs"
             if not sweeps[sweep_id].is_active:
                 ended_ids.add(sweep_id)
             elif forecast := forecasts.get(sweep_id):
@@ -96,7 +97,7 @@ def main():
     add("--even", dest="uneven", action="store_false", help="all users have equal sweeps")
     add("--output", type=Path, help="a JSON file for all forecasts")
     add("--seed", type=int, default=0)
-    parser.set_defaults(workers=10, cores=4, costs=_COSTS)
+    parser.set_defaults(workers=10, cores=4, costs=_COSTS, varied=False)
     options = parser.parse_args()
     random.seed(options.seed)
     run_on_virtual_clock(run_backlog, options)

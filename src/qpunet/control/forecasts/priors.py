@@ -1,7 +1,7 @@
 """The CPU time of a configuration, from its settings alone.
 
 The constants are fitted to random configurations of every generator and decoder (see
-journal/forecasts.md). `benchmarks.traffic.dry_runs` checks them on a cluster.
+journal/forecast-priors.md). `benchmarks.traffic.dry_runs` checks them on a cluster.
 """
 
 import math
