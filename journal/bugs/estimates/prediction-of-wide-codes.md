@@ -21,8 +21,8 @@ Predictions now tie within 3 times instead of 1.3, which covers the worst misord
 |---|---|---|---|---|---|---|
 | 403 of the fit | Before | 0 | 0.042 to 4,600 | 36 | 55% | 1.53 |
 | | After | 38 | 0.045 to 31 | 2 | 78% | 0.69 |
-| 37 drawn after it | Before | 0 | 0.32 to 440 | 2 | 57% | 1.43 |
-| | After | 6 | 0.28 to 2.7 | 0 | 84% | 0.51 |
+| 55 drawn after it | Before | 0 | 0.14 to 440 | 2 | 62% | 1.28 |
+| | After | 6 | 0.28 to 4.6 | 0 | 71% | 0.70 |
 
 A first version of the constants had been checked on 102 other circuits, with one of them 27 times too low. Those then joined the fit, so the last rows are circuits drawn later still.
 Rates below about 1e-3 are the mean of 1 to 8 estimation runs, and the others are Stim's and PyMatching's. Circuits that took over 20 s to plan and estimate were dropped.
