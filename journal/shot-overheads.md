@@ -32,7 +32,7 @@ then costs about 200 us. Its time therefore follows the number of wake-ups, and 
 | Change | Before | After |
 |---|---|---|
 | Timelines compared by checksums: a task hashes the shared arrays, and each program its own once | 1.6 us | 0.3 |
-| Arenas of a quarter of the memory limit instead of an eighth: the system's copies and zeroing for QPU and decoder nodes | 2 to 3 us | Under 0.3 |
+| Arenas of a quarter of the memory limit instead of an eighth: system time of QPU and decoder nodes, in separate runs | 4.3 us | 3.0 |
 | Records scanned where they arrived, with the syndromes' lines prefetched | 6.8 us with the counts | 4.9 |
 | That, and defects listed inside the matcher with `vpcompressb`: a whole decoding at fidelity 0.98 | 55.0 us | 49.8 |
 | The same at distances 3, 5, 7 and 11 | 12.3, 127, 648, 1,879 ns | 10.6, 116, 611, 1,723 |
@@ -42,9 +42,31 @@ then costs about 200 us. Its time therefore follows the number of wake-ups, and 
 | About eight admitted batches instead of two, now bounded by 64 MiB a node | 23.8, 40.4 | 22.4, 33.2 |
 | [Programs hashed only if their pages may have changed](#hashing), for each batch | 22 to 37 ms | 2 to 3 |
 
-Gangs now stay open for 20 s instead of 5. On a local cluster, 40% of the batches had loaded their QPU programs again, for 0.6 us a shot.
+Gangs now stay open for 20 s instead of 5. On a local cluster, 20% of the batches had loaded their QPU programs again, for about 0.3 us a shot. Now 4% do.
 
 More admitted batches cost up to 64 MiB for each QPU node, within the memory for batches in flight. Padding costs up to 2 MiB of disk for each large program.
+
+## Together
+
+Pools of nodes without and with these changes ran the same programs and the same link kernel at once, three times, with equal digests. The machine's load was 90.
+
+| CPU us a shot, state teleportation | Before | After |
+|---|---|---|
+| Links | 47.9, 47.5, 44.3 | 43.7, 44.0, 40.2 |
+| QPUs | 53.7, 52.3, 52.4 | 38.7, 38.2, 37.1 |
+| Decoders | 144.6, 142.4, 144.0 | 135.3, 131.3, 138.8 |
+| All nodes | 246, 242, 241 | 218, 214, 216 |
+
+That is 1.11 to 1.13 times as fast, before the hashing. The default plan took 313, 185 and 241 us against 172, 139 and 173, but **that is no fair comparison**:
+at this load, ordinary steps of starved decoders lasted 2 s, were taken for long steps, and made the old pool repeat batches. The rows above suggest 1.1 for it too.
+
+A real worker of 6 cores that saw 12 GiB ran the family beside release 0.5.0, once. It includes other changes since then, also to the planner and the timeline.
+
+| | 0.5.0 | Now |
+|---|--:|--:|
+| Links, QPUs and decoders, us a shot | 71, 30, 123 | 52, 27, 111 |
+| The worker's own process, CPU s | 13.7 | 7.1 |
+| Peak PSS with three hosts and the mapped programs, GiB | 6.0 | 7.8 |
 
 ## Hashing
 
@@ -87,4 +109,5 @@ A wrong guess: the first comparison gave tables in huge pages 4%. The variants r
   No machine instruction has over 2% of the samples. Random rows take about a quarter, and the later phases move 19 KB a shot through memory.
 - **The scan**, 4 us, waits for memory: it reads 6.6 KB and writes 3.3 KB a shot.
 - **Agents and etcd** take 0.17 cores when idle, 0.3 with this family and 0.6 with small codes. Their profile is flat, and mostly replication.
+- **A second timeline.** If the family's plans split into eight and two members, links take about 50 us instead of 37.
 - **Small codes** are slower than in 0.4.0 only in their links, of which 92% is the timeline's kernel.
