@@ -16,6 +16,7 @@ from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import DisputeCause
 from qpunet.support.errors import SweepDeletedError
 from tests.ledger.test_finality import draw_entry, list_statuses, read_result
+from tests.support.known_issues import parametrize_trigger
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 from tests.support.ledger_state import Ledger
 
@@ -300,6 +301,23 @@ def test_one_step_deletes_a_bounded_number_of_shared_batches(ledger, max_shared_
         ledger.apply(PurgeSweeps(max_shared_count))
     assert counts == ([120, 70, 20] if max_shared_count else [120])
     assert read_rows(ledger).keys() <= BOUNDED_TABLES | {"deleted_sweeps"}
+
+
+@parametrize_trigger("is_one_configuration", "one step purges all records of a configuration")
+def test_one_step_deletes_a_bounded_number_of_unaudited_results(
+    ledger, monkeypatch, is_one_configuration
+):
+    monkeypatch.setattr(deletion, "_ROWS_PER_STEP", 50)
+    batch_count = 1000 if is_one_configuration else 10
+    sweep = create_sweep("a", shots=100 * batch_count, configuration_count=1000 // batch_count)
+    ledger.apply(sweep)
+    for index in range(len(sweep.configurations)):
+        ledger.apply(create_plan(key := get_key(sweep, index)))
+        for batch_index in range(batch_count):
+            ledger.apply(create_worker_batch(key, batch_index))
+    ledger.apply(DeleteSweep(sweep.sweep_id))
+    ledger.apply(PurgeSweeps(50))
+    assert 500 < len(ledger.state.unaudited_results.list_keys()) < 1000
 
 
 def test_a_configuration_that_starts_during_a_purge_gets_the_results_of_a_fresh_run(ledger):
