@@ -46,6 +46,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Three ranges of fidelity, and rival searches](planner-ranges.md)
 - [The time of a reference plan](planner-time.md)
 - [Six cuts in the time of a compilation](compilation-time.md)
+- [What a family's compilations share, and faster searches](family-compilation.md)
 - [Refinement: one annealer at several levels](refinement.md)
 - [One router for every strategy](router.md)
 - [The plan file format](plan-files.md)
