@@ -44,6 +44,9 @@ A *hit* is a compilation that finds another member's stages in `call_cached`.
 Plans and programs had equal digests on 13 small circuits of other kinds, and in five reference families, until the walk sums' edges were sorted.
 That changed one plan of the ten that were compared again, at a predicted rate of 0.18 against 0.21. With and without the skipping, its 13,647 sums were equal, so rounding decided a tie.
 
+`test_budget_that_a_restricted_option_meets_keeps_its_accuracy` failed once the new link kernel had changed its plans, with 98 errors against 73 and a bound of 1.3 times.
+A million shots gave 1,512 against 1,583, so its sample was too small. It now takes six times the shots, with the same bound and seed.
+
 A family's cache entries grew from about 100 MB to about 150 MB. The limit of 512 MiB holds three families.
 
 ### The rows' length matters more than their cost

@@ -80,7 +80,9 @@ def test_budget_that_a_restricted_option_meets_keeps_its_accuracy(key):
     budget = {"budget": {key: 1.02 * costs[key]}}
     limited = [compile_text(text, sections, budget) for text in texts]
     assert [item.summary["objective"] for item in limited] == ["accuracy"] * 2
-    assert sum(map(sample_error_rate, limited)) < 1.3 * sum(map(sample_error_rate, restricted))
+    # About 450 errors on each side put the bound four standard errors above equal rates.
+    rates = [sum(sample_error_rate(x, 300_000) for x in plans) for plans in (limited, restricted)]
+    assert rates[0] < 1.3 * rates[1]
 
 
 def test_budget_between_the_cheapest_and_the_best_plan_gives_a_plan_between_them():
