@@ -108,7 +108,9 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Charging what bypasses a share](bounded-bypasses.md)
 - [Audits before the commit](final-results-audits.md). **Partly superseded** by [audit-cost.md](audit-cost.md).
 - [The cost of audits](audit-cost.md)
+- [Held shots and the cost of audits on a backlog](held-shots.md)
 - [One sweep on many workers](one-sweep-on-many-workers.md)
+- [The last audits of a sweep, and slow auditors](last-audits.md)
 - [Repeating an excluded worker's results](audit-repetition.md)
 - [The commit pause after a host fails](worker-failover.md)
 - [Running identical work once](reuse.md)

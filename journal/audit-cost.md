@@ -63,3 +63,4 @@ busy programs, so they were silent for 6 s and lost their sessions. The runs abo
 ## Open
 
 A window that lasts a whole configuration holds about 100 s of the cluster's work. The first minutes therefore commit little, and a lost host takes its share along.
+[held-shots.md](held-shots.md) bounds that.

@@ -55,11 +55,20 @@ def test_an_audit_at_full_speed_runs_once(ledger, worker_ids, kind):
 def test_a_slow_auditor_gets_no_further_audit_that_another_machine_can_run(ledger, worker_ids):
     cluster, _, auditor = start_audit(ledger, worker_ids, "plan")
     cluster.advance_time(15)
+    cluster.run_until_idle([name for name in cluster.machines if name != auditor])
     cluster.run_until_idle()
     cluster.audits.clear()
     cluster.submit_sweep(shots=BATCH_SIZE)
     cluster.run_until_idle()
     assert cluster.audits and auditor not in [name for name, _ in cluster.audits]
+
+
+def test_an_auditor_that_ends_before_the_second_one_does_not_count_as_slow(ledger):
+    cluster, _, auditor = start_audit(ledger, "abc", "plan")
+    cluster.advance_time(15)
+    assert len(find_auditors(cluster, "plan")) == 2
+    cluster.run_until_idle([auditor])
+    assert cluster.scheduler._machines.find_executor(auditor).slow_until < cluster.now
 
 
 def test_a_computing_host_comes_before_the_only_other_worker_if_that_is_slow(ledger):
@@ -68,9 +77,9 @@ def test_a_computing_host_comes_before_the_only_other_worker_if_that_is_slow(led
     cluster.run_until_idle()
     cluster.scheduler._machines.find_executor("b").slow_until = math.inf
     cluster.audits.clear()
-    key = cluster.submit_sweep(shots=BATCH_SIZE, configuration_count=3)
+    key = cluster.submit_sweep(shots=BATCH_SIZE, configuration_count=12)
     cluster.run_until_idle()
-    assert cluster.list_counts(key) == [("completed", BATCH_SIZE, 0)] * 3
+    assert cluster.list_counts(key) == [("completed", BATCH_SIZE, 0)] * 12
     assert "b" not in [name for name, _ in cluster.audits]
 
 

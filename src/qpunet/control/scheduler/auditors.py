@@ -161,6 +161,8 @@ class Auditors:
     ) -> Executor | None:
         """Return the first of `candidates` that has room for the audit now."""
         work = window.work
+        if now < window.started_at + _PREFERENCE_TIMEOUT_S:  # Another one will have room sooner.
+            candidates = [x for x in candidates if not _is_slow(x, now)] or candidates
         needs_host = bool(window.votes) or not any(x.machine.is_worker for x in candidates)
         for executor in candidates:
             machine = executor.machine
@@ -227,9 +229,7 @@ class Auditors:
         if window.is_urgent:
             workers = trusted + workers
         elif now < window.started_at + _PREFERENCE_TIMEOUT_S:
-            workers[1:] = [
-                x for x in workers[1:] if _is_prepared(x, window) and not _is_slow(x, now)
-            ]
+            workers[1:] = [x for x in workers[1:] if _is_prepared(x, window)]
         candidates = first_hosts + sorted(workers + computing_hosts, key=lambda x: _is_slow(x, now))
         return candidates or self._list_last_candidates(window, now)
 
@@ -252,8 +252,7 @@ class Auditors:
         return [
             x
             for x in self.list_candidates(window, now) or ()
-            if x.accepts_runs
-            and not (_is_slow(x, now) or is_same_machine(x.identity, window.worker_id))
+            if x.accepts_runs and not is_same_machine(x.identity, window.worker_id)
             if window.is_from_host
             or not x.machine.is_worker
             or is_verified(window.worker_id, capability)

@@ -46,10 +46,12 @@ Workers may all get the same fault later. So a host that has room also takes eac
 batch and run, and one audit a minute of a sweep that has work left.
 
 A machine has room for one audit for each compile slot, and each program that an audit must build
-takes a slot. A first result or a much smaller sweep does not wait for other users' audits.
+takes a slot. A first result or a much smaller sweep does not wait for other users' audits, and
+batches that need no compilation do not wait for plans.
 
 Once an audit has taken 2 s longer than the worker's lease, a second machine runs it too, if that
-should need under half of the remaining time. The first auditor is then the last choice for 60 s.
+should need under half of the remaining time. Unless the first auditor still ends first, it is then
+the last choice for 60 s.
 
 An auditor is passed over if it lacks the decoder or the memory, fails, or has had transient
 failures for 15 s. So is one that *blocks*:
@@ -401,6 +403,8 @@ class AuditTable:
     ) -> None:
         executor, work = lease.executor, window.work
         del lease.windows[work.key], window.audit_leases[lease]
+        if any(other.executor is not executor for other in window.audit_leases):
+            executor.slow_until = -math.inf  # It has been the faster of two auditors.
         window.deadline, self.windows.changed[window] = math.inf, None
         work.sweep.audits.blocked_auditors.pop((executor.identity, work.traits.decoder), None)
         work.sweep.audits.failure_spans.pop((executor.identity, work.traits.decoder), None)
