@@ -32,7 +32,7 @@ then costs about 200 us. Its time therefore follows the number of wake-ups, and 
 | Change | Before | After |
 |---|---|---|
 | Timelines compared by checksums: a task hashes the shared arrays, and each program its own once | 1.6 us | 0.3 |
-| Arenas of a quarter of the memory limit instead of an eighth: system time of QPU and decoder nodes, in separate runs | 4.3 us | 3.0 |
+| Arenas of a quarter of the memory limit instead of an eighth, on 12 QPU nodes with a limit of 6 GiB: QPU and decoder nodes | 134.9 us, 3.1 in the system | 132.5, 2.0 |
 | Records scanned where they arrived, with the syndromes' lines prefetched | 6.8 us with the counts | 4.9 |
 | That, and defects listed inside the matcher with `vpcompressb`: a whole decoding at fidelity 0.98 | 55.0 us | 49.8 |
 | The same at distances 3, 5, 7 and 11 | 12.3, 127, 648, 1,879 ns | 10.6, 116, 611, 1,723 |
