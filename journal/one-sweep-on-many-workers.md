@@ -64,6 +64,25 @@ These are means of seeds 0 to 5, whose range is about 4 s to each side. None was
 The second step is within the noise in time, and is kept for its CPU time. Dividing gains nothing, because ten members take 4.4 s on 8 cores and the costliest
 one takes 4.2 s by itself. Both rejected changes are in `experiments/split_audits.patch`.
 
+## Auditors that could not join
+
+A third real run took 107 s against a limit of 53, and the virtual sweep's costs were calibrated on it. In its traces, the families with the slowest searches found no idle machine.
+One audit of a plan kept a machine from joining any family of the sweep, and it then often joined another family than the one whose programs it had just compiled.
+
+These are means of seeds 0 to 5 on the virtual clock. Single runs range from 85 to 108 s because of their last audits, so only the other columns show a gain.
+
+| Change | Seconds | Last batch, s | Rebuilds | Compilations, CPU s |
+|---|--:|--:|--:|--:|
+| Before | 92.6 | 87.0 | 1,334 | 8,290 |
+| An auditor of plans may join, and prefers their family | 92.5 | 84.2 | 1,174 | 7,505 |
+| Alone: a machine copies members before its own plan has committed | 93.7 | 85.3 | 1,300 | 8,228 |
+| Both (chosen) | 91.6 | 84.1 | 1,128 | 7,336 |
+| Rejected: also divide the plans evenly among a family's machines | 93.5 | 86.2 | 1,201 | 7,694 |
+
+1.5 times the limit, 80 s, is **missed**. The leases alone take 69 s of every core, and cores idle for about 10 s in the head and 10 s in the tail.
+A timeline still has 6.2 members. A third of the families have two timelines, and the other small groups run while cores would idle.
+Moving machines between families early, instead of joining late, was not built: with four machines for each family, it would save an estimated 2 s.
+
 ## Open
 
 - **Committed shots still come late**: 10% after 70 s and 85 to 95% after 90 s. A worker runs only 15 batches of each member, and every window repeats its latest one.
