@@ -27,7 +27,7 @@ get equal shares within a minute today, and turns would end that.
 
 ## Results
 
-"Before" is 2d3acbff. "After" also has the cheaper audits of the same day, which account for most of the gain in the computed column.
+"Before" is 2d3acbff. "After" is 97ca5002, or an earlier commit for 10,000,000 shots. It also has the cheaper audits of the same day, which account for most of the gain in the computed column.
 
 | 40 users, one hour | Finished at 1,030 s | Finished | Computed | Open | Users over the mean | A late user's single configuration, s | A late sweep's first configuration, s |
 |---|--:|--:|--:|--:|--:|--:|--:|
@@ -43,14 +43,20 @@ get equal shares within a minute today, and turns would end that.
 A small job took 1.2 to 2.7 s before, and 1.2 to 2.0 s after. With `--varied` on 20 workers, 270 finished in 1,030 s instead of 80.
 With 10,000,000 shots on 20 workers, 170 finished in 4,120 s instead of 10, and a late single configuration took 766 s instead of 781.
 
+With 1,000 machines of 8 cores in the tests' simulation, 1,670 configurations had finished after 220 s instead of 12. But 29,500 were open, against 35,200,
+because the first users compile on every machine.
+
+On real processes, four users queued families of about 400 CPU seconds on two workers of 2 cores, in one run. Two users ran at a time, and the other two followed after 4 minutes.
+30 configurations were open in between, and a small job took 0.8 to 1.4 s, and once 8.3. The first family completed over 45 s after its user's CPU time had stopped growing; that wait was not traced.
+
 ## What it costs
 
 - With more users than machines, an hour holds only two or three families of each user, so shares differ by one family. A sweep makes no progress between its turns.
 - On one host, a late sweep's first configuration came later. Before, the limit on open programs let each user run three members at a time, which finished
   early and cost 20% of the throughput.
 - A newcomer starts level with the user who is furthest behind, so it can gain about one family.
-- Choosing a lease takes the leader longer: 400 us instead of 270 with 300 simulated machines, and 550 instead of 330 with one. A first version took 5 to 10 times
-  as long, because it summed every held family's batches for each choice.
+- Choosing a lease takes the leader longer: 400 us instead of 270 with 300 simulated machines, 690 instead of 340 with 1,000, and 550 instead of 330 with one.
+  A first version took 2 to 10 times as long, because it summed every held family's batches for each choice.
 
 ## Each change's gain
 
