@@ -84,7 +84,8 @@ A real worker of 6 cores that saw 12 GiB ran the family beside release 0.5.0, on
 Nodes read the page cache, whose bytes change only by a write or by a new read after an eviction. A write changes the file's `ctime`.
 An eviction removes the page from every mapping, so the executor maps the files before it hashes them, never touches that mapping,
 and later looks in `/proc/self/pagemap` for whether all pages are still there. A failure of the work still hashes everything. So does every batch
-on a file system without a block device, such as tmpfs, NFS or an overlay, under `ulimit -v`, or beyond 8,192 mapped files.
+on a file system without a block device, such as tmpfs, NFS or an overlay, under `ulimit -v`, beyond 8,192 mapped files,
+or while [a process has a file open for writing](bugs/scheduling/write-through-an-earlier-mapping.md).
 
 It costs two things. The mapped files count in the executor's resident size, though they take no further memory. And a bit that flips in the
 *memory* of the page cache is now found within about a minute instead of before the next report. Until then only audits guard against it, as they do for the nodes' own memory.

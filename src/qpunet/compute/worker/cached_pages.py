@@ -2,14 +2,17 @@
 
 Readers get a file's bytes from the page cache. Those change only by a write, which changes the
 file's times, or by a new read from the disk after an eviction. An eviction removes a page from
-every mapping, so a mapping that is filled once and never touched shows it.
+every mapping, so a mapping that is filled once and never touched shows it. A writable mapping
+changes the times only with its first write to a page, so no process may have one already.
 """
 
 import ctypes
+import fcntl
 import math
 import mmap
 import os
 import resource
+import signal
 import time
 import weakref
 from collections.abc import Collection
@@ -53,6 +56,8 @@ class CachedPages:
                 raise OSError(f"{path} is on no block device")
             if time.time_ns() - status.st_ctime_ns < _TIME_RESOLUTION_NS:
                 raise OSError(f"{path} has just been written")
+            if _is_open_for_writing(path):
+                raise OSError(f"{path} is open for writing")
             pages = map_file(path, mmap.PROT_READ, mmap.MAP_SHARED | mmap.MAP_POPULATE)
             _mappings[id(pages)] = pages
             self._files.append((path, _get_version(status), pages))
@@ -67,6 +72,19 @@ class CachedPages:
                 )
         except OSError:
             return False
+
+
+def _is_open_for_writing(path: Path) -> bool:
+    """The kernel refuses a read lease on such a file. Without leases, this returns False."""
+    with path.open("rb", buffering=0) as file:
+        try:
+            # A writer that arrives during the lease would otherwise end this process with SIGIO.
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        except OSError as error:
+            return isinstance(error, BlockingIOError)
+    return False
 
 
 def _is_present(page_map_descriptor: int, pages: Any) -> bool:
