@@ -112,3 +112,8 @@ A wrong guess: the first comparison gave tables in huge pages 4%. The variants r
 - **Agents and etcd** take 0.17 cores when idle, 0.3 with this family and 0.6 with small codes. Their profile is flat, and mostly replication.
 - **A second timeline.** If the family's plans split into eight and two members, links take about 50 us instead of 37.
 - **Small codes** are slower than in 0.4.0 only in their links, of which 92% is the timeline's kernel.
+
+## A regression from the checksums
+
+The first version split a whole link group if any member's checksum differed. Intact members with and without `attempt_dephasing` have equal times but other registers,
+so one such member ended all sharing. A tester (a model) found it, and so did the fault test whose planted defect needs a shared timeline. Groups now split by checksum.

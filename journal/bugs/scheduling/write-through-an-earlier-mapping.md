@@ -9,6 +9,6 @@ Later ones went unnoticed until the next full hash, up to a minute later.
 **Fix.** A file that any process has open or mapped for writing is hashed after every batch. The kernel refuses a read lease on such a file, so the executor takes and releases one before it
 trusts the times. A process that opens the file later changes them with its first write. `fdatasync` would also make the next write visible, but would force every program onto the ledger's disk.
 
-**Cost.** Five system calls for each file whenever it is mapped. Where the system grants no leases, the gap remains.
+**Cost.** Five system calls for each file whenever it is mapped. Where the system grants no leases, every batch hashes its programs.
 
 **Test.** `tests/worker/test_damaged_cache.py`: `test_write_through_an_earlier_mapping_is_detected`.

@@ -56,8 +56,7 @@ class CachedPages:
                 raise OSError(f"{path} is on no block device")
             if time.time_ns() - status.st_ctime_ns < _TIME_RESOLUTION_NS:
                 raise OSError(f"{path} has just been written")
-            if _is_open_for_writing(path):
-                raise OSError(f"{path} is open for writing")
+            _check_no_writer(path)
             pages = map_file(path, mmap.PROT_READ, mmap.MAP_SHARED | mmap.MAP_POPULATE)
             _mappings[id(pages)] = pages
             self._files.append((path, _get_version(status), pages))
@@ -74,17 +73,13 @@ class CachedPages:
             return False
 
 
-def _is_open_for_writing(path: Path) -> bool:
-    """The kernel refuses a read lease on such a file. Without leases, this returns False."""
+def _check_no_writer(path: Path) -> None:
+    """Raise `OSError` if `path` is open for writing, or if the system grants no read leases."""
     with path.open("rb", buffering=0) as file:
-        try:
-            # A writer that arrives during the lease would otherwise end this process with SIGIO.
-            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
-        except OSError as error:
-            return isinstance(error, BlockingIOError)
-    return False
+        # A writer that arrives during the lease would otherwise end this process with SIGIO.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
 
 
 def _is_present(page_map_descriptor: int, pages: Any) -> bool:
