@@ -205,3 +205,12 @@ Of that run's 88 s, 42 are above the limit. In seconds of the whole cluster:
 | 6 | The hypervisor, the workers' own processes and small gaps | |
 
 1.5 times the limit is 69 s, and the CPU time alone is 60.5. That leaves under 9 s for a head and a tail that now take 22.
+
+## On 32 cores
+
+`throughput.sweeps fifth` alternated 0.5.0 and e545d73c on an idle EPYC with AVX2: 417.0, 362.6 and 341.7 s against 343.5, 313.1 and 308.8 s. The pairs' gains are 1.21, 1.16 and 1.11,
+and the machine's drift favours the later run of each. 0.5.0 had been 1.26 times as fast as 0.4.0.
+
+The matcher is now 63% of a shot. 25 times sinter's speed needs 219 s, or 107 us a shot, and the matcher alone takes 96.
+
+`throughput.sweeps probabilities --distance 23 --qpu-count 29` alternated 0.4.0 and 4006cd48: 76.6, 70.8 and 67.6 s against 67.4, 62.4 and 58.9 s. Its links are still a quarter slower than 0.4.0's.
