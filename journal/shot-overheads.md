@@ -116,4 +116,4 @@ A wrong guess: the first comparison gave tables in huge pages 4%. The variants r
 ## A regression from the checksums
 
 The first version split a whole link group if any member's checksum differed. Intact members with and without `attempt_dephasing` have equal times but other registers,
-so one such member ended all sharing. A tester (a model) found it, and so did the fault test whose planted defect needs a shared timeline. Groups now split by checksum.
+so one such member ended all sharing. A tester (a model) found it. Groups now split by checksum.
