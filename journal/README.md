@@ -102,6 +102,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Forecasts, priorities and downloads](forecasts.md). Its priors are **superseded** by [forecast-priors.md](forecast-priors.md).
 - [Forecasts that were 8 to 1,000 times off](forecast-priors.md)
 - [Finishing a backlog's families one after another](serial-families.md)
+- [A backlog on 40 real workers](real-backlog.md)
 - [Leases for shared timelines, long units and workers](leases.md). **Partly superseded** by [leases-at-scale.md](leases-at-scale.md).
 - [Leases for 1,000 workers of 8 cores](leases-at-scale.md)
 - [What blocks an agent's event loop](agent-event-loop.md)

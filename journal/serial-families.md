@@ -55,8 +55,34 @@ On real processes, four users queued families of about 400 CPU seconds on two wo
 - On one host, a late sweep's first configuration came later. Before, the limit on open programs let each user run three members at a time, which finished
   early and cost 20% of the throughput.
 - A newcomer starts level with the user who is furthest behind, so it can gain about one family.
-- Choosing a lease takes the leader longer: 400 us instead of 270 with 300 simulated machines, 690 instead of 340 with 1,000, and 550 instead of 330 with one.
+- Choosing a lease takes the leader longer, but a large cluster needs fewer leases. See the next section.
   A first version took 2 to 10 times as long, because it summed every held family's batches for each choice.
+
+## The leader's CPU time
+
+This is `Scheduler.grant_leases` in the tests' `Simulation`, with 40 users' reference sweeps, in three alternating runs on an overloaded computer.
+The period is from 60 to 100 simulated seconds, or to 160 with one machine. It does not include audits or events.
+
+| Machines x cores | Version | Grants | us per grant | ms per simulated second |
+|---|---|--:|--:|--:|
+| 1 x 32 | 1d26fab6, without serial families | 367 | 335, 475, 391 | 1.2, 1.7, 1.4 |
+| | ef80f2c1, with them | 324 | 1,137, 1,083, 1,219 | 3.7, 3.5, 3.9 |
+| | optimized | 324 | 884, 911, 833 | 2.9, 3.0, 2.7 |
+| 300 x 8 | 1d26fab6 | 4,159 to 4,594 | 262, 195, 209 | 30, 20, 23 |
+| | ef80f2c1 | 3,040 to 3,209 | 408, 340, 366 | 31, 26, 29 |
+| | optimized | 3,046 to 3,113 | 327, 263, 279 | 25, 20, 22 |
+| 1,000 x 8 | 1d26fab6 | 11,034 to 11,340 | 280, 187, 266 | 79, 52, 73 |
+| | ef80f2c1 | 5,743 | 655, 664, 551 | 94, 95, 79 |
+| | optimized | 5,743 | 460, 493, 564 | 66, 71, 81 |
+
+The time per grant overstated the cost: the last column is what limits the cluster's size. Later periods were not measured again.
+
+The profile was flat, except that `list_joinable` took 30% with 1,000 machines. The optimized version counts a work's pending batches once for each estimate,
+estimates a family once in `is_serial`, and avoids generators, `max` and calls of generic aliases in the innermost functions. These were measured only together.
+A digest of all grants is unchanged with 1, 40, 300 and 1,000 machines. That comparison needs fixed hashes of `UserQueue` and `SweepQueue`,
+since with hashes of addresses even one version's runs differ. `choose_overload_task`, for one, breaks ties in the order of a set.
+
+Skipping `list_joinable` or the sort of the users would save more. But later choices reuse their results, so that would change decisions.
 
 ## Each change's gain
 
@@ -90,3 +116,5 @@ Merging long families took the run with 10,000,000 shots from 70 finished to 170
 
 The gap between computed and finished is now about half a family for each machine, which is the least that whole families allow. The first user of an empty cluster still
 compiles a family on every machine, and those stay open until its turns come.
+
+A late sweep of long families can still open many: 10 within 25 s on 12 simulated machines of 4 cores, beside three other users. The cause was not traced.

@@ -84,7 +84,8 @@ A real worker of 6 cores that saw 12 GiB ran the family beside release 0.5.0, on
 Nodes read the page cache, whose bytes change only by a write or by a new read after an eviction. A write changes the file's `ctime`.
 An eviction removes the page from every mapping, so the executor maps the files before it hashes them, never touches that mapping,
 and later looks in `/proc/self/pagemap` for whether all pages are still there. A failure of the work still hashes everything. So does every batch
-on a file system without a block device, such as tmpfs, NFS or an overlay, under `ulimit -v`, or beyond 8,192 mapped files.
+on a file system without a block device, such as tmpfs, NFS or an overlay, under `ulimit -v`, beyond 8,192 mapped files,
+or while [a process has a file open for writing](bugs/scheduling/write-through-an-earlier-mapping.md).
 
 It costs two things. The mapped files count in the executor's resident size, though they take no further memory. And a bit that flips in the
 *memory* of the page cache is now found within about a minute instead of before the next report. Until then only audits guard against it, as they do for the nodes' own memory.
@@ -111,3 +112,8 @@ A wrong guess: the first comparison gave tables in huge pages 4%. The variants r
 - **Agents and etcd** take 0.17 cores when idle, 0.3 with this family and 0.6 with small codes. Their profile is flat, and mostly replication.
 - **A second timeline.** If the family's plans split into eight and two members, links take about 50 us instead of 37.
 - **Small codes** are slower than in 0.4.0 only in their links, of which 92% is the timeline's kernel.
+
+## A regression from the checksums
+
+The first version split a whole link group if any member's checksum differed. Intact members with and without `attempt_dephasing` have equal times but other registers,
+so one such member ended all sharing. A tester (a model) found it. Groups now split by checksum.

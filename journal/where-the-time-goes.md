@@ -140,3 +140,77 @@ The fixes since 0.5.0 (admission by bytes, balanced loads, audits of hosts) were
 1. Before any change: where does the time of one sweep on 1,000 cores go now? That needs the same 125 workers of 8 cores.
 2. After the changes: how do they compare with 0.5.0, in turn on one such cluster?
 3. How many configurations does a backlog of 48 sweeps finish on 40 workers of 4 cores? That is the smallest cluster with a machine for each user.
+
+The third has [its own entry](real-backlog.md).
+
+## Third table: before any change, at 1d26fab6
+
+One run on 125 workers of 8 Zen 4 vCPUs took **107.1 s**, against a limit of 53 s. So the fixes since 0.5.0 had not changed the picture. A timeline cost 195 us and 17.5 for each member.
+
+| Phase | Machines finished: 50 / 90 / 100%, s | CPU s |
+|---|--:|--:|
+| Searches, and their audits | 12.2 / 18.4 / 23.0, and 11.4 / 16.1 / 18.6 | 676, 455 |
+| Plans of the other members, and their audits | 15.8 / 23.9 / 27.1, and 17.4 / 25.1 / 31.4 | 2,059, 2,161 |
+| Rebuilds | 84.0 / 91.5 / 95.4 | 5,293 |
+| Sampling, and its audits | 89.4 / 93.5 / 97.7, and 97.2 / 102.1 / 106.9 | 55,418, 8,507 |
+
+Up to the 90%, cores computed shots for 61% of the time, compiled for 12% and idled for 21%. The last 9 s were audits with cold programs, of 14 to 20 s each.
+
+## Fourth table: 0.5.0 and ef80f2c1 in turn
+
+Six runs alternated on one pool of 125 workers of 8 Zen 4 vCPUs, each with new hosts' directories and empty caches. The changes are [the timeline kernel](timeline-kernel.md),
+[a shot's overheads](shot-overheads.md), [compilations](family-compilation.md) and [the last audits](last-audits.md), whose entries have each one's own gain.
+
+| | 0.5.0 | ef80f2c1 |
+|---|---|---|
+| Time, s | 99.9, 100.5, 106.5 | **84.6, 88.4, 80.6** |
+| First commit, s | 18.5, 19.0, 18.4 | 16.3, 16.8, 17.0 |
+| Machines finished in the median run: 50 / 90 / 100%, s | 88.5 / 93.0 / 100.3 | 76.6 / 80.4 / 84.5 |
+| A shot in a group of ten: links + QPUs + decoder, us | 34 + 25 + 101 | 28 + 23.5 + 95 |
+| The limit: 3e8 such shots and one plan of each configuration, on 1,000 cores | 50.5 s | 46 s |
+| Time over the limit, in the median | 2.0 | **1.8**; the target is 1.5 |
+| Audited batches | 2,154, 2,313, 2,267 | 1,795, 1,734, 1,660 |
+
+The gain is 1.19 times, or 12,800 configurations an hour. Each version's three runs gave equal errors in all 300 configurations. `check_digests` computed 18 batches of 9 configurations again on a Xeon, and all were equal.
+
+The rest of this section is the slowest new run.
+
+| Phase | Leases | First start, s | Machines finished: 50 / 90 / 100%, s | One lease: median / slowest 1%, s | CPU s |
+|---|--:|--:|--:|--:|--:|
+| Searches | 29 | 0.1 | 9.9 / 15.9 / 19.6 | 9.8 / 18.9 | 508 |
+| Their audits | 30 | 0.0 | 9.4 / 14.5 / 28.1 | 9.3 / 24.8 | 518 |
+| Plans of the other members | 271 | 2.6 | 12.2 / 15.9 / 24.5 | 6.1 / 9.9 | 1,432 |
+| Their audits | 297 | 2.7 | 12.7 / 17.2 / 37.3 | 4.7 / 13.7 | 1,603 |
+| Rebuilds on further machines | 1,808 | 9.9 | 63.8 / 75.2 / 76.6 | 3.4 / 8.7 | 3,847 |
+| Sampling | 3,069 | 10.0 | 71.9 / 75.2 / 77.8 | 6.5 / 19.0 | 47,446 |
+| Its audits | 701 | 11.4 | 76.6 / 79.8 / 88.2 | 1.8 / 11.8 | 5,136 |
+| Everything | | | 76.7 / 79.8 / 88.2 | | 60,500 |
+
+Up to the 90%, cores computed shots for 65.3% of the time and compiled for 10.2%. The worker's own process, which sends 0.04 MB/s, took 0.7%, the hypervisor 3.4% and waits for the disk nothing.
+They idled for 6.6% beside a compilation, 3.3% beside too few batches, and 9.5% without a lease. `cluster status` took 29 ms at the median and 92 ms for the slowest 1%.
+
+**Why the last ones were last.** More work, again audits. Three machines each got several audit leases between 71 and 74 s, and ran them until 83 to 86 s. Two audits of one member followed, for 1.4 s.
+
+## What stands in the way now
+
+Of that run's 88 s, 42 are above the limit. In seconds of the whole cluster:
+
+| Seconds | Cause | Why it stays |
+|--:|---|---|
+| 9 | Idle cores in the first 20 s | 30 searches can use 240 cores at most, and take 10 s. Their CPU time fell by only a sixth. |
+| 13 | Idle cores in the last 18 s | Families end between 51 and 78 s, since each has whole machines and `state` plans cost up to twice as much. A window's audit starts only after it. |
+| 7 | Audits of batches and plans | Each machine's last batch of a configuration must be repeated, and a machine runs only about 15. |
+| 4 | Rebuilds | Workers have no open port, so programs cannot move between them. |
+| 3 | Timelines with fewer than ten members | A third of the families choose another plan at some fidelity. |
+| 6 | The hypervisor, the workers' own processes and small gaps | |
+
+1.5 times the limit is 69 s, and the CPU time alone is 60.5. That leaves under 9 s for a head and a tail that now take 22.
+
+## On 32 cores
+
+`throughput.sweeps fifth` alternated 0.5.0 and e545d73c on an idle EPYC with AVX2: 417.0, 362.6 and 341.7 s against 343.5, 313.1 and 308.8 s. The pairs' gains are 1.21, 1.16 and 1.11,
+and the machine's drift favours the later run of each. 0.5.0 had been 1.26 times as fast as 0.4.0.
+
+The matcher is now 63% of a shot. 25 times sinter's speed needs 219 s, or 107 us a shot, and the matcher alone takes 96.
+
+`throughput.sweeps probabilities --distance 23 --qpu-count 29` alternated 0.4.0 and 4006cd48: 76.6, 70.8 and 67.6 s against 67.4, 62.4 and 58.9 s. Its links are still a quarter slower than 0.4.0's.

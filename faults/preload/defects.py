@@ -200,6 +200,17 @@ def _plant_shared_statistics() -> None:
     _wrap_function(LinkRun, "_add_statistics", add_statistics)
 
 
+def _delay_batches_until_planned() -> None:
+    """No defect: a short configuration could otherwise end alone, before the next has its plan."""
+    from qpunet.control.scheduler.placement import Placement
+
+    def choose_batches(original: Any, placement: Any, machine: Any, works: Any, *args: Any) -> Any:
+        planned_works = [work for work in works if not work.sweep.unplanned_count]
+        return original(placement, machine, planned_works, *args)
+
+    _wrap_function(Placement, "choose_batches", choose_batches)
+
+
 def _plant_repeated_batch() -> None:
     """The entry with batch 1 is counted twice, as a retry after a lost reply could be."""
     from qpunet.control.ledger import sampling
@@ -270,3 +281,5 @@ def plant_defect(name: str) -> None:
     module_name, plant = _DEFECTS[name]
     if module_name in sys.orig_argv:
         plant()
+    if plant in (_plant_shared_faults, _plant_shared_statistics) and _AGENT_MODULE in sys.orig_argv:
+        _delay_batches_until_planned()

@@ -261,6 +261,15 @@ def test_a_machine_finishes_its_serial_family_whatever_the_users_share(ledger, i
     assert forecast.finish_seconds == pytest.approx(999 * 3**3 / core_count, rel=1e-3)
 
 
+def test_a_serial_family_of_a_later_sweep_waits_for_the_earlier_one(ledger):
+    sweep_ids = [submit_sweep(ledger, name, (3,), measured_count=1) for name in "ab"]
+    scheduler, machine = create_scheduler(ledger, core_count=4), Machine("m", False, 4, 0, None)
+    machine.attach_work(work := scheduler.queue.works[sweep_ids[1], 0], 1)
+    machine.serial_family = work.family
+    forecast = get_forecasts(ledger, sweep_ids, scheduler=scheduler)[sweep_ids[1]]
+    assert forecast.start_seconds == pytest.approx(999 * 3**3 / 4, rel=1e-3)
+
+
 def test_a_family_pays_for_one_timeline(ledger):
     sweep_id = submit_sweep(ledger, "a", (3,) * 4)
     for index in range(4):

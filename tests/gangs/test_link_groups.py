@@ -7,6 +7,7 @@ import os
 import shutil
 import signal
 import time
+from unittest.mock import Mock
 
 import pytest
 
@@ -14,6 +15,7 @@ from qpunet.compute.gangs import node_blocking, node_pool
 from qpunet.compute.gangs.batch_program import BatchFailedError
 from qpunet.compute.gangs.node_directory import sample_process
 from qpunet.compute.gangs.node_handle import NodeHandle
+from qpunet.compute.nodes.link_task import LinkGroup, LinkTask
 from qpunet.compute.nodes.messages import RunLinks
 from qpunet.support.arrays import unpack_arrays
 from qpunet.support.errors import UnavailableError
@@ -119,6 +121,37 @@ def test_a_damaged_member_changes_no_other_result(programs, tmp_path, name, is_l
             return await gather_outcomes(start_group(pool, [damaged, *programs], 2000))
 
     assert_lone_results(programs, asyncio.run(run())[1:], 2000)
+
+
+def test_members_with_equal_registers_keep_sharing_beside_others(tmp_path, monkeypatch):
+    plan = {"partition": "contiguous", "remote_gate": "gate", "prefetch_depth": 0}
+    values = {"rounds": 20, "decoder": "none", "plan": plan | {"packing": "none"}}
+    programs = [
+        build_program(
+            tmp_path / f"{basis}-{value}", basis=basis, qpu={"attempt_dephasing": value}, **values
+        )
+        for basis in "xz"
+        for value in (0, 0.003)
+    ]
+    requests, send = [], NodeHandle.send
+
+    def record_request(node, request):
+        requests.append(request)
+        send(node, request)
+
+    async def run():
+        async with start_pool(tmp_path / "sockets", counts=(4, 1, 1)) as pool:
+            return await gather_outcomes(start_group(pool, programs, 2000))
+
+    monkeypatch.setattr(NodeHandle, "send", record_request)
+    assert_lone_results(programs, asyncio.run(run()), 2000)
+    # A node does not report its groups, so its request runs again in this process.
+    request = next(request for request in requests if isinstance(request, RunLinks))
+    group = LinkGroup(request, Mock(get=lambda _, load_program: load_program()))
+    tasks = [LinkTask(attempt, Mock(), group) for attempt in request.attempts]
+    for task in tasks:
+        task.run_step()
+    assert [task.list_step_members() for task in tasks] == [tasks[::2], tasks[1::2]] * 2
 
 
 def test_members_are_charged_the_link_nodes_time_once(programs, tmp_path, group_sizes):

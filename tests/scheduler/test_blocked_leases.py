@@ -1,5 +1,7 @@
 """Batches whose decoder blocks, spins or waits for another program, on simulated executors."""
 
+from collections import Counter
+
 import pytest
 
 from qpunet.control.scheduler.protocol import LeaseUsage
@@ -62,6 +64,27 @@ def test_a_slow_batch_that_decodes_shots_gets_no_reason_and_runs_once():
     while not job.finished_at:
         simulation.run(10)
         assert len(list_batch_leases(simulation, job)) <= 1 and not get_wait_reasons(simulation)
+
+
+@pytest.mark.parametrize("is_later", [False, True])
+def test_a_lease_without_progress_is_repeated_unless_an_earlier_one_progresses(is_later):
+    simulation = Simulation(2, hosts_per_machine=1, core_count=2)
+    [job] = simulation.submit("ada", 1, 1000, 200, 1, predicted_fraction=1)
+    while not job.committed:
+        simulation.run(10)
+    simulation.run(10)
+    [executor] = next(iter(simulation.machines.values()))
+    leases = [lease for owner, lease in list_batch_leases(simulation, job) if owner is executor]
+    assert len(leases) > 1
+    idle_lease = leases[-1 if is_later else 0]
+    idle_lease.core_count = 0
+    for lease in leases:
+        lease.seconds += 100
+    simulation.run(50)
+    indices = Counter(x.assignment.indices for _, x in list_batch_leases(simulation, job))
+    work = simulation.scheduler.queue.works[idle_lease.assignment.keys[0]]
+    is_repeated = work.is_pending(idle_lease.assignment.indices[0])
+    assert (is_repeated or indices[idle_lease.assignment.indices] > 1) != is_later
 
 
 def test_the_stall_timeout_follows_the_waits_of_a_plugin():

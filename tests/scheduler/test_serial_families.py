@@ -4,7 +4,9 @@ from collections import Counter
 
 import pytest
 
+from qpunet.control.scheduler.placement import _MIN_COPY_RATIO
 from qpunet.control.scheduler.protocol import ShotCost
+from qpunet.control.scheduler.serial_families import Kinds
 from qpunet.control.scheduler.work import WorkTraits
 from tests.support.scheduling import BATCH_SIZE, Job, Simulation
 
@@ -64,6 +66,16 @@ def test_the_size_of_a_users_families_does_not_change_its_share():
     assert max(simulation.cpu_seconds.values()) < 1.25 * min(simulation.cpu_seconds.values())
 
 
+def test_users_with_only_serial_families_of_different_sizes_get_equal_shares():
+    simulation = Simulation(8, 1, 4)
+    submit_families(simulation, "ada", 100, family_seconds=400)
+    submit_families(simulation, "grace", 100, family_seconds=3200)
+    # Unequal reservations show in the first period, and a low credit limit in the second.
+    for seconds in (400, 1200):
+        simulation.run(seconds)
+        assert max(simulation.cpu_seconds.values()) < 1.25 * min(simulation.cpu_seconds.values())
+
+
 @pytest.mark.parametrize("machine_count", [1, 6])
 def test_a_late_user_finishes_a_family_sooner_than_its_share_allows(machine_count):
     simulation = create_backlog(machine_count, 4, user_count=3 * machine_count)
@@ -97,6 +109,24 @@ def test_a_sweep_with_priority_gets_its_users_next_turn(machine_count, user_coun
     assert added_count < 0.25 * sum(job.batch_count for job in jobs)
 
 
+@pytest.mark.parametrize(("machine_count", "user_count"), [(1, 2), (3, 3)])
+def test_an_interleaved_sweep_waits_while_a_sweep_with_priority_awaits_its_turn(
+    machine_count, user_count
+):
+    simulation = create_backlog(machine_count, 4, user_count)
+    simulation.run(100)
+    earlier_jobs = simulation.submit("ada", 2000, 10, batch_seconds=2, compile_seconds=1)
+    simulation.run(100)
+    jobs = submit_families(simulation, "ada", family_count=2, priority=1)
+    simulation.run(30)
+    earlier_count = sum(len(job.committed) for job in earlier_jobs)
+    while not all(job.finished_at for job in jobs):
+        assert simulation.now < 2500
+        simulation.run(10)
+    added_count = sum(len(job.committed) for job in earlier_jobs) - earlier_count
+    assert added_count <= earlier_jobs[0].batch_count
+
+
 def test_a_user_with_a_part_of_many_machines_advances_one_long_family():
     simulation = Simulation(6, 1, 2)
     for index in range(4):
@@ -116,6 +146,34 @@ def test_a_user_who_lags_opens_long_families_on_few_machines():
     simulation.run(100)
     assert len({job.timeline for job in jobs if job.has_plan}) <= 4
     assert simulation.cpu_seconds["late"] > 300
+
+
+def start_long_sweep(other_family_seconds):
+    """Return the placement, the machines and a late user's measured sweep of long families."""
+    simulation = create_backlog(4, 4, user_count=8, family_seconds=other_family_seconds)
+    simulation.run(100)
+    submit_families(simulation, "late", family_seconds=9000)
+    [sweep] = simulation.scheduler.queue.users["late"].list_first()
+    while not sweep.has_result:
+        assert simulation.now < 1000
+        simulation.run(1)
+    return simulation.scheduler._placement, simulation.scheduler._machines.by_name.values(), sweep
+
+
+def test_a_machine_with_a_serial_family_opens_no_further_long_family():
+    placement, machines, sweep = start_long_sweep(other_family_seconds=720)
+    [family, *_] = sweep.active
+    machine = next(x for x in machines if x.reservations and x not in family.machines)
+    sweep.compile_seconds = 1000.0  # A copy of `family` is then too costly.
+    assert sweep.waiting
+    assert placement._add_family(machine, sweep, Kinds.INTERLEAVED) is None
+
+
+def test_a_shared_machine_opens_no_second_long_family_of_a_sweep():
+    placement, machines, sweep = start_long_sweep(other_family_seconds=200)
+    machine = next(x for x in machines if sweep.user in x.families and x.serves_others(sweep.user))
+    assert not machine.reservations
+    assert placement._start_user(machine, sweep.user, _MIN_COPY_RATIO, Kinds.ALL) is None
 
 
 def test_no_reservation_outlives_its_machine_or_its_family():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.known_issues import parametrize_trigger
 from tests.support.scheduling import Simulation
 
 CLUSTER_SHAPES = [(1, 8), (4, 2), (4, 8)]
@@ -43,3 +44,13 @@ def test_a_small_sweep_of_lower_priority_gets_only_its_first_result():
     simulation.run(60)
     assert job.first_result_at < job.submitted_at + 5
     assert len(job.committed) < 20
+
+
+@parametrize_trigger("has_costly_shots", "`size_seconds` counts at most 1 ms for a shot")
+def test_a_sweep_with_a_hundredth_of_the_first_ones_work_runs_beside_it(has_costly_shots):
+    simulation, batch_seconds = Simulation(), 20 if has_costly_shots else 1
+    simulation.submit("ada", 1, 20_000 // batch_seconds, batch_seconds, 1)
+    simulation.run(30)
+    [job] = simulation.submit("ada", 1, 200, 1, 1)
+    simulation.run(200)
+    assert job.finished_at

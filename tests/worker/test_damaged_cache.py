@@ -8,6 +8,7 @@ import mmap
 import os
 import random
 import shutil
+import time
 from dataclasses import replace
 
 import psutil
@@ -140,6 +141,21 @@ def test_damage_to_files_that_are_no_longer_hashed_is_detected(verified_director
     for _ in range(2):
         with pytest.raises(ProgramUnavailableError):
             asyncio.run(run_no_work(verified_directory))
+
+
+def test_write_through_an_earlier_mapping_is_detected(verified_directory):
+    """Only the first write to a clean page changes the file's times."""
+    path = verified_directory.path / "link.bin"
+    with path.open("r+b") as file:
+        mapping = mmap.mmap(file.fileno(), 0)
+    with mapping:
+        mapping[0] ^= 0
+        min_age_ns = cached_pages._TIME_RESOLUTION_NS
+        wait_until(lambda: time.time_ns() - path.stat().st_ctime_ns > min_age_ns)
+        asyncio.run(run_no_work(verified_directory))
+        mapping[0] ^= 1
+    with pytest.raises(ProgramUnavailableError):
+        asyncio.run(run_no_work(verified_directory))
 
 
 def test_files_are_hashed_again_after_their_pages_were_read_again(verified_directory, hashed_paths):

@@ -138,10 +138,24 @@ class LinkGroup:
             self._members[task] = LinkMember(program, batch_key)
         self._initial_members = list(self._members.values())
         if not self._can_share_timeline():
-            for task in self.tasks[1:]:
-                self.remove_task(task)
-                task.join_group(LinkGroup(self._request, self._programs))
+            self._split_members()
+
+    def _split_members(self) -> None:
+        """Move the members that cannot share the first one's timeline to one new group.
+
+        Intact programs with equal times can differ in their registers, as with and without attempt
+        dephasing. The new group splits again if it has to.
+        """
+        members = self._initial_members
+        checksum = members[0].program.initial_checksums[0]
+        self._initial_members = [x for x in members if x.program.initial_checksums[0] == checksum]
+        if not self._can_share_timeline():
             del self._initial_members[1:]
+        group = LinkGroup(self._request, self._programs)
+        for task, member in list(self._members.items()):
+            if member not in self._initial_members:
+                self.remove_task(task)
+                task.join_group(group)
 
     def _can_share_timeline(self) -> bool:
         return len(self._initial_members) < 2 or can_share_timeline(self._initial_members)

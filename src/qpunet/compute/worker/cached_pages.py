@@ -2,14 +2,17 @@
 
 Readers get a file's bytes from the page cache. Those change only by a write, which changes the
 file's times, or by a new read from the disk after an eviction. An eviction removes a page from
-every mapping, so a mapping that is filled once and never touched shows it.
+every mapping, so a mapping that is filled once and never touched shows it. A writable mapping
+changes the times only with its first write to a page, so no process may have one already.
 """
 
 import ctypes
+import fcntl
 import math
 import mmap
 import os
 import resource
+import signal
 import time
 import weakref
 from collections.abc import Collection
@@ -53,6 +56,7 @@ class CachedPages:
                 raise OSError(f"{path} is on no block device")
             if time.time_ns() - status.st_ctime_ns < _TIME_RESOLUTION_NS:
                 raise OSError(f"{path} has just been written")
+            _check_no_writer(path)
             pages = map_file(path, mmap.PROT_READ, mmap.MAP_SHARED | mmap.MAP_POPULATE)
             _mappings[id(pages)] = pages
             self._files.append((path, _get_version(status), pages))
@@ -67,6 +71,15 @@ class CachedPages:
                 )
         except OSError:
             return False
+
+
+def _check_no_writer(path: Path) -> None:
+    """Raise `OSError` if `path` is open for writing, or if the system grants no read leases."""
+    with path.open("rb", buffering=0) as file:
+        # A writer that arrives during the lease would otherwise end this process with SIGIO.
+        fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
 
 
 def _is_present(page_map_descriptor: int, pages: Any) -> bool:

@@ -130,6 +130,8 @@ def _count_reserved_cores(sweep: SweepQueue) -> float:
     }
     if not (total_count := sum(shot_counts.values())):
         return sum(x.core_count for x in {x for family in sweep.active for x in family.machines})
+    if sweep not in sweep.user.list_foreground():  # Its machines turn to an earlier sweep.
+        return 0
     return total_count * min(
         sum(x.core_count for x in family.machines if x.serial_family is family) / shot_count
         for family, shot_count in shot_counts.items()

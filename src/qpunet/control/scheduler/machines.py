@@ -253,7 +253,10 @@ class Machine:
 
     def can_run(self, work: Work, now: float) -> bool:
         """Return whether any of its active executors can run `work`."""
-        return any(executor.can_run(work, now) for executor in self.list_active_executors())
+        for executor in self.list_active_executors():  # noqa: SIM110 (faster than a generator)
+            if executor.can_run(work, now):
+                return True
+        return False
 
     def serves_others(self, user: UserQueue) -> bool:
         """Return whether it holds or compiles programs of any user but `user`."""

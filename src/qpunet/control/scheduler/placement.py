@@ -137,7 +137,7 @@ class Placement:
 
     @property
     def cores_per_user(self) -> float:
-        return self.core_count / max(len(self._queue.users), 1)
+        return self.core_count / (len(self._queue.users) or 1)
 
     @property
     def max_credit(self) -> float:
@@ -204,7 +204,8 @@ class Placement:
 
         Those users have the first turn, or an interleaved family.
         """
-        serial_families, users = list[Family](), dict[UserQueue, None]()
+        serial_families: list[Family] = []
+        users: dict[UserQueue, None] = {}
         for user, families in machine.families.items():
             for family in families:
                 if is_serial(machine, family):
@@ -214,7 +215,8 @@ class Placement:
         if not serial_families:
             return [], list(users), Kinds.ALL
         turns = self._serial_order.list_turns(machine, serial_families)
-        users.update({turn.family.sweep.user: None for turn in turns[:1]})
+        if turns:
+            users[turns[0].family.sweep.user] = None
         return turns, list(users), Kinds.INTERLEAVED
 
     def _choose_filler(self, machine: Machine, turns: list[Turn], scans_users: bool) -> Task | None:
@@ -277,6 +279,8 @@ class Placement:
 
     def _awaits_searches(self, machine: Machine) -> bool:
         """Whether its searches will soon fill its slots. A further family would then only wait."""
+        if machine.slot_count and not machine.compilations:
+            return False
         return self.machine_count > 1 and machine.slot_count <= sum(
             len(lease.works[0].family.works) - 1
             for lease in machine.compilations
@@ -313,13 +317,13 @@ class Placement:
         )
         turns, users, kinds = self._list_candidates(machine)
         for user in sorted({*users, *self._list_starters(kinds)[-1:]}, key=get_time):
-            own_load = loads.get(user, 0.0)
+            own_load, time = loads.get(user, 0.0), get_time(user)
             any_time = (
                 max_time + MIN_CREDIT_SECONDS * own_load if own_load < FULL_LOAD else -math.inf
             )
             short_time = long_time if short_load < FULL_LOAD else -math.inf
-            allows_long = get_time(user) < any_time - 1e-6
-            if not (allows_long or get_time(user) <= short_time):
+            allows_long = time < any_time - 1e-6
+            if not (allows_long or time <= short_time):
                 continue
             user_kinds = Kinds.ALL if turns and user is turns[0].family.sweep.user else kinds
             task = self._continue_user(machine, user, user_kinds, allows_long)

@@ -7,6 +7,7 @@ See journal/serial-families.md.
 """
 
 import enum
+from functools import lru_cache
 from operator import itemgetter
 from typing import Literal, NamedTuple
 
@@ -59,7 +60,9 @@ def is_serial(machine: Machine, family: Family) -> bool:
     if sweep.work_count == 1 and sweep.shot_count == family.shot_count:
         return False
     seconds = family.estimate_total_seconds()
-    return seconds > MIN_SERIAL_SECONDS and not is_too_long(machine, family)
+    return seconds > MIN_SERIAL_SECONDS and not (
+        sweep.has_result and seconds >= _get_max_seconds(machine.core_count)
+    )
 
 
 def is_too_long(machine: Machine, family: Family) -> bool:
@@ -67,9 +70,15 @@ def is_too_long(machine: Machine, family: Family) -> bool:
 
     That needs a measurement, since an interleaved sweep may open a family on every machine.
     """
-    max_seconds = MAX_SERIAL_WALL_SECONDS * machine.core_count
-    max_seconds = max(max_seconds, min(2 * max_seconds, _MIN_COPIED_SECONDS))
+    max_seconds = _get_max_seconds(machine.core_count)
     return family.sweep.has_result and family.estimate_total_seconds() >= max_seconds
+
+
+@lru_cache
+def _get_max_seconds(core_count: int) -> float:
+    """Return the CPU time from which a family is too long for `core_count` cores."""
+    seconds = MAX_SERIAL_WALL_SECONDS * core_count
+    return max(seconds, min(2 * seconds, _MIN_COPIED_SECONDS))
 
 
 def get_advance_seconds(user: UserQueue) -> float:
@@ -88,10 +97,14 @@ class Kinds(enum.Enum):
     INTERLEAVED = enum.auto()
     ALL = enum.auto()
 
+    __hash__ = object.__hash__  # `Enum.__hash__` is Python code, and each choice has many lookups.
+
     def includes(self, machine: Machine, family: Family) -> bool:
         """Return whether `machine` may take `family`."""
-        if self is Kinds.ALL or self is Kinds.INTERLEAVED:
-            return self is Kinds.ALL or not is_serial(machine, family)
+        if self is Kinds.ALL:
+            return True
+        if self is Kinds.INTERLEAVED:
+            return not is_serial(machine, family)
         # Before its first result, a sweep takes only one machine from other serial families.
         is_known = family.sweep.has_result or not family.sweep.active
         return is_known and is_serial(machine, family)

@@ -33,7 +33,8 @@ def record_progress(lease: ActiveLease, now: float) -> None:
     """Record whether `lease.cpu_seconds` has grown fast enough since its last progress.
 
     A plug-in's wait for another program counts as CPU time only once it ends. The timeout of its
-    sweep therefore follows such waits.
+    sweep therefore follows such waits. An executor's later batches of the sweep may be queued
+    behind those of `lease`, so its progress counts for them too.
     """
     wait_s = now - lease.progressed_at
     if lease.cpu_seconds - lease.progressed_seconds > _MIN_PROGRESS_CORES * wait_s:
@@ -41,6 +42,11 @@ def record_progress(lease: ActiveLease, now: float) -> None:
         lease.executor.machine.is_hung = False
         if lease.works[0].traits.decoder:
             lease.sweep.plugin_wait_s = max(lease.sweep.plugin_wait_s, wait_s)
+        for other in () if lease.is_compilation else reversed(lease.executor.leases.values()):
+            if other is lease:
+                break
+            if other.sweep is lease.sweep and not other.is_compilation:
+                other.progressed_at = now
 
 
 def has_stalled(lease: ActiveLease, now: float) -> bool:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import math
-from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from operator import attrgetter
@@ -109,14 +108,17 @@ class Family:
 
     def has_pending_work(self) -> bool:
         """Return whether any batch can be leased, now or once there is a plan."""
-        return any(not x.batch_size or x.find_pending_batch() is not None for x in self.works)
+        for work in self.works:  # Faster than `any` with a generator.
+            if not work.batch_size or work.find_pending_batch() is not None:
+                return True
+        return False
 
     def record_task(self, now: float) -> None:
         """Update `pending_fraction` and `leased_at`."""
-        pending_count = sum(
-            work.count_pending_batches() * work.batch_size if work.batch_size else work.shot_count
-            for work in self.works
-        )
+        pending_count = 0
+        for work in self.works:
+            size = work.batch_size
+            pending_count += work.count_pending_batches() * size if size else work.shot_count
         self.pending_fraction, self.leased_at = (
             min(pending_count / max(self.shot_count, 1), 1.0),
             now,
@@ -124,12 +126,14 @@ class Family:
 
     def estimate_pending_seconds(self) -> float:
         """Return the CPU time of what can be leased, if each timeline is computed once."""
-        seconds, link_seconds = 0.0, defaultdict[str, list[float]](list)
+        seconds = 0.0
+        link_seconds: dict[str, list[float]] = {}
         for work in self.works:
-            seconds += work.estimate_pending_seconds()
+            pending_count = work.count_pending_batches()
+            seconds += work.estimate_pending_seconds(pending_count)
             if work.timeline:
-                batch_count = work.count_pending_batches() / len(work.group.works)
-                link_seconds[work.timeline].append(batch_count * work.link_seconds)
+                batch_count = pending_count / len(work.group.works)
+                link_seconds.setdefault(work.timeline, []).append(batch_count * work.link_seconds)
             elif not (work.batch_size or self.sweep.estimate_shot_seconds()):
                 seconds += work.shot_count * UNMEASURED_SHOT_SECONDS
         return seconds - sum(sum(x) - max(x) for x in link_seconds.values())
@@ -227,7 +231,8 @@ class Work:
 
     def find_pending_batch(self) -> int | None:
         """Return the lowest batch index that is neither committed nor leased, or None."""
-        index = max(self._cursor, self._prefix_length)
+        # This runs 30 to 100 times for each grant, so it avoids the call of `max`.
+        index = self._cursor if self._cursor > self._prefix_length else self._prefix_length
         while index in self._later_batches or index in self.group.lease_counts:
             index += 1
         self._cursor = index
@@ -249,20 +254,28 @@ class Work:
         """Return about how many batches still have to run. Whether it is 0 is exact."""
         if self.find_pending_batch() is None:
             return 0
-        return max(1, self.batch_limit - self.group.committed_count - len(self.group.lease_counts))
+        count = self.batch_limit - self.group.committed_count - len(self.group.lease_counts)
+        return count if count > 0 else 1
 
     def get_shot_count(self, index: int) -> int:
         """Return the number of shots in the batch `index`."""
         if self.phase == "estimate":
             return self.batch_size
-        return min(self.batch_size, self.shot_count - index * self.batch_size)
+        remaining_count = self.shot_count - index * self.batch_size
+        return remaining_count if remaining_count < self.batch_size else self.batch_size
 
-    def estimate_pending_seconds(self) -> float:
-        """Return the CPU time of what can be leased, now or once there is a plan."""
+    def estimate_pending_seconds(self, pending_count: int | None = None) -> float:
+        """Return the CPU time of what can be leased, now or once there is a plan.
+
+        Args:
+            pending_count: the result of `count_pending_batches`, if the caller has it.
+        """
         if not self.batch_size:
             plan_seconds = 0.0 if self.machines else self.sweep.estimate_compile_seconds()
             return plan_seconds + self.shot_count * self.sweep.estimate_shot_seconds()
-        return self.count_pending_batches() * self.batch_seconds / max(len(self.group.works), 1)
+        if pending_count is None:
+            pending_count = self.count_pending_batches()
+        return pending_count * self.batch_seconds / (len(self.group.works) or 1)
 
     def set_committed(self, prefix_length: int, later_batches: Iterable[int]) -> None:
         """Record that the batches below `prefix_length`, and `later_batches`, are in the ledger."""
