@@ -54,7 +54,7 @@ class MeasuredHost:
         self.state = LedgerState(self.database, self.head.position)
         self._subscribers: list[Any] = []
         self.subscribe = self._subscribers.append
-        self.views = SweepViews(self)  # type: ignore[arg-type]
+        self.views = SweepViews(self, None)  # type: ignore[arg-type]
 
     @contextlib.contextmanager
     def measure_step(self, name: str, count: int = 1) -> Iterator[None]:
@@ -86,10 +86,13 @@ class MeasuredHost:
             ("detailed results", (True,)),
         ]:
             self.restart()
-            read: Any = self.views.build_results if arguments else self.views.build_progress
             for attempt in ("first", "repeated"):
                 with self.measure_step(f"{attempt} read of {name}, {label}"):
-                    msgspec.json.encode(await read(sweep_id, *arguments))
+                    if arguments:
+                        [pieces] = await self.views.read_results([sweep_id], *arguments)
+                        b"".join([piece async for piece in pieces])
+                    else:
+                        msgspec.json.encode(await self.views.build_progress(sweep_id))
 
 
 def sum_reports(host: MeasuredHost, workload: Workload, indices: range) -> BatchSums:

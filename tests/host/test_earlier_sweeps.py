@@ -9,7 +9,9 @@ from msgspec.structs import replace
 
 from qpunet.control.ledger.entries import SubmitSweep
 from qpunet.host import replay
-from qpunet.host.server.submissions import is_stored, parse_submission
+from qpunet.host.server.request_tasks import RequestTasks
+from qpunet.host.server.stored_entries import is_stored
+from qpunet.host.server.submissions import parse_submission
 from qpunet.host.subprocess_tasks import ParseTask
 from tests.support.ledger_entries import create_plan, create_sweep, get_key
 from tests.support.ledger_state import ledger  # noqa: F401
@@ -36,9 +38,9 @@ def test_repeated_submission_may_add_only_a_series_that_was_not_stored(ledger, h
             entry, configurations=[replace(spec, configuration_json=json.dumps(values))]
         )
     ledger.apply(entry)
-    series = ["circuit.distance", "circuit.rounds"]
-    assert asyncio.run(is_stored(ledger.state, parse_sweep(series))) != has_series_key
-    assert not asyncio.run(is_stored(ledger.state, parse_sweep(series, shots=200)))
+    series, tasks = ["circuit.distance", "circuit.rounds"], RequestTasks(None)
+    assert asyncio.run(is_stored(tasks, ledger.state, parse_sweep(series))) != has_series_key
+    assert not asyncio.run(is_stored(tasks, ledger.state, parse_sweep(series, shots=200)))
 
 
 @pytest.mark.parametrize(("engine_version", "gate"), [(7, b"CX 0 1"), (8, b"CX[bell_pair] 0 1")])

@@ -1,29 +1,41 @@
-"""Open bugs of requests that occupy a host's event loop or memory. No test measures a time."""
+"""Large requests leave a host's event loop and memory to others. No test measures a time."""
 
 import asyncio
+import io
 import json
 import sys
-import threading
 import tracemalloc
-from concurrent.futures import Future, ThreadPoolExecutor
+import zipfile
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from qpunet.control.ledger.entries import CancelSweep, DeleteSweep
 from qpunet.control.scheduler.status import SchedulerStatus
-from qpunet.host.server import submissions, sweep_routes, views
-from qpunet.host.subprocess_tasks import ParseTask
+from qpunet.host import subprocess_main
+from qpunet.host.server import stored_entries, submissions, sweep_routes, views
+from qpunet.host.server.request_tasks import RequestTasks
+from qpunet.host.subprocess_tasks import ArchiveTask, ParseTask, ReplyBody
 from qpunet.spec.batches import Tally
-from qpunet.spec.configuration import Configuration
-from qpunet.support.errors import InvalidInputError
-from tests.support.known_issues import parametrize_trigger
+from qpunet.support.errors import InvalidInputError, SweepDeletedError
 from tests.support.ledger_entries import create_plan, create_result, get_key, wrap_results
 from tests.support.ledger_state import ledger  # noqa: F401
 from tests.support.results import SURFACE_CODE, build_plan
 
 # ruff: noqa: F811
+
+MAX_LINE_COUNT = 20_000
+
+
+class ThreadedSubprocesses:
+    """Runs encoded tasks as the fork server does, but in a thread, whose lines are not counted."""
+
+    async def run(self, task, result_type):
+        result = await asyncio.to_thread(subprocess_main._handle_task, msgspec.msgpack.encode(task))
+        return msgspec.msgpack.decode(msgspec.msgpack.encode(result), type=result_type)
 
 
 def encode_body(configuration_count=1, **network):
@@ -39,8 +51,8 @@ def store_sweep(ledger, body):
     return entry
 
 
-async def count_lines_of_longest_turn(coroutine):
-    """Return the most Python lines that the event loop's thread runs without a pause."""
+async def run_and_count_lines(coroutine):
+    """Return the result, and the most lines that the event loop's thread runs without a pause."""
     task, counts = asyncio.ensure_future(coroutine), [0]
 
     def count_line(frame, event, argument):
@@ -55,78 +67,110 @@ async def count_lines_of_longest_turn(coroutine):
             await asyncio.sleep(0)
     finally:
         sys.settrace(previous_tracer)
-    task.result()
-    return max(counts)
+    return task.result(), max(counts)
 
 
-@parametrize_trigger("has_many_outcomes", "a result's outcomes are formatted on the event loop")
-def test_reading_outcome_counts_does_not_hold_the_event_loop(ledger, has_many_outcomes):
-    key = get_key(store_sweep(ledger, encode_body()))
+def store_outcomes(ledger, outcome_counts, configuration_count):
+    """Return the views and the ID of a sweep whose configurations have `outcome_counts`."""
+    entry = store_sweep(ledger, encode_body(configuration_count))
     summary = build_plan(observable_count=0, measurement_count=16, qpus=[], links=[])
-    plan = replace(create_plan(key).plan, summary_json=json.dumps(summary))
-    ledger.apply(replace(create_plan(key), plan=plan))
-    outcome_counts = dict.fromkeys(range(1 << 16 if has_many_outcomes else 100), 1)
-    result = replace(create_result(key, 0), tally=Tally(100, outcome_counts=outcome_counts))
-    ledger.apply(wrap_results(key, {0: result}))
+    for key in (get_key(entry, index) for index in range(configuration_count)):
+        plan = replace(create_plan(key).plan, summary_json=json.dumps(summary))
+        ledger.apply(replace(create_plan(key), plan=plan))
+        result = replace(create_result(key, 0), tally=Tally(100, outcome_counts=outcome_counts))
+        ledger.apply(wrap_results(key, {0: result}))
     ledger.subscribe, ledger.call_leader = Mock(), AsyncMock(return_value=SchedulerStatus())
-    reading = views.SweepViews(ledger).build_results(key.sweep_id, False)
-    assert asyncio.run(count_lines_of_longest_turn(reading)) < 20_000
+    return views.SweepViews(ledger, RequestTasks(ThreadedSubprocesses())), entry.sweep_id
 
 
-@parametrize_trigger("is_large", "each stored configuration is validated on the event loop")
-def test_a_rerun_validates_no_large_configuration_on_the_event_loop(ledger, monkeypatch, is_large):
-    qpu_count = 600 if is_large else 6
+@pytest.mark.parametrize("outcome_count", [100, 1 << 16])
+def test_reading_outcome_counts_does_not_hold_the_event_loop(ledger, outcome_count):
+    sweep_views, sweep_id = store_outcomes(ledger, {x: x + 1 for x in range(outcome_count)}, 5)
+
+    async def read_document():
+        [pieces] = await sweep_views.read_results([sweep_id], False)
+        return b"".join([piece async for piece in pieces])
+
+    document, line_count = asyncio.run(run_and_count_lines(read_document()))
+    assert line_count < MAX_LINE_COUNT
+    expected = sorted((f"{x:016b}"[::-1], x + 1) for x in range(outcome_count))
+    results = json.loads(document)["configurations"]
+    assert [result["index"] for result in results] == [0, 1, 2, 3, 4]
+    assert all(list(result["outcome_counts"].items()) == expected for result in results)
+
+
+def test_a_deletion_ends_a_read_instead_of_emptying_its_results(ledger):
+    sweep_views, sweep_id = store_outcomes(ledger, {0: 100}, 2)
+
+    async def read_document():
+        [pieces] = await sweep_views.read_results([sweep_id], False)
+        async for piece in pieces:
+            if b"outcome_counts" in piece:
+                ledger.apply(CancelSweep(sweep_id))
+                assert ledger.apply(DeleteSweep(sweep_id)).status == "applied"
+
+    with pytest.raises(SweepDeletedError):
+        asyncio.run(read_document())
+
+
+@pytest.mark.parametrize("qpu_count", [6, 400])
+def test_a_stored_sweep_is_not_validated_on_the_event_loop(ledger, qpu_count):
     topology = [[first, second] for first in range(qpu_count) for second in range(first)]
     entry = store_sweep(ledger, encode_body(qpu_count=qpu_count, topology=topology))
-    sizes, validate_json = [0], Configuration.model_validate_json
+    state, tasks = ledger.state, RequestTasks(ThreadedSubprocesses())
 
-    def record_validation(content, **options):
-        sizes.append(len(content) * (threading.current_thread() is threading.main_thread()))
-        return validate_json(content, **options)
+    async def read_sweep():
+        sweep = state.sweeps[entry.sweep_id]
+        assert not await stored_entries.is_stored(tasks, state, replace(entry, name="other"))
+        task = ArchiveTask(await stored_entries.read_stored_entry(state, sweep), {})
+        archive = await tasks.run_in_subprocess(task, ReplyBody)
+        return await stored_entries.rebuild_entry(tasks, state, sweep), archive.content
 
-    monkeypatch.setattr(Configuration, "model_validate_json", record_validation)
-    sweep = ledger.state.sweeps[entry.sweep_id]
-    asyncio.run(submissions.rebuild_submission(ledger.state, sweep, "ada", "key"))
-    assert max(sizes) <= 1 << 20
+    (rebuilt_entry, archive), line_count = asyncio.run(run_and_count_lines(read_sweep()))
+    assert line_count < MAX_LINE_COUNT
+    assert rebuilt_entry.fingerprint == entry.fingerprint
+    assert "sweep.toml" in zipfile.ZipFile(io.BytesIO(archive)).namelist()
 
 
-@parametrize_trigger("has_many_users", "only each user's own submissions take turns")
-def test_simultaneous_submissions_leave_threads_for_the_replica(has_many_users):
-    body, executor = encode_body(configuration_count=1000), Mock(ThreadPoolExecutor)
-    executor.submit.side_effect = lambda *_: Future()  # No parsing ever ends.
-    app = SimpleNamespace(state=SimpleNamespace(submission_locks={}))
+def test_few_large_submissions_of_all_users_run_at_once():
+    body, subprocesses = encode_body(configuration_count=3000), Mock()
+    subprocesses.run.side_effect = lambda *_: asyncio.Future()  # No parsing ever ends.
 
     async def stream_body():
         yield body
 
-    async def submit_sweep(user_name):
-        request = SimpleNamespace(app=app, headers={}, stream=stream_body)
-        agent = Mock(**{"subprocesses.run": AsyncMock()})
-        async with sweep_routes.read_submission(request, agent, SimpleNamespace(name=user_name)):
-            pass
+    async def submit_sweep(state, user_name):
+        request = Mock(app=Mock(state=state), headers={}, stream=stream_body, state=AsyncMock())
+        async with sweep_routes.read_submission(request, SimpleNamespace(name=user_name)):
+            pytest.fail("the body was parsed on the event loop")
 
     async def submit_sweeps():
-        asyncio.get_running_loop().set_default_executor(executor)
-        tasks = [asyncio.create_task(submit_sweep(str(i * has_many_users))) for i in range(40)]
+        state = SimpleNamespace(
+            submission_locks={},
+            submission_slots=asyncio.Semaphore(40),
+            tasks=RequestTasks(subprocesses),
+        )
+        tasks = [asyncio.create_task(submit_sweep(state, str(index))) for index in range(40)]
         for _ in range(100):
             await asyncio.sleep(0)
         for task in tasks:
             task.result() if task.done() else task.cancel()
 
     asyncio.run(submit_sweeps())
-    assert executor.submit.call_count <= 4
+    assert subprocesses.run.call_count == 4
 
 
-@parametrize_trigger("has_many_keys", "an error is built for each unknown key")
-def test_refusing_a_body_takes_a_small_multiple_of_its_size(has_many_keys):
-    keys = [f"k{index}" for index in range(100_000)]
-    extras = dict.fromkeys(keys, 0) if has_many_keys else {"k": " ".join(keys)}
-    body = json.dumps(json.loads(encode_body()) | extras).encode()
-    with pytest.raises(InvalidInputError):  # Lazy imports must not count.
-        submissions.parse_submission(ParseTask(b'{"k": 0}', "ada"))
+@pytest.mark.parametrize("path", [(), ("circuits",), ("configurations", 0, "network")], ids=len)
+@pytest.mark.parametrize("value", [0, {}, '\\"{:'], ids=str)
+def test_refusing_a_body_takes_a_small_multiple_of_its_size(path, value):
+    document = table = json.loads(encode_body()) | {"circuits": {}}
+    for key in path:
+        table = table[key]
+    table |= {f"k{index}": value for index in range(30_000)}
+    body = json.dumps(document).encode()
     tracemalloc.start()
     try:
-        with pytest.raises(InvalidInputError):
+        with pytest.raises(InvalidInputError, match=f"{len(table):,} keys in one object"):
             submissions.parse_submission(ParseTask(body, "ada"))
         _, peak_bytes = tracemalloc.get_traced_memory()
     finally:

@@ -12,8 +12,8 @@ from qpunet.support.errors import InvalidInputError
     ("entry", "count", "message"),
     [
         (b'{"network": {"qpu_count": 2}}', 10_001, "10,001 configurations; the limit is 10,000"),
-        (b"{}", 2_000_001, "2,000,001 objects; the limit"),
-        (b"0", 20_000_002, "20,000,001 values; the limit"),
+        (b"{}", 2_000_000, "2,000,001 objects; the limit"),
+        (b"0", 20_000_001, "20,000,001 values; the limit"),
     ],
 )
 def test_an_oversized_list_is_refused_before_validation(entry, count, message):

@@ -18,7 +18,14 @@ from qpunet.control.ledger.entries import (
 from qpunet.control.ledger.model import UnauditedResults
 from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.scheduler.status import SchedulerStatus
-from qpunet.host.server import encoded_results, models, snapshots, sweep_routes, views
+from qpunet.host.server import (
+    encoded_results,
+    models,
+    result_sources,
+    snapshots,
+    sweep_routes,
+    views,
+)
 from qpunet.spec.states import SupersessionCause
 from tests.support.ledger_entries import create_batch, create_plan
 from tests.support.ledger_state import ledger  # noqa: F401
@@ -36,7 +43,7 @@ def prepare_host(ledger, monkeypatch):
     ledger.call_leader.side_effect = lambda method, *_, **__: (
         {} if method is GET_FORECASTS else DEFAULT
     )
-    monkeypatch.setattr(encoded_results, "build_configuration_result", summarize_result)
+    monkeypatch.setattr(result_sources, "build_configuration_result", summarize_result)
 
 
 def replace_plan_during_read(monkeypatch, module, ledger, key):
@@ -59,22 +66,34 @@ def replace_plan_during_read(monkeypatch, module, ledger, key):
     monkeypatch.setattr(module, "iterate_cooperatively", iterate_after_replacement)
 
 
+def read_documents(sweep_views, sweep_ids):
+    async def read_pieces():
+        documents = await sweep_views.read_results(sweep_ids, False)
+        return [b"".join([piece async for piece in pieces]) for pieces in documents]
+
+    return list(map(msgspec.json.decode, asyncio.run(read_pieces())))
+
+
 def read_results(ledger, sweep_id):
-    document = asyncio.run(views.SweepViews(ledger).build_results(sweep_id, False))
-    return msgspec.json.decode(msgspec.json.encode(document))
+    return read_documents(views.SweepViews(ledger, None), [sweep_id])[0]
 
 
 def read_progress(ledger, sweep_id):
-    progress = asyncio.run(views.SweepViews(ledger).build_progress(sweep_id))
+    progress = asyncio.run(views.SweepViews(ledger, None).build_progress(sweep_id))
     assert models.SweepProgress.model_validate(progress).model_dump() == progress
     return progress
 
 
-def test_a_result_never_mixes_two_plans(ledger, monkeypatch):
+@pytest.mark.parametrize(
+    ("module", "expected"),
+    [(snapshots, ["completed", 2, 21]), (encoded_results, ["running", 1, 0])],
+)
+def test_a_result_never_mixes_two_plans(ledger, monkeypatch, module, expected):
     key = ledger.start_configuration(shots=300)
-    replace_plan_during_read(monkeypatch, views, ledger, key)
+    replace_plan_during_read(monkeypatch, module, ledger, key)
     [result] = read_results(ledger, key.sweep_id)["configurations"]
-    assert result["values"] == ["completed", 2, 21]
+    assert result["values"] == expected
+    assert ledger.state.get_status(key).state == "completed"
 
 
 def test_a_batch_list_never_mixes_two_plans(ledger, monkeypatch):
@@ -127,7 +146,7 @@ def test_held_shots_are_part_of_no_other_figure(ledger, batch_count, expected_sh
     ledger.call_leader.return_value = SchedulerStatus(held_shots={key: 200})
     for index in range(batch_count):
         ledger.apply(create_batch(key, index))
-    sweep_views = views.SweepViews(ledger)
+    sweep_views = views.SweepViews(ledger, None)
     asyncio.run(sweep_views.fetch_scheduler_status(1))
     progress = asyncio.run(sweep_views.build_progress(key.sweep_id))
     for part in (progress, *progress["configurations"]):
@@ -135,18 +154,18 @@ def test_held_shots_are_part_of_no_other_figure(ledger, batch_count, expected_sh
 
 
 def test_a_repeated_read_of_a_running_sweep_loads_no_totals(ledger, monkeypatch):
-    key, sweep_views = ledger.start_configuration(), views.SweepViews(ledger)
+    key, sweep_views = ledger.start_configuration(), views.SweepViews(ledger, None)
     for index in range(2):
         ledger.apply(create_batch(key, index, errors=7))
         for call in ledger.subscribe.call_args_list:
             call.args[0](ledger.state.changed_keys)
-        asyncio.run(sweep_views.build_results(key.sweep_id, False))
+        read_documents(sweep_views, [key.sweep_id])
         with monkeypatch.context() as patch:
             patch.setattr(ledger.state, "get_packed_totals", None)
-            results = asyncio.run(sweep_views.build_results(key.sweep_id, False))
+            [results] = read_documents(sweep_views, [key.sweep_id])
             progress = asyncio.run(sweep_views.build_progress(key.sweep_id))
         error_count = 7 * (index + 1)
-        assert msgspec.json.decode(results["configurations"][0])["values"][2] == error_count
+        assert results["configurations"][0]["values"][2] == error_count
         assert progress["configurations"][0]["errors"] == error_count
 
 
@@ -168,15 +187,19 @@ def apply_during_read(monkeypatch, module, ledger, *entries):
 def test_a_list_shows_one_ledger_position(ledger, monkeypatch):
     keys = [ledger.start_configuration(name, shots=300) for name in "ab"]
     apply_during_read(monkeypatch, views, ledger, *(create_batch(key, 0) for key in keys))
-    rows = asyncio.run(views.SweepViews(ledger).list_summaries(SweepFilter(), 0, 10))
+
+    async def read_list():
+        summaries = views.SweepViews(ledger, None).iterate_summaries(SweepFilter(), 0, 10)
+        return [msgspec.json.decode(summary) async for summary in summaries]
+
+    rows = asyncio.run(read_list())
     assert [row["committed_shots"] for row in rows] == [0, 0]
     assert all(ledger.state.sweeps[key.sweep_id].committed_shots for key in keys)
 
 
-@pytest.mark.parametrize(("module", "error_count"), [(snapshots, 7), (views, 0)])
+@pytest.mark.parametrize(("module", "error_count"), [(snapshots, 7), (encoded_results, 0)])
 def test_results_of_several_sweeps_show_one_position(ledger, monkeypatch, module, error_count):
     keys = [ledger.start_configuration(name, shots=300) for name in "ab"]
     apply_during_read(monkeypatch, module, ledger, *(create_batch(k, 0, errors=7) for k in keys))
-    read = views.SweepViews(ledger).list_results([key.sweep_id for key in keys], False)
-    documents = msgspec.json.decode(msgspec.json.encode(asyncio.run(read)))
+    documents = read_documents(views.SweepViews(ledger, None), [key.sweep_id for key in keys])
     assert [x["configurations"][0]["values"][2] for x in documents] == [error_count] * 2

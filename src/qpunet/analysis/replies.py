@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 import msgspec
+import zstandard
 
 from qpunet.analysis.overview import build_overview
 from qpunet.analysis.results import Results
@@ -12,8 +13,10 @@ from qpunet.analysis.results import Results
 def build_reply(
     documents: Sequence[bytes], output: str, *, is_merged: bool, fit_options: Mapping[str, Any]
 ) -> bytes:
-    """Return the "comparison", "fit", "json", "csv" or "html" of encoded results documents."""
-    results, *others = (Results(msgspec.json.decode(document)) for document in documents)
+    """Return the "comparison", "fit", "json", "csv" or "html" of compressed results documents."""
+    decompressor = zstandard.ZstdDecompressor()
+    texts = (decompressor.stream_reader(x, read_across_frames=True).readall() for x in documents)
+    results, *others = (Results(msgspec.json.decode(text)) for text in texts)
     if is_merged:
         results = results.merge(*others)
     if output == "comparison":

@@ -1,33 +1,47 @@
 """A host's fork server for subprocesses: the executor's tasks, and those of the HTTP API."""
 
+import functools
+import operator
+from collections.abc import Callable
+from typing import Any
+
 import msgspec
 
 from qpunet.analysis.replies import build_reply
 from qpunet.compute.worker.subprocess_main import run_task_server
 from qpunet.compute.worker.subprocess_operations import run_task
 from qpunet.compute.worker.subprocess_tasks import Task
-from qpunet.host.server.submissions import parse_submission
-from qpunet.host.subprocess_tasks import (
-    Analysis,
-    AnalysisTask,
-    DecoderChoice,
-    DecoderChoiceTask,
-    ParseTask,
-)
+from qpunet.host import subprocess_tasks as tasks
+from qpunet.host.server import result_sources, submissions
 from qpunet.simulation.circuit.parser import parse_circuit
 from qpunet.simulation.decoding.models import build_decoder_model, get_decoder_name
 
 
+def _choose_decoder(task: tasks.DecoderChoiceTask) -> tasks.DecoderChoice:
+    circuit = parse_circuit(task.circuit_text)
+    model = build_decoder_model("auto", circuit, None, circuit)
+    return tasks.DecoderChoice(get_decoder_name(model))
+
+
+def _analyze_results(task: tasks.AnalysisTask) -> tasks.ReplyBody:
+    return tasks.ReplyBody(memoryview(build_reply(**msgspec.structs.asdict(task))))
+
+
+_HANDLERS: dict[type, Callable[[Any], msgspec.Struct]] = {
+    tasks.AnalysisTask: _analyze_results,
+    tasks.ArchiveTask: submissions.build_archive,
+    tasks.ComparisonTask: submissions.compare_submissions,
+    tasks.DecoderChoiceTask: _choose_decoder,
+    tasks.ParseTask: submissions.parse_submission,
+    tasks.RebuildTask: submissions.rebuild_submission,
+    tasks.ResultsTask: result_sources.encode_results,
+}
+_TASK_DECODER = msgspec.msgpack.Decoder(functools.reduce(operator.or_, _HANDLERS, Task))
+
+
 def _handle_task(encoded_task: bytes) -> msgspec.Struct:
-    task = msgspec.msgpack.decode(
-        encoded_task, type=Task | AnalysisTask | ParseTask | DecoderChoiceTask
-    )
-    if isinstance(task, DecoderChoiceTask):
-        circuit = parse_circuit(task.circuit_text)
-        return DecoderChoice(get_decoder_name(build_decoder_model("auto", circuit, None, circuit)))
-    if isinstance(task, AnalysisTask):
-        return Analysis(memoryview(build_reply(**msgspec.structs.asdict(task))))
-    return parse_submission(task) if isinstance(task, ParseTask) else run_task(task)
+    task = _TASK_DECODER.decode(encoded_task)
+    return _HANDLERS.get(type(task), run_task)(task)
 
 
 def main() -> None:

@@ -13,14 +13,53 @@ class ParseTask(msgspec.Struct, frozen=True, tag=True):
 
 
 class ParsedSubmission(msgspec.Struct, frozen=True, tag=True):
-    """The result of a `ParseTask`: the entry, and the blobs that it refers to."""
+    """The result of a `ParseTask` or a `RebuildTask`: the entry, and its new blobs."""
 
     entry: SubmitSweep
     blobs: list[bytes]
 
 
+class RebuildTask(msgspec.Struct, frozen=True, tag=True):
+    """Brings the stored configurations of `entry` into this release's form."""
+
+    entry: SubmitSweep
+
+
+class ComparisonTask(msgspec.Struct, frozen=True, tag=True):
+    """Finds out whether `entry` repeats `stored_entry`, which an earlier release may have made."""
+
+    stored_entry: SubmitSweep
+    entry: SubmitSweep
+
+
+class Comparison(msgspec.Struct, frozen=True, tag=True):
+    """The result of a `ComparisonTask`."""
+
+    is_equal: bool
+
+
+class ArchiveTask(msgspec.Struct, frozen=True, tag=True):
+    """Builds the ZIP archive of a stored `entry` and its compressed `blobs`, by digest."""
+
+    entry: SubmitSweep
+    blobs: dict[str, bytes]
+
+
+class ResultsTask(msgspec.Struct, frozen=True, tag=True):
+    """Encodes each `ResultSource` of `sources`. They are JSON, since sums may exceed 64 bits."""
+
+    sources: list[bytes]
+    is_detailed: bool
+
+
+class EncodedResults(msgspec.Struct, frozen=True, tag=True):
+    """The result of a `ResultsTask`: the compressed JSON of each result."""
+
+    results: list[bytes]
+
+
 class AnalysisTask(msgspec.Struct, frozen=True, tag=True):
-    """Analyzes encoded results documents. The fields are the arguments of `build_reply`."""
+    """Analyzes compressed results documents. The fields are the arguments of `build_reply`."""
 
     documents: list[bytes]
     output: str
@@ -28,8 +67,8 @@ class AnalysisTask(msgspec.Struct, frozen=True, tag=True):
     fit_options: dict[str, str | int | list[str] | None]
 
 
-class Analysis(msgspec.Struct, frozen=True, tag=True):
-    """The result of an `AnalysisTask`: the body of an HTTP reply."""
+class ReplyBody(msgspec.Struct, frozen=True, tag=True):
+    """The result of an `AnalysisTask` or an `ArchiveTask`."""
 
     content: memoryview
 

@@ -172,14 +172,16 @@ def _build_communication(totals: CommittedTotals, plan: Mapping[str, Any]) -> Co
     }
 
 
-def _build_outcomes(tally: Tally, measurement_count: int) -> Outcomes:
+def _format_outcome_counts(counts: Mapping[int, int], measurement_count: int) -> dict[str, int]:
     """Character i of an outcome is measurement i, as in Stim's `01` format."""
-    outcome_counts = {
-        f"{outcome:0{measurement_count}b}"[::-1][:measurement_count]: count
-        for outcome, count in tally.outcome_counts.items()
-    }
+    # The leading 1 keeps the zeros, and the slice drops it with the prefix `0b`.
+    labels = {bin(outcome | 1 << measurement_count)[:2:-1]: n for outcome, n in counts.items()}
+    return {label: labels[label] for label in sorted(labels)}
+
+
+def _build_outcomes(tally: Tally, measurement_count: int) -> Outcomes:
     return {
-        "outcome_counts": dict(sorted(outcome_counts.items())) or None,
+        "outcome_counts": _format_outcome_counts(tally.outcome_counts, measurement_count) or None,
         "measurement_counts": tally.measurement_counts or None,
         "impossible_fraction": _compute_ratio(
             tally.impossible_shots, tally.shot_count - tally.discards

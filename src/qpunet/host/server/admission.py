@@ -19,7 +19,8 @@ from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from qpunet.control.replication.host import LedgerHost
-from qpunet.host.server.bodies import JsonResponse, parse_content_length
+from qpunet.host.server.bodies import JsonResponse, abort_reply, parse_content_length
+from qpunet.host.server.cooperation import StepScheduler
 from qpunet.host.server.http_connection import HttpConnection
 from qpunet.operations.client_file import HEARTBEAT_HEADER
 
@@ -41,6 +42,14 @@ _MAX_WRITE_BYTES = 1 << 20
 
 _MAX_UNSENT_BYTES = 256 << 20
 """While a user's clients leave this much of their replies unread, further reads get 429."""
+
+_STREAM_BYTES = 8 << 20
+"""What a chunked reply counts as: one part, and the rows that the next ones come from."""
+
+_MEMORY_BUDGET_BYTES = 384 << 20
+"""For all uploads, and the inputs of analyses and archives that exceed `_MAX_UNRESERVED_BYTES`."""
+
+_MAX_UNRESERVED_BYTES, _DEFAULT_RESERVATION_BYTES = 16 << 20, 128 << 20
 
 _PACED_KINDS = ("read", "status")
 _MAX_PAUSE_FACTOR = 15
@@ -95,9 +104,29 @@ class _SlotQueue:
             asyncio.get_running_loop().call_later(pause_s, self._semaphore.release)
 
 
+class _MemoryBudget:
+    """A reservation waits until it fits, so small ones pass large ones."""
+
+    def __init__(self) -> None:
+        self._free_bytes = _MEMORY_BUDGET_BYTES
+        self._released = asyncio.Event()
+
+    @contextlib.asynccontextmanager
+    async def reserve_bytes(self, size_bytes: int) -> AsyncIterator[None]:
+        while size_bytes > self._free_bytes:
+            await self._released.wait()
+        self._free_bytes -= size_bytes
+        try:
+            yield
+        finally:
+            self._free_bytes += size_bytes
+            self._released.set()
+            self._released = asyncio.Event()
+
+
 @dataclass(eq=False)
 class OpenRequest:
-    """A request whose reply has not started.
+    """A request whose reply, or the next part of it, is not ready.
 
     Attributes:
         needs_ledger: whether it still waits for a confirmation or a commit by other hosts.
@@ -106,11 +135,14 @@ class OpenRequest:
 
     connection: HttpConnection
     queue: _SlotQueue
+    memory: _MemoryBudget
     has_heartbeat: bool
     needs_ledger: bool
     start_cpu_s: float = 0.0
     unready_interval_count: int = 0
     decline_reason: str | None = None
+    is_streaming: bool = False
+    held_bytes: int = 0
 
     def __post_init__(self) -> None:
         self._timeout = asyncio.timeout(None)
@@ -133,6 +165,17 @@ class OpenRequest:
     async def release_slot(self) -> None:
         """Let the user's next request run."""
         await self._slot.aclose()
+
+    async def reserve_memory(self, size_bytes: int, max_bytes: int | None) -> None:
+        """Add `size_bytes` to `held_bytes`. Once those are many, wait for `max_bytes` in all.
+
+        One reservation for each request cannot deadlock. It ends with the slot.
+        """
+        self.held_bytes += size_bytes
+        threshold = _MAX_WRITE_BYTES if max_bytes else _MAX_UNRESERVED_BYTES
+        if self.held_bytes - size_bytes <= threshold < self.held_bytes:
+            reservation = self.memory.reserve_bytes(max_bytes or _DEFAULT_RESERVATION_BYTES)
+            await self._slot.enter_async_context(reservation)
 
     def decline(self, reason: str) -> None:
         """Cancel the request, which then gets 503 with `reason`."""
@@ -179,7 +222,10 @@ class Admission:
         self._limiter = RateLimiter(request_rate or DEFAULT_REQUEST_RATE)
         self._queues: dict[tuple[str | None, _RequestKind], _SlotQueue] = {}
         self._requests: set[OpenRequest] = set()
-        self._unsent_bytes: Counter[str | None] = Counter()
+        self._unsent_bytes: Counter[tuple[str | None, bool]] = Counter()
+        """By user, and whether the replies are the dashboard's files, which need no token."""
+        self._memory = _MemoryBudget()
+        self._scheduler = StepScheduler()
         self._stop_reason: str | None = None
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -196,7 +242,7 @@ class Admission:
             detail = f"{user_name} exceeds the limit of {self._limiter.rate} requests a second"
             await _create_retry_response(detail, delay_s)(scope, receive, send)
         else:
-            await self._run_request(user_name, scope, receive, send)
+            await self._scheduler.run_coroutine(self._run_request(user_name, scope, receive, send))
 
     def _create_request(self, scope: Scope, user_name: str | None) -> OpenRequest:
         kind = _classify_request(scope)
@@ -205,6 +251,7 @@ class Admission:
         return OpenRequest(
             scope["state"]["connection"],
             self._queues[user_name, kind],
+            self._memory,
             has_heartbeat=HEARTBEAT_HEADER in Headers(scope=scope)
             and scope["http_version"] == "1.1",
             needs_ledger=kind != "status",
@@ -214,6 +261,7 @@ class Admission:
         self, user_name: str | None, scope: Scope, receive: Receive, send: Send
     ) -> None:
         request, unsent_bytes = self._create_request(scope, user_name), 0
+        reader = user_name, scope["path"].startswith("/dashboard")
 
         async def send_outside_slot(message: Message) -> None:
             """A client that reads slowly holds no slot, but its whole reply counts as unsent."""
@@ -221,9 +269,14 @@ class Admission:
             self._requests.discard(request)
             await request.release_slot()
             if message["type"] == "http.response.start":
-                unsent_bytes = int(Headers(raw=message["headers"]).get("content-length", 0))
-                self._unsent_bytes[user_name] += unsent_bytes
+                length = Headers(raw=message["headers"]).get("content-length")
+                request.is_streaming = length is None
+                unsent_bytes = _STREAM_BYTES if length is None else int(length)
+                self._unsent_bytes[reader] += unsent_bytes
             await send(message)
+            if request.is_streaming and message.get("more_body"):
+                self._requests.add(request)
+                await request.acquire_slot()
 
         scope["state"]["open_request"] = request
         scope["state"]["confirmation_count"] = self._host.confirmation_count
@@ -231,19 +284,21 @@ class Admission:
         try:
             async with request.run_in_slot():
                 app = self._app
-                if scope["method"] == "GET" and self._unsent_bytes[user_name] > _MAX_UNSENT_BYTES:
+                if scope["method"] == "GET" and self._unsent_bytes[reader] > _MAX_UNSENT_BYTES:
                     detail = f"the clients of {user_name} have not read their earlier replies"
                     app = _create_retry_response(detail, 1)
                 await app(scope, receive, send_outside_slot)
         except TimeoutError:
             if request.decline_reason is None:
                 raise
-            if request in self._requests:
+            if request.is_streaming:
+                await abort_reply(request.connection.transport)
+            elif request in self._requests:
                 response = _create_decline_response(request.decline_reason)
                 await response(scope, receive, send_outside_slot)
         finally:
             self._requests.discard(request)
-            self._unsent_bytes[user_name] -= unsent_bytes
+            self._unsent_bytes[reader] -= unsent_bytes
 
     async def supervise_requests(self) -> None:
         """Send heartbeats and decline stalled requests until cancelled, and then decline all."""
@@ -272,4 +327,4 @@ class Admission:
         elif request.unready_interval_count >= _MAX_UNREADY_INTERVAL_COUNT:
             request.decline(f"the ledger is unavailable: {unready_reason}")
         elif request.has_heartbeat:
-            request.connection.send_heartbeat()
+            request.connection.send_heartbeat(is_streaming=request.is_streaming)

@@ -1,25 +1,34 @@
 """Routes that compare, convert, merge and fit results."""
 
 import asyncio
-from collections.abc import Sequence
+import io
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from typing import Annotated, Literal
 
-import msgspec
-from fastapi import APIRouter, Depends, Query, Response
+import zstandard
+from fastapi import APIRouter, Depends, Query, Request, Response
 
 from qpunet.control.ledger.model import StoredSweep
-from qpunet.host.server.context import AgentDependency, ViewsDependency, require_user
+from qpunet.host.server.bodies import read_part, reserve_memory
+from qpunet.host.server.context import (
+    AgentDependency,
+    CurrentUser,
+    TasksDependency,
+    ViewsDependency,
+    require_user,
+)
 from qpunet.host.server.cooperation import iterate_cooperatively
 from qpunet.host.server.sweep_routes import SweepDependency, get_sweep
-from qpunet.host.subprocess_tasks import Analysis, AnalysisTask
+from qpunet.host.subprocess_tasks import AnalysisTask, ReplyBody
 from qpunet.spec.aliases import Document
 from qpunet.spec.submission import MAX_CONFIGURATION_COUNT
-from qpunet.support.errors import InvalidInputError, RefusalError
+from qpunet.support.errors import InvalidInputError, QpunetError
 
 router = APIRouter(prefix="/v1", tags=["analysis"], dependencies=[require_user])
 
-_subprocess_slots = asyncio.Semaphore(8)
+_MIN_EXPANSION = 3
+"""An analysis needs at least this many bytes of memory for each byte of its documents."""
 
 _FileFormat = Annotated[Literal["json", "csv", "html"], Query(alias="format")]
 _MEDIA_TYPES = {"json": "application/json", "csv": "text/csv", "html": "text/html"}
@@ -45,8 +54,28 @@ _Sweeps = Annotated[list[StoredSweep], Depends(_get_sweeps)]
 class _Analyzer:
     """An analysis may take seconds, so it runs in a subprocess."""
 
+    request: Request
     agent: AgentDependency
     views: ViewsDependency
+    tasks: TasksDependency
+    user: CurrentUser
+
+    async def _compress_documents(self, documents: Sequence[AsyncIterator[bytes]]) -> list[bytes]:
+        """Return them compressed. Stop as soon as the subprocess could not hold them."""
+        limit_bytes, size_bytes = self.agent.runtime.executor.info.memory_bytes, 0
+        results = []
+        async for pieces in iterate_cooperatively(documents):
+            frames, has_more = io.BytesIO(), True
+            while has_more:
+                part, has_more = await read_part(pieces)
+                if (size_bytes := size_bytes + len(part)) * _MIN_EXPANSION > limit_bytes:
+                    raise QpunetError(
+                        f"it needs more than the memory limit of {limit_bytes / 2**20:,.0f} MiB"
+                    )
+                frame = await asyncio.to_thread(zstandard.compress, part, 1)
+                await reserve_memory(self.request, frames.write(frame))
+            results.append(frames.getvalue())
+        return results
 
     async def build_response(
         self,
@@ -57,14 +86,11 @@ class _Analyzer:
         **fit_options: str | int | list[str] | None,
     ) -> Response:
         is_detailed = output in ("json", "html")
-        async with _subprocess_slots:
-            results = await self.views.list_results([x.sweep_id for x in sweeps], is_detailed)
-            documents = [msgspec.json.encode(x) async for x in iterate_cooperatively(results)]
+        async with self.request.app.state.analysis_slots.hold_slot(self.user.name):
+            results = await self.views.read_results([x.sweep_id for x in sweeps], is_detailed)
+            documents = await self._compress_documents(results)
             task = AnalysisTask(documents, output, is_merged, fit_options)
-            try:
-                analysis = await self.agent.subprocesses.run(task, Analysis)
-            except RefusalError as error:
-                raise InvalidInputError(str(error)) from error
+            analysis = await self.tasks.run_in_subprocess(task, ReplyBody)
         return Response(analysis.content, media_type=_MEDIA_TYPES.get(output, _MEDIA_TYPES["json"]))
 
 

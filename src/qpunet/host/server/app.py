@@ -29,6 +29,7 @@ from qpunet.host.server import (
 from qpunet.host.server.bodies import SCHEMA_REFERENCE, JsonResponse
 from qpunet.host.server.metrics import Metrics
 from qpunet.host.server.replay_slots import ReplaySlots
+from qpunet.host.server.request_tasks import RequestTasks
 from qpunet.host.server.views import SweepViews
 from qpunet.spec.submission import Submission
 from qpunet.spec.validation import format_value
@@ -39,6 +40,9 @@ from qpunet.support.errors import (
     SweepDeletedError,
     UnavailableError,
 )
+
+_SUBMISSION_SLOT_COUNT = 4
+"""For large submissions, reruns and dry runs, whose entries have up to 32 MiB each."""
 
 _STATUS_CODES: dict[type[Exception], int] = {
     StorageFullError: status.HTTP_507_INSUFFICIENT_STORAGE,
@@ -77,6 +81,8 @@ class _Application(FastAPI):
 
     def openapi(self) -> dict[str, Any]:
         """Add the schemas of the bodies that routes read themselves."""
+        if self.openapi_schema:
+            return self.openapi_schema
         document = super().openapi()
         _, schemas = models_json_schema(
             [
@@ -108,9 +114,12 @@ def create_app(agent: Agent) -> FastAPI:
         responses=_ERROR_RESPONSES,
     )
     app.state.agent = agent
-    app.state.views = SweepViews(agent.host)
+    app.state.tasks = RequestTasks(agent.subprocesses)
+    app.state.views = SweepViews(agent.host, app.state.tasks)
     app.state.metrics = Metrics(agent)
     app.state.submission_locks = {}
+    app.state.submission_slots = asyncio.Semaphore(_SUBMISSION_SLOT_COUNT)
+    app.state.analysis_slots = ReplaySlots()
     app.state.decoder_choice_lock = asyncio.Lock()
     app.state.replay_slots = ReplaySlots(partial(charge_replay, agent))
     register_replays(agent)

@@ -12,6 +12,8 @@ from fastapi.security import HTTPAuthorizationCredentials, HTTPBearer
 from qpunet.control.ledger.entries import UNKNOWN_CALLER
 from qpunet.control.ledger.model import Position, User, hash_token
 from qpunet.host.agent import Agent
+from qpunet.host.server.request_tasks import RequestTasks
+from qpunet.host.server.snapshots import require_same_replica
 from qpunet.host.server.views import SweepViews
 from qpunet.operations.client_file import POSITION_HEADER, REVOKED_HEADER
 from qpunet.support.errors import UnavailableError
@@ -86,8 +88,8 @@ async def _authenticate_user(
         if request.method == "GET":  # A long poll may have outlasted the token.
             _identify_user(request, agent, token)
     finally:
-        if request.method == "GET" and agent.host.state is not state:
-            raise UnavailableError(f"{agent.host.name} replaced its replica during the request")
+        if request.method == "GET":
+            require_same_replica(agent.host, state)
 
 
 async def _authenticate_without_position(
@@ -129,3 +131,11 @@ async def _get_views(request: Request) -> SweepViews:
 
 
 ViewsDependency = Annotated[SweepViews, Depends(_get_views)]
+
+
+async def _get_tasks(request: Request) -> RequestTasks:
+    tasks: RequestTasks = request.app.state.tasks
+    return tasks
+
+
+TasksDependency = Annotated[RequestTasks, Depends(_get_tasks)]

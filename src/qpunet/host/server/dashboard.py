@@ -1,5 +1,6 @@
 """The dashboard's routes. Its static files hold no data: the page calls the API with a token."""
 
+import functools
 from typing import Annotated
 
 from fastapi import APIRouter, Response
@@ -28,9 +29,13 @@ _HEADERS = {
 }
 
 
+@functools.cache
+def _join_assets(*asset_names: str) -> bytes:
+    return "\n".join(map(read_asset, asset_names)).encode()
+
+
 def _build_response(media_type: str, *asset_names: str) -> Response:
-    content = "\n".join(map(read_asset, asset_names))
-    return Response(content, media_type=media_type, headers=_HEADERS)
+    return Response(_join_assets(*asset_names), media_type=media_type, headers=_HEADERS)
 
 
 @router.get("/v1/account", tags=["users"])
@@ -41,24 +46,24 @@ async def get_account(user: Annotated[User, require_user_without_position]) -> m
 
 @router.get("/", include_in_schema=False)
 @router.get("/dashboard", include_in_schema=False)
-def get_page() -> Response:
+async def get_page() -> Response:
     """Return the dashboard's page."""
     return _build_response("text/html", "dashboard.html")
 
 
 @router.get("/dashboard/style.css", include_in_schema=False)
-def get_style_sheet() -> Response:
+async def get_style_sheet() -> Response:
     """Return the page's style sheet."""
     return _build_response("text/css", "style.css")
 
 
 @router.get("/dashboard/dashboard.js", include_in_schema=False)
-def get_script() -> Response:
+async def get_script() -> Response:
     """Return the page's scripts as one."""
     return _build_response("text/javascript", *VIEW_SCRIPTS, *_DASHBOARD_SCRIPTS)
 
 
 @router.get(f"/dashboard/{PLOTLY_ASSET}", include_in_schema=False)
-def get_plotly() -> Response:
+async def get_plotly() -> Response:
     """Return the plotting library."""
     return _build_response("text/javascript", PLOTLY_ASSET)

@@ -11,7 +11,6 @@ from qpunet.control.forecasts.circuit_profiles import CircuitProfile, build_file
 from qpunet.control.forecasts.costs import read_cost_inputs, select_sample
 from qpunet.control.forecasts.forecaster import FORECAST_DRY_RUN, DryRun
 from qpunet.control.ledger.model import ConfigurationKey
-from qpunet.control.ledger.shared_values import insert_shared_values
 from qpunet.control.scheduler.traits import compute_family_key
 from qpunet.control.scheduler.user_queue import MAX_FAMILY_SIZE
 from qpunet.host.agent import Agent
@@ -19,6 +18,7 @@ from qpunet.host.server import models
 from qpunet.host.server.bodies import JsonResponse, describe_body
 from qpunet.host.server.context import AgentDependency, CurrentUser, require_user
 from qpunet.host.server.cooperation import iterate_cooperatively
+from qpunet.host.server.submissions import iterate_specs
 from qpunet.host.server.sweep_forecasts import describe_forecast
 from qpunet.host.server.sweep_routes import read_submission
 from qpunet.host.subprocess_tasks import DecoderChoice, DecoderChoiceTask
@@ -30,10 +30,6 @@ from qpunet.support.errors import QpunetError
 _LEADER_TIMEOUT_S, _ANALYSIS_TIMEOUT_S = 10.0, 5.0
 
 router = APIRouter(prefix="/v1/sweeps", tags=["sweeps"], dependencies=[require_user])
-
-
-def _profile_files(texts: dict[str, bytes]) -> dict[str | None, CircuitProfile]:
-    return {digest: build_file_profile(text) for digest, text in texts.items()}
 
 
 def _index_by_digest(blobs: list[bytes], digests: set[str | None]) -> dict[str, bytes]:
@@ -48,7 +44,8 @@ async def _analyze_files(
     That takes an error model, so a host analyzes one file at a time, the smallest first. Those
     that remain after `_ANALYSIS_TIMEOUT_S` get the last one's decoder.
     """
-    profiles, decoders = await asyncio.to_thread(_profile_files, texts), dict[str | None, str]()
+    profiles = {x: build_file_profile(texts[x]) async for x in iterate_cooperatively(texts)}
+    decoders: dict[str, str] = {}
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_ANALYSIS_TIMEOUT_S):
             for digest in sorted(texts, key=lambda digest: profiles[digest].size):
@@ -69,21 +66,19 @@ async def forecast_submission(
     request: Request, agent: AgentDependency, user: CurrentUser
 ) -> Response:
     """Return what a sweep would cost, and when it would end if it were submitted now."""
-    async with read_submission(request, agent, user) as parsed:
+    async with read_submission(request, user) as parsed:
         entry, specs = parsed.entry, parsed.entry.configurations
         search_keys, family_keys, sample = set(), set(), []
         sample_indices = set(select_sample(range(len(specs))))
         digests = {specs[index].circuit_digest for index in sample_indices}
         texts = await asyncio.to_thread(_index_by_digest, parsed.blobs, digests)
         profiles = await _analyze_files(request, agent, texts)
-        shared_values, state = entry.shared_values or {}, agent.host.state
-        async for index, spec in iterate_cooperatively(enumerate(specs)):
-            text = insert_shared_values(spec.configuration_json, shared_values.__getitem__)
-            settings = msgspec.json.decode(text)
+        state = agent.host.state
+        async for index, spec in iterate_cooperatively(enumerate(iterate_specs(entry))):
+            settings = msgspec.json.decode(spec.configuration_json)
             search_keys.add(compute_search_key(settings))
             family_keys.add(compute_family_key(settings, None))
             if index in sample_indices:
-                spec = msgspec.structs.replace(spec, configuration_json=text)
                 profile = profiles.get(spec.circuit_digest)
                 sample.append(read_cost_inputs(state, ConfigurationKey("", index), spec, profile))
     shot_count, search_fraction = (

@@ -1,76 +1,42 @@
-"""Encodes configurations' results as JSON, and caches them compressed."""
+"""Reads configurations' results as JSON, and caches them compressed."""
 
 import asyncio
 import time
 from collections import deque
+from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
 
 import msgspec
 import zstandard
 
 from qpunet.control.ledger.caches import BoundedCache
-from qpunet.control.ledger.model import ConfigurationKey, ConfigurationStatus, EstimateStatus
-from qpunet.control.ledger.state import LedgerState
+from qpunet.control.ledger.model import ConfigurationKey, ConfigurationStatus
 from qpunet.control.replication.host import LedgerHost
-from qpunet.host.server.snapshots import ConfigurationRow, describe_validity, read_row
+from qpunet.host.server.cooperation import iterate_cooperatively
+from qpunet.host.server.request_tasks import MAX_INLINE_BYTES, RequestTasks
+from qpunet.host.server.result_sources import (
+    ChangingValues,
+    ResultSource,
+    compress_result,
+    encode_result,
+    encode_results,
+    read_changing_values,
+    read_source,
+)
+from qpunet.host.server.snapshots import ConfigurationRow, read_row, require_same_replica
+from qpunet.host.subprocess_tasks import EncodedResults, ResultsTask
 from qpunet.spec.aliases import Document
-from qpunet.spec.estimates import build_empty_estimate
-from qpunet.spec.plan_summary import DETAIL_KEYS, PlanSummary
-from qpunet.spec.results import CommittedTotals, build_configuration_result
 from qpunet.support.errors import SweepDeletedError, UnavailableError
 
 _PREFETCH_DUTY_CYCLE = 0.03
 _MAX_PREFETCH_COUNT = 1000
+_TASK_BYTES = 4 << 20
+"""Consecutive large results share a subprocess up to this size."""
+
+_DECOMPRESSOR = zstandard.ZstdDecompressor()
 
 _Entries = BoundedCache[ConfigurationKey, tuple[int, bytes]]
 """The revision of each result, and its compressed JSON."""
-
-_SUMMARY_DECODER = msgspec.json.Decoder(dict[str, msgspec.Raw])
-
-
-def read_totals(state: LedgerState, status: ConfigurationStatus) -> CommittedTotals:
-    """Return the current sums over the batches of the configuration of `status`."""
-    if not status.committed_shots:
-        return CommittedTotals()
-    sums, digest = state.get_totals(status.key), state.get_outcome_digest(status.key)
-    return CommittedTotals(
-        sums.tally, sums.link_statistics, sums.costs, sums.batch_count, digest, status.reused_shots
-    )
-
-
-def _build_estimate(estimate: EstimateStatus) -> Document:
-    """A cancellation or a new request changes the state, and keeps the published figures."""
-    empty = build_empty_estimate(estimate.state, estimate.reason, estimate.precision)
-    published: Document = msgspec.json.decode(estimate.document_json)
-    current = {key: empty[key] for key in ("state", "reason", "precision")}
-    return empty | published | current | {"disputed": estimate.dispute is not None}
-
-
-def _encode_result(
-    state: LedgerState, row: ConfigurationRow, totals: CommittedTotals, is_detailed: bool
-) -> bytes:
-    status = row.status
-    get_plan = state.get_plan if is_detailed else state.get_stored_plan
-    plan = get_plan(status.key) if status.batch_size else None
-    values = _SUMMARY_DECODER.decode(plan.summary_json if plan else "{}")
-    # Results include the details unchanged, so they need no decoding.
-    copied_values = {key: values.pop(key) for key in DETAIL_KEYS if key in values}
-    summary: PlanSummary = msgspec.json.decode(msgspec.json.encode(values)) | copied_values
-    result = build_configuration_result(
-        status.key.configuration_index,
-        msgspec.json.decode(state.get_spec(status.key).configuration_json),
-        status.state,
-        decoder=summary.pop("decoder", None),
-        decoder_version=plan.decoder_version if plan else None,
-        plan=summary,
-        engine_version=plan.engine_version if plan else None,
-        totals=totals,
-        estimate=_build_estimate(row.estimate) if row.estimate else None,
-        is_detailed=is_detailed,
-    )
-    fields = {**result, **describe_validity(status)}
-    del fields["reason"]
-    return msgspec.json.encode(fields)
 
 
 class ResultCache:
@@ -85,8 +51,6 @@ class ResultCache:
         self._state = host.state
         self._entries = {False: _Entries("results"), True: _Entries("detailed_results")}
         """By `is_detailed`, like `_completed_keys`."""
-        self._compressor = zstandard.ZstdCompressor(level=1)
-        self._decompressor = zstandard.ZstdDecompressor()
         self._completed_keys = {
             x: deque[ConfigurationKey](maxlen=_MAX_PREFETCH_COUNT) for x in self._entries
         }
@@ -94,20 +58,13 @@ class ResultCache:
         host.subscribe(self._handle_ledger_change)
 
     def get_result(self, status: ConfigurationStatus, is_detailed: bool) -> bytes | None:
-        """Return the cached result of exactly `status`, or None."""
+        """Return the compressed result of exactly `status`, or None."""
         revision, compressed = self._entries[is_detailed].get(status.key) or (None, b"")
-        return self._decompressor.decompress(compressed) if revision == status.revision else None
+        return compressed if revision == status.revision else None
 
-    def encode_result(
-        self, row: ConfigurationRow, totals: CommittedTotals, is_detailed: bool
-    ) -> bytes:
-        """Encode, cache and return the result of `row`, whose sums are `totals`."""
-        encoded = _encode_result(self._host.state, row, totals, is_detailed)
-        # `compress` returns its worst-case allocation unshrunk, which the copy releases.
-        compressed = bytes(memoryview(self._compressor.compress(encoded)))
-        entry = row.status.revision, compressed
-        self._entries[is_detailed].put(row.status.key, entry, len(compressed))
-        return encoded
+    def put_result(self, status: ConfigurationStatus, is_detailed: bool, compressed: bytes) -> None:
+        """Cache the compressed result of `status`."""
+        self._entries[is_detailed].put(status.key, (status.revision, compressed), len(compressed))
 
     def _handle_ledger_change(self, keys: set[ConfigurationKey] | None) -> None:
         if self._state is not self._host.state:  # A revision may now stand for other counts.
@@ -130,7 +87,79 @@ class ResultCache:
                 started_at, state = time.thread_time(), self._host.state
                 with suppress(UnavailableError, SweepDeletedError):
                     row = read_row(state, self._completed_keys[is_detailed].popleft())
-                    self.encode_result(row, read_totals(state, row.status), is_detailed)
+                    source = read_source(state, row, None, is_detailed)
+                    if source.size_bytes <= MAX_INLINE_BYTES:
+                        result = compress_result(encode_result(source, is_detailed))
+                        self.put_result(row.status, is_detailed, result)
                 await asyncio.sleep((time.thread_time() - started_at) / _PREFETCH_DUTY_CYCLE)
         finally:
             self._prefetch_task = None
+
+
+class ResultReader:
+    """One request's read of results, which may take long and still shows one ledger position."""
+
+    def __init__(
+        self, host: LedgerHost, cache: ResultCache, tasks: RequestTasks, is_detailed: bool
+    ) -> None:
+        self._host, self._state = host, host.state
+        self._cache = cache
+        self._tasks = tasks
+        self._is_detailed = is_detailed
+        self._retained: dict[ConfigurationKey, bytes | ChangingValues] = {}
+        """A compressed result, or the values that it needs and that the ledger may replace."""
+
+    def retain_row(self, row: ConfigurationRow) -> None:
+        """Keep what the result of the current `row` needs. Only a running one's values change."""
+        status = row.status
+        self._retained.pop(status.key, None)
+        if status.state == "running":
+            cached = self._cache.get_result(status, self._is_detailed)
+            self._retained[status.key] = cached or read_changing_values(self._host.state, status)
+
+    def _read_row(self, row: ConfigurationRow) -> bytes | ResultSource:
+        """Return the compressed result of `row` if there is one, and otherwise its source."""
+        require_same_replica(self._host, self._state)
+        retained = self._retained.get(row.status.key)
+        if isinstance(retained, bytes):
+            return retained
+        cached = self._cache.get_result(row.status, self._is_detailed)
+        return cached or read_source(self._state, row, retained, self._is_detailed)
+
+    async def _encode_large_results(
+        self, first_source: ResultSource, next_rows: Sequence[ConfigurationRow]
+    ) -> bytes:
+        """Return the compressed result of `first_source`, and retain those of large `next_rows`."""
+        statuses, size_bytes = [first_source.row.status], first_source.size_bytes
+        sources = [msgspec.json.encode(first_source)]
+        async for row in iterate_cooperatively(next_rows):
+            source = self._read_row(row) if size_bytes < _TASK_BYTES else b""
+            if isinstance(source, bytes) or source.size_bytes <= MAX_INLINE_BYTES:
+                break
+            statuses.append(row.status)
+            sources.append(msgspec.json.encode(source))
+            size_bytes += source.size_bytes
+        task = ResultsTask(sources, self._is_detailed)
+        encoded = await self._tasks.run_task(encode_results, task, EncodedResults, size_bytes)
+        require_same_replica(self._host, self._state)
+        for status, result in zip(statuses, encoded.results, strict=True):
+            self._retained[status.key] = result
+            self._cache.put_result(status, self._is_detailed, result)
+        return encoded.results[0]
+
+    async def iterate_results(
+        self, rows: Sequence[ConfigurationRow], explanations: Sequence[Document]
+    ) -> AsyncIterator[bytes]:
+        """Yield the JSON of the result of each of `rows`, with the fields of its explanation."""
+        async for index, row in iterate_cooperatively(enumerate(rows)):
+            source = self._read_row(row)
+            if isinstance(source, ResultSource) and source.size_bytes > MAX_INLINE_BYTES:
+                source = await self._encode_large_results(source, rows[index + 1 :])
+            if isinstance(source, bytes):
+                result = _DECOMPRESSOR.decompress(source)
+            else:
+                result = encode_result(source, self._is_detailed)
+                self._cache.put_result(row.status, self._is_detailed, compress_result(result))
+            self._retained.pop(row.status.key, None)
+            explanation = msgspec.json.encode(explanations[index])
+            yield b",".join([memoryview(result)[:-1], explanation[1:]])

@@ -79,9 +79,9 @@ class HttpConnection(_UpgradeDecliningProtocol):
         if not self.transport.is_closing():
             self._accepted.record_use(user_name)
 
-    def send_heartbeat(self) -> None:
-        """Send an interim response. The final response must not have started."""
-        self.transport.write(b"HTTP/1.1 102 Processing\r\n\r\n")
+    def send_heartbeat(self, *, is_streaming: bool) -> None:
+        """Send an interim response or, between two tokens of a chunked JSON reply, a space."""
+        self.transport.write(b"1\r\n \r\n" if is_streaming else b"HTTP/1.1 102 Processing\r\n\r\n")
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._accepted.release()

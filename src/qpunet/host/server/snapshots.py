@@ -1,7 +1,7 @@
 """Reads all configurations of some sweeps at one ledger position, without stalling the agent."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -17,6 +17,10 @@ from qpunet.control.ledger.state import LedgerState, format_row_key
 from qpunet.control.replication.host import LedgerHost
 from qpunet.host.server.cooperation import iterate_cooperatively
 from qpunet.spec.aliases import Document
+from qpunet.support.errors import UnavailableError
+
+_PASS_COUNT = 3
+"""Each pass reads the rows that changed during the last. One step reads those that remain."""
 
 
 class ConfigurationRow(NamedTuple):
@@ -52,6 +56,12 @@ def has_plan_changed(state: LedgerState, status: ConfigurationStatus) -> bool:
     return current is not None and current.discard_count != status.discard_count
 
 
+def require_same_replica(host: LedgerHost, state: LedgerState) -> None:
+    """Raise unless `state`, from before an `await`, is still that of `host`."""
+    if host.state is not state:
+        raise UnavailableError(f"{host.name} replaced its replica during the request")
+
+
 class SnapshotReader:
     """Caches each row when it changes. A checkpoint later moves its totals to the disk."""
 
@@ -62,8 +72,21 @@ class SnapshotReader:
         """The rows that each running `read_rows` has collected, by the dictionary's `id`."""
         host.subscribe(self._update_rows)
 
-    async def read_rows(self, sweep_ids: Sequence[str]) -> list[list[ConfigurationRow]]:
-        """Return each sweep's rows in index order. They are current until the next `await`."""
+    async def read_rows(
+        self, sweep_ids: Sequence[str], visit_row: Callable[[ConfigurationRow], None] | None = None
+    ) -> list[list[ConfigurationRow]]:
+        """Return each sweep's rows in index order. They are current until the next `await`.
+
+        Args:
+            visit_row: is called with each row while that is current, and again after a change.
+        """
+
+        def visit_key(key: ConfigurationKey) -> ConfigurationRow:
+            row = self._read_row(key)
+            if visit_row:
+                visit_row(row)
+            return row
+
         counts = [self._host.state.sweeps[sweep_id].configuration_count for sweep_id in sweep_ids]
         key_lists = [
             [ConfigurationKey(sweep_id, index) for index in range(count)]
@@ -72,11 +95,14 @@ class SnapshotReader:
         rows: dict[ConfigurationKey, ConfigurationRow] = {}
         self._open_reads[id(rows)] = rows
         try:
-            async for key in iterate_cooperatively(itertools.chain(*key_lists)):
-                rows[key] = self._read_row(key)
+            for _ in range(_PASS_COUNT):
+                if len(rows) < sum(counts):
+                    missing_keys = (key for key in itertools.chain(*key_lists) if key not in rows)
+                    async for key in iterate_cooperatively(missing_keys):
+                        rows[key] = visit_key(key)
         finally:
             del self._open_reads[id(rows)]
-        return [[rows.get(key) or self._read_row(key) for key in keys] for keys in key_lists]
+        return [[rows.get(key) or visit_key(key) for key in keys] for keys in key_lists]
 
     def _read_row(self, key: ConfigurationKey) -> ConfigurationRow:
         if (row := self._rows.get(key)) is None:

@@ -1,31 +1,37 @@
-"""Turns the body of a submission, or a stored sweep, into a ledger entry."""
+"""Converts between the bodies of submissions, ledger entries and archives of their files."""
 
 import functools
+import io
 import re
 import time
+import zipfile
+from collections.abc import Iterator
 
 import msgspec
 from msgspec.structs import replace
 
 from qpunet.control.ledger.entries import SubmitSweep
-from qpunet.control.ledger.model import ConfigurationKey, ConfigurationSpec, StoredSweep
-from qpunet.control.ledger.shared_values import extract_shared_values
-from qpunet.control.ledger.state import LedgerState
-from qpunet.host.server.cooperation import iterate_cooperatively
-from qpunet.host.subprocess_tasks import ParsedSubmission, ParseTask
+from qpunet.control.ledger.model import ConfigurationSpec
+from qpunet.control.ledger.shared_values import extract_shared_values, insert_shared_values
+from qpunet.host.subprocess_tasks import (
+    ArchiveTask,
+    Comparison,
+    ComparisonTask,
+    ParsedSubmission,
+    ParseTask,
+    RebuildTask,
+    ReplyBody,
+)
 from qpunet.simulation.circuit.noise_model import find_noisy_instruction
 from qpunet.simulation.circuit.scanner import scan_text
 from qpunet.simulation.circuit.text import check_text_size, normalize_circuit_text
 from qpunet.spec.configuration import Configuration, StoredCircuit
-from qpunet.spec.submission import MAX_CONFIGURATION_COUNT, Submission
+from qpunet.spec.submission import Submission
+from qpunet.spec.submission_limits import check_body_size
+from qpunet.spec.sweep_export import SweepExport
 from qpunet.spec.validation import parse_json
 from qpunet.support.errors import InvalidInputError
-
-_PATTERN_LIMITS = (
-    (b'"qpu_count"', MAX_CONFIGURATION_COUNT, "configurations"),
-    (b"{", 2_000_000, "objects"),
-    (b",", 20_000_000, "values"),
-)
+from qpunet.support.network.compression import decompress_blob
 
 _SERIES = re.compile(r'(?<=[{,])"series":(null|\[[^]]*\])')
 """That key of a configuration, in compact JSON."""
@@ -33,21 +39,6 @@ _SERIES = re.compile(r'(?<=[{,])"series":(null|\[[^]]*\])')
 _MAX_CONFIGURATION_BYTES = 4 << 20
 _MAX_STORED_BYTES = 32 << 20
 """Hosts decode a configuration, and a sweep's entry, in one step that delays their heartbeats."""
-
-
-class _Outline(msgspec.Struct):
-    configurations: msgspec.Raw
-
-
-def _check_size(body: bytes) -> None:
-    """Pydantic builds and validates the whole document before it checks a list's length."""
-    try:
-        text = bytes(msgspec.json.decode(body, type=_Outline).configurations)
-    except (ValueError, RecursionError):
-        return  # Pydantic describes the error.
-    for pattern, limit, unit in _PATTERN_LIMITS:
-        if (count := text.count(pattern)) > limit:
-            raise InvalidInputError(f"the submission has {count:,} {unit}; the limit is {limit:,}")
 
 
 def _check_circuit_size(digest: str, text: bytes) -> None:
@@ -126,7 +117,7 @@ class _SpecList:
 
 def parse_submission(task: ParseTask) -> ParsedSubmission:
     """Validate the body of `task`, or raise `InvalidInputError`. A missing key stays empty."""
-    _check_size(task.body)
+    check_body_size(task.body)
     submission = parse_json(Submission, task.body)
     for digest, text in submission.circuits.items():
         _check_circuit_size(digest, text)
@@ -140,7 +131,7 @@ def parse_submission(task: ParseTask) -> ParsedSubmission:
     return ParsedSubmission(entry, [*submission.circuits.values(), *submission.plan_files.values()])
 
 
-def upgrade_spec(spec: ConfigurationSpec) -> ConfigurationSpec:
+def _upgrade_spec(spec: ConfigurationSpec) -> ConfigurationSpec:
     """Add the keys that the release that stored `spec` lacked."""
     if len(spec.configuration_json) > _MAX_CONFIGURATION_BYTES:
         return spec
@@ -150,15 +141,21 @@ def upgrade_spec(spec: ConfigurationSpec) -> ConfigurationSpec:
         return spec  # Its compilation refuses it, and the sweep's other configurations run.
 
 
-async def rebuild_submission(
-    state: LedgerState, sweep: StoredSweep, owner: str, idempotency_key: str
-) -> SubmitSweep:
-    """Return the entry that the original body of the stored `sweep` gives in this release."""
-    specs = _SpecList()
-    async for index in iterate_cooperatively(range(sweep.configuration_count)):
-        specs.add_spec(upgrade_spec(state.get_spec(ConfigurationKey(sweep.sweep_id, index))))
-    entry = specs.build_entry(owner, idempotency_key, sweep.name, sweep.swept_keys)
-    return replace(entry, tags=sweep.tags)
+def iterate_specs(entry: SubmitSweep) -> Iterator[ConfigurationSpec]:
+    """Yield the configurations of `entry` with their shared values."""
+    shared_values = entry.shared_values or {}
+    for spec in entry.configurations:
+        text = insert_shared_values(spec.configuration_json, shared_values.__getitem__)
+        yield replace(spec, configuration_json=text)
+
+
+def rebuild_submission(task: RebuildTask) -> ParsedSubmission:
+    """Return the entry that the original body of a stored sweep gives in this release."""
+    stored, specs = task.entry, _SpecList()
+    for spec in iterate_specs(stored):
+        specs.add_spec(_upgrade_spec(spec))
+    entry = specs.build_entry(stored.owner, stored.idempotency_key, stored.name, stored.swept_keys)
+    return ParsedSubmission(replace(entry, tags=stored.tags), [])
 
 
 def _clear_series(entry: SubmitSweep) -> SubmitSweep:
@@ -169,14 +166,24 @@ def _clear_series(entry: SubmitSweep) -> SubmitSweep:
     return replace(entry, configurations=specs)
 
 
-async def is_stored(state: LedgerState, entry: SubmitSweep) -> bool:
-    """Return whether `entry` repeats a submission, even one that an earlier release stored."""
-    if (sweep := state.get_sweep(entry.sweep_id)) is None:
-        return False
-    if sweep.fingerprint == entry.fingerprint:
-        return True
-    stored = await rebuild_submission(state, sweep, entry.owner, entry.idempotency_key)
-    first_spec = state.get_spec(ConfigurationKey(sweep.sweep_id, 0))
-    if not _SERIES.search(first_spec.configuration_json):
+def compare_submissions(task: ComparisonTask) -> Comparison:
+    """Return whether a submission repeats one that an earlier release stored."""
+    entry, stored = task.entry, rebuild_submission(RebuildTask(task.stored_entry)).entry
+    if not _SERIES.search(next(iterate_specs(task.stored_entry)).configuration_json):
         entry = _clear_series(entry)  # Since version 0.5, clients derive it from the same axes.
-    return stored.fingerprint == entry.fingerprint
+    return Comparison(stored.fingerprint == entry.fingerprint)
+
+
+def build_archive(task: ArchiveTask) -> ReplyBody:
+    """Return a ZIP archive of `sweep.toml` and the circuit, plan and partition files it names."""
+    export, content = SweepExport(task.entry.name, task.entry.swept_keys), io.BytesIO()
+    for spec in iterate_specs(task.entry):
+        export.add_configuration(msgspec.json.decode(_upgrade_spec(spec).configuration_json))
+    with zipfile.ZipFile(content, "w", zipfile.ZIP_DEFLATED, compresslevel=1) as archive:
+        for path, text in export.format_files().items():
+            archive.writestr(path, text)
+        for path, digest in export.blob_digests.items():
+            if (blob := decompress_blob(digest, task.blobs[digest])) is None:
+                raise OSError(f"blob {digest} is corrupt")
+            archive.writestr(path, blob)
+    return ReplyBody(content.getbuffer())

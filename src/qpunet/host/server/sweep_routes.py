@@ -28,11 +28,19 @@ from qpunet.control.ledger.state import LedgerState, format_row_key
 from qpunet.control.ledger.submissions import check_queue_limit
 from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.ledger.upgrades import describe_other_engine, has_other_engine
+from qpunet.control.replication.host import LedgerHost
 from qpunet.host import replay
 from qpunet.host.agent import Agent
 from qpunet.host.server import models
 from qpunet.host.server.admission import suspend_request
-from qpunet.host.server.bodies import JsonResponse, OpenFileResponse, describe_body, read_body
+from qpunet.host.server.bodies import (
+    JsonResponse,
+    OpenFileResponse,
+    describe_body,
+    encode_document,
+    read_body,
+    stream_json,
+)
 from qpunet.host.server.changes import (
     ChangesDependency,
     IdempotencyHeader,
@@ -41,8 +49,10 @@ from qpunet.host.server.changes import (
 from qpunet.host.server.context import AgentDependency, CurrentUser, ViewsDependency, require_user
 from qpunet.host.server.cooperation import iterate_cooperatively
 from qpunet.host.server.outdated_sweeps import is_outdated
-from qpunet.host.server.snapshots import has_plan_changed, read_row
-from qpunet.host.server.submissions import is_stored, parse_submission, rebuild_submission
+from qpunet.host.server.request_tasks import MAX_INLINE_BYTES, RequestTasks
+from qpunet.host.server.snapshots import has_plan_changed, read_row, require_same_replica
+from qpunet.host.server.stored_entries import is_stored, rebuild_entry
+from qpunet.host.server.submissions import parse_submission
 from qpunet.host.subprocess_tasks import ParsedSubmission, ParseTask
 from qpunet.operations.client_file import CREATED_HEADER, OUTDATED_HEADER
 from qpunet.spec.aliases import SampleKind
@@ -53,12 +63,14 @@ from qpunet.spec.states import ACTIVE_STATES
 from qpunet.spec.submission import MAX_SUBMISSION_BYTES, Submission, Tag
 from qpunet.spec.units import parse_past_time
 from qpunet.spec.validation import format_value, match_choice, parse_json
-from qpunet.support.errors import InvalidInputError, RefusalError
+from qpunet.support.errors import InvalidInputError
 
 MAX_QUEUED_PER_USER = 50_000
-_MAX_INLINE_BODY_BYTES = 1 << 20
+_BYTES_PER_OBJECT = 100
+"""Defaults make a JSON object of a body about this long, however few keys it has."""
+
 _MAX_CONCURRENT_BODY_BYTES = 64 << 10
-"""A user's larger submissions take turns, because many at once would delay heartbeats."""
+"""Larger submissions take turns, because every host applies them on its event loop."""
 
 _ESTIMATES_PER_ENTRY = 500
 """Applying more at once would delay heartbeats."""
@@ -122,33 +134,29 @@ def require_owner(user: User, sweep: StoredSweep, action: str) -> None:
         )
 
 
-async def _parse_body(agent: Agent, task: ParseTask) -> ParsedSubmission:
-    """Pydantic holds the GIL while it parses, so a large body would delay heartbeats."""
-    if len(task.body) <= _MAX_INLINE_BODY_BYTES:
-        return await asyncio.to_thread(parse_submission, task)
-    try:
-        return await agent.subprocesses.run(task, ParsedSubmission)
-    except RefusalError as error:
-        raise InvalidInputError(str(error)) from error
-
-
-def _get_submission_lock(request: Request, user: User) -> asyncio.Lock:
-    locks: dict[str, asyncio.Lock] = request.app.state.submission_locks
-    return locks.setdefault(user.name, asyncio.Lock())
+@contextlib.asynccontextmanager
+async def _hold_submission_slot(request: Request, user: User) -> AsyncIterator[None]:
+    """A user has one of the host's slots at most."""
+    state = request.app.state
+    async with state.submission_locks.setdefault(user.name, asyncio.Lock()), state.submission_slots:
+        yield
 
 
 @contextlib.asynccontextmanager
-async def read_submission(
-    request: Request, agent: Agent, user: User
-) -> AsyncIterator[ParsedSubmission]:
-    """Yield the request's body. A large one waits for the user's earlier blocks."""
+async def read_submission(request: Request, user: User) -> AsyncIterator[ParsedSubmission]:
+    """Yield the request's body. A large one holds a slot during the block."""
     task = ParseTask(await read_body(request, MAX_SUBMISSION_BYTES), user.name)
-    is_large = len(task.body) > _MAX_CONCURRENT_BODY_BYTES
-    async with _get_submission_lock(request, user) if is_large else contextlib.nullcontext():
-        yield await _parse_body(agent, task)
+    size_bytes = max(len(task.body), _BYTES_PER_OBJECT * task.body.count(b"{", 0, MAX_INLINE_BYTES))
+    is_large = size_bytes > _MAX_CONCURRENT_BODY_BYTES
+    async with _hold_submission_slot(request, user) if is_large else contextlib.nullcontext():
+        tasks: RequestTasks = request.app.state.tasks
+        parsed = await tasks.run_task(parse_submission, task, ParsedSubmission, size_bytes)
+        del task
+        yield parsed
 
 
 async def _append_sweep(
+    request: Request,
     agent: Agent,
     user: User,
     response: Response,
@@ -164,7 +172,7 @@ async def _append_sweep(
     )
     state = agent.host.state
     state.sweeps.require_not_deleted(entry.sweep_id)
-    if await is_stored(state, entry):
+    if await is_stored(request.app.state.tasks, state, entry):
         if await is_outdated(state, state.sweeps[entry.sweep_id]):
             response.headers[OUTDATED_HEADER] = "1"
         return models.SubmitReply(sweep_id=entry.sweep_id)
@@ -191,8 +199,10 @@ async def submit_sweep(
     header_key: IdempotencyHeader = "",
 ) -> models.SubmitReply:
     """Add a sweep, and reply once it is durable. A repeated `idempotency_key` adds nothing."""
-    async with read_submission(request, agent, user) as parsed:
-        return await _append_sweep(agent, user, response, parsed.entry, header_key, parsed.blobs)
+    async with read_submission(request, user) as parsed:
+        return await _append_sweep(
+            request, agent, user, response, parsed.entry, header_key, parsed.blobs
+        )
 
 
 async def _read_requested_precisions(state: LedgerState, sweep: StoredSweep) -> dict[int, float]:
@@ -222,12 +232,14 @@ async def rerun_sweep(
     """Submit the stored configurations, files and estimates as a new sweep of the caller."""
     options = parse_json(models.RerunOptions, await read_body(request, _MAX_OPTIONS_BYTES) or b"{}")
     key = options.idempotency_key or ""
-    async with _get_submission_lock(request, user):
-        entry = await rebuild_submission(agent.host.state, sweep, user.name, key)
+    async with _hold_submission_slot(request, user):
+        entry = await rebuild_entry(request.app.state.tasks, agent.host.state, sweep)
         precisions = await _read_requested_precisions(agent.host.state, sweep)
         agent.host.state.sweeps.require_not_deleted(sweep.sweep_id)
-        entry = replace(entry, requested_precisions=precisions)
-        return await _append_sweep(agent, user, response, entry, header_key)
+        entry = replace(
+            entry, owner=user.name, idempotency_key=key, requested_precisions=precisions
+        )
+        return await _append_sweep(request, agent, user, response, entry, header_key)
 
 
 def _parse_states(spellings: Sequence[str] | None) -> list[str]:
@@ -270,7 +282,9 @@ async def list_sweeps(
         search=search,
         since=parse_past_time("since", since, UTC) if since else -math.inf,
     )
-    return JsonResponse({"sweeps": await views.list_summaries(query, offset, limit)})
+    return await stream_json(
+        encode_document({}, "sweeps", views.iterate_summaries(query, offset, limit))
+    )
 
 
 @router.get("/{sweep_id}", response_model=models.SweepResults)
@@ -278,7 +292,8 @@ async def get_results(
     views: ViewsDependency, sweep: SweepDependency, detail: bool = True
 ) -> Response:
     """Return the committed results. Without `detail` they omit the figures per QPU and link."""
-    return JsonResponse(await views.build_results(sweep.sweep_id, detail))
+    [document] = await views.read_results([sweep.sweep_id], detail)
+    return await stream_json(document)
 
 
 @router.get("/{sweep_id}/progress", response_model=models.SweepProgress)
@@ -377,7 +392,7 @@ async def request_estimates(
     superseded configuration gets the estimate in its place.
     """
     body = await read_body(request, _MAX_ESTIMATE_REQUEST_BYTES)
-    options = await asyncio.to_thread(parse_json, EstimateRequest, body or b"{}")
+    options = parse_json(EstimateRequest, body or b"{}")
     require_owner(user, sweep, "estimate")
     precision, count = options.precision, sweep.configuration_count
     if invalid := [index for index in options.indices or () if not 0 <= index < count]:
@@ -413,7 +428,7 @@ async def request_estimates(
 @router.get("/{sweep_id}/configurations/{index}", response_model=dict[str, object])
 async def get_result(views: ViewsDependency, configuration: _Configuration) -> Response:
     """Return one configuration's detailed result."""
-    return JsonResponse(await views.build_result(configuration.key))
+    return Response(await views.build_result(configuration.key), media_type="application/json")
 
 
 @router.get("/{sweep_id}/configurations/{index}/plan-file", response_model=dict[str, object])
@@ -444,23 +459,33 @@ async def export_plan(
     return Response(export.content, media_type="application/json")
 
 
-@router.get("/{sweep_id}/configurations/{index}/batches", response_model=models.BatchList)
-async def list_batches(agent: AgentDependency, configuration: _Configuration) -> Response:
-    """List the committed batches with their shot digests."""
-    state, key = agent.host.state, configuration.key
-    is_prefix, pages = configuration.max_errors is not None, []
-    async for page_index in iterate_cooperatively(state.list_digest_pages(key)):
+async def _iterate_batch_pages(
+    host: LedgerHost, configuration: ConfigurationStatus
+) -> AsyncIterator[bytes]:
+    """Yield the encoded batches that `configuration` counts, a page at a time."""
+    state, key, is_prefix = host.state, configuration.key, configuration.max_errors is not None
+    async for page_index in iterate_cooperatively(configuration.list_digest_pages()):
+        require_same_replica(host, state)
+        state.sweeps.require_not_deleted(key.sweep_id)
         rows = [
             {"batch": batch, "shot_count": configuration.get_shot_count(batch), "digest": digest}
             for batch, digest in state.digest_pages.list_digests(format_row_key(key), page_index)
             if batch < configuration.prefix_length
             or (not is_prefix and configuration.has_batch(batch))
         ]
-        pages += [msgspec.json.encode(rows)[1:-1]] if rows else []
-    if has_plan_changed(state, configuration):
-        return await list_batches(agent, read_row(state, key).status)
-    batches = msgspec.Raw(b"[%s]" % b",".join(pages))
-    return JsonResponse({"batch_size": configuration.batch_size, "batches": batches})
+        if rows:
+            yield msgspec.json.encode(rows)[1:-1]
+
+
+@router.get("/{sweep_id}/configurations/{index}/batches", response_model=models.BatchList)
+async def list_batches(agent: AgentDependency, configuration: _Configuration) -> Response:
+    """List the committed batches with their shot digests."""
+    pages = _iterate_batch_pages(agent.host, configuration)
+    fields = {"batch_size": configuration.batch_size}
+    response = await stream_json(encode_document(fields, "batches", pages))
+    if has_plan_changed(agent.host.state, configuration):  # It had no batch, so that was all.
+        return await list_batches(agent, read_row(agent.host.state, configuration.key).status)
+    return response
 
 
 @router.get(

@@ -2,11 +2,10 @@
 
 import asyncio
 import contextlib
-import itertools
 import math
 import time
 import weakref
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Mapping, Sequence
 
 import msgspec
 
@@ -20,14 +19,16 @@ from qpunet.control.ledger.sweep_catalog import SweepFilter
 from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.protocol import Empty
 from qpunet.control.scheduler.status import GET_SCHEDULER_STATUS, SchedulerStatus
+from qpunet.host.server.bodies import encode_document
 from qpunet.host.server.cooperation import iterate_cooperatively
-from qpunet.host.server.encoded_results import ResultCache, read_totals
+from qpunet.host.server.encoded_results import ResultCache, ResultReader
 from qpunet.host.server.queue_positions import explain_queue
+from qpunet.host.server.request_tasks import RequestTasks
 from qpunet.host.server.snapshots import (
     ConfigurationRow,
     SnapshotReader,
     describe_validity,
-    has_plan_changed,
+    require_same_replica,
 )
 from qpunet.host.server.sweep_forecasts import SweepForecasts
 from qpunet.host.server.unconfirmed_results import UNCONFIRMED_REASON, UnconfirmedResults
@@ -70,8 +71,9 @@ def _limit_pending_shots(
 class SweepViews:
     """Builds replies from one host's replica. Each reflects a single ledger position."""
 
-    def __init__(self, host: LedgerHost) -> None:
+    def __init__(self, host: LedgerHost, tasks: RequestTasks) -> None:
         self._host = host
+        self._tasks = tasks
         self._snapshots = SnapshotReader(host)
         self._results = ResultCache(host)
         self._unconfirmed = UnconfirmedResults()
@@ -106,20 +108,18 @@ class SweepViews:
             **_describe_succession(sweep),
         }
 
-    async def list_summaries(self, query: SweepFilter, offset: int, limit: int) -> list[Document]:
-        """Return `summarize_sweep` of the sweeps that match `query`, at one ledger position."""
-        while True:
-            sweeps, summaries = self._host.state.sweeps, []
-            sweep_ids = sweeps.catalog.find_ids(query, offset, limit)
-            with sweeps.open_snapshot() as get_sweep:
-                await self.refresh_forecasts(sweep_ids)
-                async for sweep_id in iterate_cooperatively(sweep_ids):
-                    if sweeps is not self._host.state.sweeps:
-                        break  # The replica was reloaded.
-                    if sweep := get_sweep(sweep_id):
-                        summaries.append(self.summarize_sweep(sweep))
-                else:
-                    return summaries
+    async def iterate_summaries(
+        self, query: SweepFilter, offset: int, limit: int
+    ) -> AsyncIterator[bytes]:
+        """Yield the encoded summaries of the sweeps that match `query`, at one ledger position."""
+        state = self._host.state
+        sweep_ids = state.sweeps.catalog.find_ids(query, offset, limit)
+        with state.sweeps.open_snapshot() as get_sweep:
+            await self.refresh_forecasts(sweep_ids)
+            async for sweep_id in iterate_cooperatively(sweep_ids):
+                require_same_replica(self._host, state)
+                if sweep := get_sweep(sweep_id):
+                    yield msgspec.json.encode(self.summarize_sweep(sweep))
 
     def _has_recent_status(self, max_age_s: float) -> bool:
         """A large status costs the leader more, so it is kept for longer."""
@@ -169,7 +169,9 @@ class SweepViews:
             if event := self._changes.pop(sweep_id, None):
                 event.set()
 
-    async def _read_sweeps(self, sweep_ids: Sequence[str]) -> list[_ExplainedSweep]:
+    async def _read_sweeps(
+        self, sweep_ids: Sequence[str], visit_row: Callable[[ConfigurationRow], None] | None = None
+    ) -> list[_ExplainedSweep]:
         """Return the sweeps at one ledger position, which is current until the next `await`."""
         sweeps = [self._host.state.sweeps[sweep_id] for sweep_id in sweep_ids]
         if any("queued" in sweep.state_counts for sweep in sweeps):
@@ -178,7 +180,8 @@ class SweepViews:
             )
         elif any(sweep.is_active for sweep in sweeps):
             await self._refresh_scheduler_status(_UNCOMMITTED_SHOTS_AGE_S)
-        return list(map(self._explain_rows, sweep_ids, await self._snapshots.read_rows(sweep_ids)))
+        row_lists = await self._snapshots.read_rows(sweep_ids, visit_row)
+        return list(map(self._explain_rows, sweep_ids, row_lists))
 
     def _explain_rows(self, sweep_id: str, rows: list[ConfigurationRow]) -> _ExplainedSweep:
         sweeps, statuses = self._host.state.sweeps, [row.status for row in rows]
@@ -238,63 +241,25 @@ class SweepViews:
             ),
         }
 
-    async def build_results(self, sweep_id: str, is_detailed: bool) -> Document:
-        """Return the results document."""
-        [document] = await self.list_results([sweep_id], is_detailed)
-        return document
+    async def read_results(
+        self, sweep_ids: Sequence[str], is_detailed: bool
+    ) -> list[AsyncGenerator[bytes, None]]:
+        """Return the pieces of each sweep's results document, all at one ledger position."""
+        reader, documents = ResultReader(self._host, self._results, self._tasks, is_detailed), []
+        for sweep, rows, explanations in await self._read_sweeps(sweep_ids, reader.retain_row):
+            fields = {**build_sweep_results(sweep.sweep_id, sweep.name, sweep.swept_keys, [])}
+            fields |= _describe_succession(sweep) | {"state": sweep.state}
+            del fields["configurations"]
+            results = reader.iterate_results(rows, explanations)
+            documents.append(encode_document(fields, "configurations", results))
+        return documents
 
-    async def list_results(self, sweep_ids: Sequence[str], is_detailed: bool) -> list[Document]:
-        """Return the results documents of several sweeps, at one ledger position."""
-        return [
-            {**build_sweep_results(sweep.sweep_id, sweep.name, sweep.swept_keys, [])}
-            | _describe_succession(sweep)
-            | {"state": sweep.state, "configurations": results}
-            for sweep, results in await self._read_results(sweep_ids, slice(None), is_detailed)
-        ]
-
-    async def build_result(self, key: ConfigurationKey) -> msgspec.Raw:
+    async def build_result(self, key: ConfigurationKey) -> bytes:
         """Return one configuration's detailed result."""
+        reader = ResultReader(self._host, self._results, self._tasks, is_detailed=True)
+        [(_, rows, explanations)] = await self._read_sweeps(
+            [key.sweep_id], lambda row: reader.retain_row(row) if row.status.key == key else None
+        )
         index = key.configuration_index
-        [(_, [result])] = await self._read_results([key.sweep_id], slice(index, index + 1), True)
+        [result] = [x async for x in reader.iterate_results([rows[index]], [explanations[index]])]
         return result
-
-    async def _read_results(
-        self, sweep_ids: Sequence[str], indices: slice, is_detailed: bool
-    ) -> list[tuple[StoredSweep, list[msgspec.Raw]]]:
-        while True:
-            sweeps = await self._read_sweeps(sweep_ids)
-            all_rows = [row for _, rows, _ in sweeps for row in rows[indices]]
-            explanations = [x for _, _, documents in sweeps for x in documents[indices]]
-            results = await self._encode_results(all_rows, explanations, is_detailed)
-            if results is not None:
-                remaining = iter(results)
-                return [
-                    (sweep, list(itertools.islice(remaining, len(rows[indices]))))
-                    for sweep, rows, _ in sweeps
-                ]
-
-    async def _encode_results(
-        self, rows: Sequence[ConfigurationRow], explanations: Sequence[Document], is_detailed: bool
-    ) -> list[msgspec.Raw] | None:
-        """Return None if the plan of a row changes before that row is encoded.
-
-        Otherwise only a running configuration's totals can change, so only they are read up front.
-        """
-        state, cache = self._host.state, self._results
-        running_results = {
-            status.key: cache.get_result(status, is_detailed) or read_totals(state, status)
-            for status, *_ in rows
-            if status.state == "running"
-        }
-        results = []
-        async for index, row in iterate_cooperatively(enumerate(rows)):
-            status = row.status
-            encoded = running_results.pop(status.key, None) or cache.get_result(status, is_detailed)
-            if not isinstance(encoded, bytes):
-                if has_plan_changed(self._host.state, status):
-                    return None
-                totals = encoded or read_totals(state, status)
-                encoded = cache.encode_result(row, totals, is_detailed)
-            explanation = msgspec.json.encode(explanations[index])
-            results.append(msgspec.Raw(b",".join([memoryview(encoded)[:-1], explanation[1:]])))
-        return results
