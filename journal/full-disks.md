@@ -17,8 +17,7 @@ The first version shrank only above 256 KiB of unused pages, to spare the ordina
 A release frees 8 of the 32 MiB, because another program may take whatever is free. The host allocates it again after 15 s, or as soon as the deletion has freed more than the reserve.
 The leader refuses bulk entries, before ordering them, unless a majority has its whole reserve. Elections and users' requests pass.
 
-A host that stops with enough free space deletes the reserve and etcd's files, or every output directory of `qpunet run` would keep about 160 MiB for each host.
-If the disk then fills while the host is stopped, it cannot start. That remains open.
+A stopped host keeps the reserve and etcd's files, [so that it can start](bugs/ledger/stopped-host-cannot-start.md). A local cluster deletes them, or every output directory of `qpunet run` would keep 155 MiB for each host.
 
 ## A snapshot without a copy
 

@@ -73,6 +73,15 @@ def test_up_status_grow_and_down(create_directory):
     for _ in range(2):
         run_qpunet("cluster", "down", "--data-dir", directory)
         assert not any(map(is_alive, processes))
+    assert len(list(directory.glob("*/ledger/reserve"))) == 4
+    assert list(directory.glob("*/etcd/member"))
+
+
+def test_stopped_local_cluster_keeps_no_space_for_a_full_disk(tmp_path):
+    with LocalCluster(tmp_path / "data", qpu_nodes=3, cores=1):
+        wait_until(lambda: list(tmp_path.glob("data/*/ledger/reserve")))
+        assert list(tmp_path.glob("data/*/etcd"))
+    assert not [*tmp_path.glob("data/*/ledger/reserve"), *tmp_path.glob("data/*/etcd")]
 
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGKILL])

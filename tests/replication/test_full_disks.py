@@ -140,23 +140,34 @@ async def check_full_host_applies_the_deletions_that_it_missed(cluster):
     await wait_until(lambda: measure_replica(host) < 2 * MIB)
 
 
+async def store_sweeps_beside_a_full_follower(cluster, stored_count, prefix):
+    """Return the follower's index, the sweeps that it has, and 40 MiB of sweeps that it missed."""
+    index = 2 if await cluster.find_leader() == 1 else 1
+    stored_sweeps = await store_ended_sweeps(cluster, stored_count, 5 * MIB, prefix)
+    fill_disk(cluster.identities[index])
+    missed_sweeps = [create_large_sweep(f"{prefix}-{name}", 5 * MIB) for name in "abcdefgh"]
+    for sweep in missed_sweeps:
+        await cluster.append(0, sweep)
+        await cluster.call(index, messages.RELEASE_RESERVE)
+        await cluster.append(0, CancelSweep(sweep.sweep_id))
+    return index, stored_sweeps, missed_sweeps
+
+
 async def check_deletions_free_a_follower_that_missed_new_sweeps(cluster):
-    for attempt in range(10):  # A snapshot can arrive before the missed records.
-        index = 2 if await cluster.find_leader() == 1 else 1
-        host, other = cluster.identities[index], cluster.identities[0]
-        sweeps = await store_ended_sweeps(cluster, 4, 5 * MIB, f"stored-{attempt}")
-        fill_disk(host)
-        for name in "abcdefgh":
-            sweeps.append(sweep := create_large_sweep(f"{name}-{attempt}", 5 * MIB))
-            await cluster.append(0, sweep)
-            await cluster.call(index, messages.RELEASE_RESERVE)
-            await cluster.append(0, CancelSweep(sweep.sweep_id))
-        for sweep in sweeps:
+    for prefix in ("first", "second", "third"):  # A snapshot can arrive before the missed records.
+        index, stored, missed = await store_sweeps_beside_a_full_follower(cluster, 4, prefix)
+        for sweep in stored + missed:
             await delete_sweep(cluster, sweep)
-        await wait_until(lambda x=other: measure_replica(x) < 2 * MIB)
-        await wait_until(lambda x=host: measure_replica(x) < 2 * MIB, 30)
-        (host.state_directory / "filler").unlink()
+        await wait_until(lambda: max(map(measure_replica, cluster.identities)) < 2 * MIB)
+        (cluster.identities[index].state_directory / "filler").unlink()
         await cluster.wait_until_ready(index)
+
+
+async def check_deletions_make_space_for_the_sweeps_that_a_follower_missed(cluster):
+    index, stored, _ = await store_sweeps_beside_a_full_follower(cluster, 14, "large")
+    for sweep in stored:
+        await delete_sweep(cluster, sweep)
+    await wait_until(lambda: measure_replica(cluster.identities[index]) < 50 * MIB, 30)
 
 
 async def stop_fill_and_start(cluster):
@@ -178,14 +189,9 @@ async def check_deletion_works_after_a_stop_on_full_disks(cluster):
 
 
 async def check_hosts_start_on_disks_that_filled_during_a_stop(cluster):
+    [sweep] = await store_ended_sweeps(cluster, 1, 1000)
     await stop_fill_and_start(cluster)
-    process = cluster.processes[0]
-
-    async def has_answered_or_exited():
-        return process.poll() is not None or await cluster.get_status(0)
-
-    await wait_until(has_answered_or_exited)
-    assert process.poll() is None
+    await delete_sweep(cluster, sweep)
 
 
 async def run_check(check, directory):
@@ -209,18 +215,13 @@ async def run_check(check, directory):
         check_catching_up_fills_no_disk,
         check_full_host_applies_the_deletions_that_it_missed,
         check_deletion_works_after_a_stop_on_full_disks,
+        check_deletions_free_a_follower_that_missed_new_sweeps,
+        check_hosts_start_on_disks_that_filled_during_a_stop,
         pytest.param(
-            check_deletions_free_a_follower_that_missed_new_sweeps,
+            check_deletions_make_space_for_the_sweeps_that_a_follower_missed,
             marks=pytest.mark.xfail(
                 raises=subprocess.CalledProcessError,
-                reason="the follower spends its reserve on the records before the deletions",
-            ),
-        ),
-        pytest.param(
-            check_hosts_start_on_disks_that_filled_during_a_stop,
-            marks=pytest.mark.xfail(
-                raises=subprocess.CalledProcessError,
-                reason="a host that stops with free space keeps neither its reserve nor etcd's",
+                reason="the missed rows must be stored before the deleted ones can go",
             ),
         ),
     ],

@@ -127,7 +127,7 @@ class Agent:
                 tasks.create_task(self._run_executor())
                 tasks.create_task(self._history.watch_processes(self._list_processes))
         finally:
-            await self.host.stop()
+            await self.host.stop(is_temporary=self._directory.users_file.exists())
 
     async def _register_token(self) -> None:
         """Give the administrator the token of this start, if the directory has temporary keys."""

@@ -20,8 +20,14 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from qpunet.compute.gangs.node_options import NodeCounts
+from qpunet.control.replication.disk_reserve import free_space_for_start
 from qpunet.control.replication.etcd.binary import find_etcd
-from qpunet.control.replication.protocol.readiness import ReadinessCause, ReadinessIssue, is_serving
+from qpunet.control.replication.protocol.readiness import (
+    INCOMPLETE_RESERVE,
+    ReadinessCause,
+    ReadinessIssue,
+    is_serving,
+)
 from qpunet.control.replication.synced_position import has_copied_position
 from qpunet.operations import provisioning, removal
 from qpunet.operations.administrator_files import ensure_status_token, update_client_file
@@ -296,6 +302,8 @@ def _prepare_directory(
     else:
         options, etcd = size.get_options(), str(find_etcd(etcd_path).absolute())
         directory.delete_cache()  # After a crash it may fill the disk.
+        for ledger_directory in directory.path.glob("*/ledger"):
+            free_space_for_start(ledger_directory)
     counts = NodeCounts.from_core_count(options.cores, options.qpu_nodes)
     require_file_limit(
         sum(counts.to_dict().values()), provisioning.count_hosts(directory, size.hosts)
@@ -391,8 +399,11 @@ def _fetch_issue(
 def _fetch_issues(
     directory: DataDirectory, settings: MachineSettings, context: ssl.SSLContext | None
 ) -> dict[str, ReadinessIssue]:
-    """A last host that `cluster leave` has begun to remove counts as degraded."""
+    """A full host counts as degraded, as does a last one that `cluster leave` is removing."""
     issues = {name: x for name in settings.ports if (x := _fetch_issue(settings, name, context))}
+    for name, issue in issues.items():
+        if issue == INCOMPLETE_RESERVE:
+            issues[name] = ReadinessIssue(ReadinessCause.DEGRADED, f"degraded: {issue.reason}")
     *others, name = settings.ports
     if not others or name not in issues:
         return issues

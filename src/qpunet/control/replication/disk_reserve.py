@@ -16,6 +16,9 @@ RESERVE_BYTES = 32 << 20
 SLICE_BYTES = 8 << 20
 """What one release frees. Another program may take it, so the rest stays allocated."""
 
+_MIN_FREE_BYTES = SLICE_BYTES // 2
+"""With less, a disk counts as full."""
+
 _MARGIN_BYTES = 1 << 20
 """Stays free beside an incomplete reserve, for elections and cancellations."""
 
@@ -25,8 +28,20 @@ _RELEASE_DURATION_S = 15.0
 _INTERVAL_S = 0.5
 
 
+def _truncate_slice(path: Path, size: int) -> None:
+    os.truncate(path, max(size - SLICE_BYTES, 0))
+
+
+def free_space_for_start(ledger_directory: Path) -> None:
+    """Free a slice of a stopped host's reserve if its disk is full, since a start writes files."""
+    path = ledger_directory / RESERVE_NAME
+    with suppress(OSError):
+        if shutil.disk_usage(path).free < _MIN_FREE_BYTES:
+            _truncate_slice(path, path.stat().st_size)
+
+
 class DiskReserve:
-    """A file in `directory`. It has a name, so that it outlasts a crash on a full disk.
+    """A file in `directory`. It has a name, so that it outlasts the host's process.
 
     Attributes:
         is_complete: False while the disk has no space for all of it. The leader holds back
@@ -51,8 +66,8 @@ class DiskReserve:
 
     def _free_slice(self, has_failed: bool) -> None:
         size, free_bytes = self._measure_bytes()
-        if has_failed or free_bytes < SLICE_BYTES // 2:
-            os.truncate(self._path, max(size - SLICE_BYTES, 0))
+        if has_failed or free_bytes < _MIN_FREE_BYTES:
+            _truncate_slice(self._path, size)
             self.is_complete, self._released_free_bytes = False, free_bytes
         if not self.is_complete:
             self._release_deadline = time.monotonic() + _RELEASE_DURATION_S
@@ -88,8 +103,7 @@ class DiskReserve:
                     self.is_complete = error.errno not in (errno.ENOSPC, errno.EDQUOT)
             await asyncio.sleep(_INTERVAL_S)
 
-    def close(self) -> None:
-        """Delete the file, unless the next start may need it."""
-        if self._disk.has_space:
-            with suppress(OSError):
-                self._path.unlink()
+    def delete_file(self) -> None:
+        """Free the whole reserve of a stopped host."""
+        with suppress(OSError):
+            self._path.unlink()

@@ -119,8 +119,9 @@ class Driver:
         self._is_started = True
         self.send_event(events.Started())
 
-    async def close(self) -> None:
+    async def close(self, is_temporary: bool) -> None:
         """Stop every activity, and store a checkpoint so that the next start replays nothing."""
+        frees_space = is_temporary and self.disk.has_space
         await self.rpc.close()
         self._events.append(events.Stopped())
         self._handle_events()
@@ -131,11 +132,12 @@ class Driver:
         await self.tasks.cancel()
         self.transfer.close()
         await self.etcd.transfer_leadership()
-        await (self.etcd.stop() if self.disk.has_space else self.etcd.end_process())
+        await (self.etcd.stop() if frees_space else self.etcd.end_process())
         with suppress(UnavailableError):
             await self.replica.write_checkpoint(self.machine.host.trim_index)
         await self.replica.close()
-        self.reserve.close()
+        if frees_space:
+            self.reserve.delete_file()
         self.mark.close()
 
     @property

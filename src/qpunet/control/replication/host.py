@@ -52,7 +52,12 @@ from qpunet.control.replication.protocol.messages import (
     MemberChange,
     SpaceRequest,
 )
-from qpunet.control.replication.protocol.readiness import ReadinessCause, ReadinessIssue, is_serving
+from qpunet.control.replication.protocol.readiness import (
+    INCOMPLETE_RESERVE,
+    ReadinessCause,
+    ReadinessIssue,
+    is_serving,
+)
 from qpunet.control.replication.revocation import Revocations
 from qpunet.control.replication.storage import StorageSettings
 from qpunet.control.replication.storage_maintenance import StorageMaintenance
@@ -65,6 +70,9 @@ from qpunet.support.network.methods import Method, PeerStoppedError, Request, Re
 _RECOVERY_TIMEOUT_S = 30.0
 _PEER_CONFIRMATION_DELAY_S = 0.03
 """A working leader has usually confirmed a read by then."""
+
+_SPACE_REPORT_DELAY_S = 3.0
+"""The leader has learnt by then of a disk that has filled, and of a host that has stopped."""
 
 _ENTRY_DECODER = msgspec.json.Decoder(Entry)
 
@@ -115,7 +123,7 @@ class LedgerHost:
         self.register(messages.REQUIRE_SPACE, self._serve_require_space)
         self.register(messages.CHANGE_MEMBER, self.change_member)
         self.register(messages.SYNCHRONIZE, lambda _: self._confirm_with_leader())
-        self.register(messages.RELEASE_RESERVE, lambda _: driver.reserve.release_slice())
+        self.register(messages.RELEASE_RESERVE, self._serve_release_reserve)
         self.register(messages.RECOVER, lambda _: self.recover())
 
     async def start(self) -> None:
@@ -140,10 +148,14 @@ class LedgerHost:
         ):
             driver.tasks.start(loop())
 
-    async def stop(self) -> None:
-        """Stop replicating, and end the etcd process."""
+    async def stop(self, *, is_temporary: bool = False) -> None:
+        """Stop replicating, and end the etcd process.
+
+        The reserve and etcd's files stay, so that the host can start even if the disk then fills.
+        Only a host that `is_temporary` deletes them, since output directories accumulate.
+        """
         with self._lock_file:
-            await self._driver.close()
+            await self._driver.close(is_temporary)
 
     @property
     def state(self) -> LedgerState:
@@ -204,6 +216,22 @@ class LedgerHost:
         for name in self.state.members:
             self._driver.tasks.start_once(f"reserve {name}", partial(ask_member, name))
 
+    async def _serve_release_reserve(self, _: None) -> None:
+        self._driver.tasks.start_once("release reserve", self._release_needed_reserve)
+
+    async def _release_needed_reserve(self) -> None:
+        """Release a slice, unless the hosts with space are a majority, and so need no other.
+
+        Otherwise a full follower would spend its reserve on the records before the deletions.
+        """
+        try:
+            for delay_s in (0, _SPACE_REPORT_DELAY_S):
+                await asyncio.sleep(delay_s)
+                request = SpaceRequest()
+                await self.call_leader(messages.REQUIRE_SPACE, request, messages.POLL_TIMEOUT_S)
+        except UnavailableError:
+            await self._driver.reserve.release_slice()
+
     def get_status(self) -> HostStatus:
         """Return this host's view, without asking any other host."""
         issue = self._find_issue()
@@ -233,8 +261,10 @@ class LedgerHost:
             return issue
         elif host.promised_epoch > self.term.epoch:
             reason = f"epoch {host.promised_epoch} is starting"
-        elif not (driver.disk.is_writable and driver.reserve.is_complete):
+        elif not driver.disk.is_writable:
             cause, reason = ReadinessCause.DISK_FAILURE, UNWRITABLE_DISK
+        elif not driver.reserve.is_complete:
+            return INCOMPLETE_RESERVE
         elif driver.unreachable_term == self.term:
             cause = ReadinessCause.NO_LEADER
             reason = f"the host hears from leader {self.leader_name}, but cannot call it"

@@ -45,6 +45,11 @@ class ElectionError(UnavailableError):
         self.cause = cause
 
 
+INCOMPLETE_RESERVE = ReadinessIssue(
+    ReadinessCause.DISK_FAILURE, "the disk is full, so only reads, cancellations and deletions work"
+)
+
+
 def is_serving(issue: ReadinessIssue | None) -> bool:
     """Return whether a host with `issue` answers requests."""
     return issue is None or issue.cause is ReadinessCause.DEGRADED

@@ -80,13 +80,16 @@ class Replicator:
         return voter_values[len(voters) // 2]
 
     def update_trim_index(self) -> None:
-        """Keep the log for every host that has made progress within its retention time."""
+        """Keep the log for every host that has made progress within its retention time.
+
+        A full host that no majority needs copies rows instead, which skips the deleted ones.
+        """
         host = self._host
         oldest_time = self._runner.now - host.settings.log_retention_s
-        indices = [
-            link.synced_index for link in self.links.values() if link.progress_time > oldest_time
-        ]
-        host.trim_index = min([host.replica.state.position.index, *indices])
+        links = [link for link in self.links.values() if link.progress_time > oldest_time]
+        if self.has_majority(lambda report: report.has_space):
+            links = [link for link in links if not link.report or link.report.space.has_reserve]
+        host.trim_index = min([host.replica.state.position.index, *(x.synced_index for x in links)])
 
     async def _serve_link(self, link: FollowerLink) -> None:
         while link.is_active and self._term.is_current:
