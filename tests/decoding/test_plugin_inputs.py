@@ -8,9 +8,13 @@ import pytest
 from tests.support.plugin_packages import install_distribution
 
 PLUGIN_SOURCE = """
+import os, sqlite3, stim, subprocess, threading, time
+
+PATH = {path!r}
+
 class Decoder:
     def {method}(self, **arguments):
-        open({path!r}).read()
+        {statement}
         return self
 
     def __getattr__(self, name):
@@ -30,20 +34,41 @@ model = {"decoder": encode_text("plugin:mine"), "error_model": encode_text("erro
 content = add_plugin_inputs(model)
 print(*PluginInputs.from_model(unpack_arrays(bytearray(content)) if content else model).files)
 """
-UNTRACED = pytest.mark.xfail(raises=AssertionError, reason="a compilation decodes no shot")
+DECODE = "decode_shots_bit_packed"
+UNTRACED = pytest.mark.xfail(raises=AssertionError, reason="native code raises no audit event")
+
+
+def is_file_recorded(tmp_path, monkeypatch, method, statement):
+    (path := tmp_path / "table.txt").write_text("")
+    files = {"mine.py": PLUGIN_SOURCE.format(method=method, statement=statement, path=str(path))}
+    install_distribution(tmp_path / "packages", "mine", files, target="mine:Decoder")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "packages"), prepend=":")
+    return str(path) in subprocess.check_output([sys.executable, "-c", SCRIPT], text=True).split()
 
 
 @pytest.mark.parametrize(
-    "method",
+    ("method", "statement"),
     [
-        "compile_decoder_for_dem",
-        "decode_via_files",
-        pytest.param("decode_shots_bit_packed", marks=UNTRACED),
+        ("compile_decoder_for_dem", "open(PATH)"),
+        ("decode_via_files", "open(PATH)"),
+        (DECODE, "open(PATH)"),
+        (DECODE, "arguments['bit_packed_detection_event_data'].any() and open(PATH)"),
+        (DECODE, "(x := threading.Thread(target=lambda: open(PATH))).start(); x.join()"),
+        (DECODE, "open(PATH); time.sleep(1000)"),
+        (DECODE, "subprocess.run(['cat', PATH])"),
+        (DECODE, "sqlite3.connect(PATH)"),
+        pytest.param(DECODE, "stim.Circuit.from_file(PATH)", marks=UNTRACED),
     ],
 )
-def test_a_file_that_a_plugin_reads_is_recorded(tmp_path, monkeypatch, method):
-    (path := tmp_path / "table.txt").write_text("1")
-    files = {"mine.py": PLUGIN_SOURCE.format(method=method, path=str(path))}
-    install_distribution(tmp_path / "packages", "mine", files, target="mine:Decoder")
-    monkeypatch.setenv("PYTHONPATH", str(tmp_path / "packages"), prepend=":")
-    assert str(path) in subprocess.check_output([sys.executable, "-c", SCRIPT], text=True).split()
+def test_a_file_that_a_plugin_reads_is_recorded(tmp_path, monkeypatch, method, statement):
+    assert is_file_recorded(tmp_path, monkeypatch, method, statement)
+
+
+def test_output_of_a_subprocess_is_no_input(tmp_path, monkeypatch):
+    statement = "subprocess.run(['touch', PATH]); open(PATH)"
+    assert not is_file_recorded(tmp_path, monkeypatch, DECODE, statement)
+
+
+def test_crash_while_decoding_keeps_the_inputs_of_loading(tmp_path, monkeypatch):
+    statement = f"open(PATH); self.{DECODE} = lambda **_: os._exit(7)"
+    assert is_file_recorded(tmp_path, monkeypatch, "compile_decoder_for_dem", statement)

@@ -1,13 +1,15 @@
-"""Finds the files and libraries that a plug-in uses outside of its copy, by loading it once."""
+"""Finds the files and libraries that a plug-in uses outside of its copy, by running it once."""
 
 import builtins
 import contextlib
 import os
+import signal
 import sys
 import sysconfig
 import threading
+import time
 import traceback
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from importlib.metadata import packages_distributions
 from pathlib import Path
 from typing import Any
@@ -26,15 +28,22 @@ from qpunet.spec.optional_decoders import (
 from qpunet.spec.plugin_inputs import INPUTS_ARRAY_NAME, PluginInputs, hash_input_file
 from qpunet.support.arrays import ArrayBundle, pack_arrays
 from qpunet.support.processes.failure_causes import LOCAL_ERRORS
+from qpunet.support.processes.fork_server import fork_child
 
 _SYSTEM_DIRECTORIES = (
     "/proc/",
     "/sys/",
     "/dev/",
+    "/bin/",
+    "/usr/bin/",
+    sys.executable,
     "<",  # Frozen modules.
     f"{sysconfig.get_path('stdlib')}/",
     f"{Path(__file__).parents[2]}/",
 )
+_DECODE_TIMEOUT_S = 4
+"""A compilation is never interrupted, so it does not wait for a slow or blocked plug-in."""
+_CTIME_RESOLUTION_NS = 20_000_000
 
 
 def _is_library_file(path: str) -> bool:
@@ -43,15 +52,34 @@ def _is_library_file(path: str) -> bool:
     )
 
 
+def _list_event_paths(event: str, arguments: tuple[Any, ...]) -> list[str]:
+    """Return the absolute paths that an audit event may name."""
+    if event == "subprocess.Popen":
+        names = [arguments[0], *arguments[1]]
+    else:
+        names = [arguments[0]] if event in ("open", "ctypes.dlopen", "sqlite3.connect") else []
+    paths = (os.fsdecode(name) for name in names if isinstance(name, str | bytes | os.PathLike))
+    return [os.path.abspath(path) for path in paths if not path.endswith(".pyc")]
+
+
 class _Trace:
-    """Collects what the plug-in's own code opens and imports in the current thread."""
+    """Collects what the plug-in's own code opens and imports.
+
+    A file that native code or another process changes during the trace is no input, unless the
+    plug-in has read it while loading.
+    """
 
     def __init__(self, copy_directories: tuple[str, ...]) -> None:
-        self.read_paths: set[str] = set()
-        self.written_paths: set[str] = set()
-        self.module_names: set[str] = set()
+        self._loaded_paths: set[str] = set()
+        self._named_paths: set[str] = set()
+        self._written_paths: set[str] = set()
+        self._imported_names: set[str] = set()
         self._copy_directories = copy_directories
-        self._thread_id: int | None = None
+        self._former_module_names = set(sys.modules)
+        self._start_ns = time.time_ns() - _CTIME_RESOLUTION_NS
+        self._other_thread_ids = {x.native_id for x in threading.enumerate()}
+        self._other_thread_ids.discard(threading.get_native_id())
+        self._is_decoding = False
 
     def is_plugin_code(self, path: str) -> bool:
         return path.startswith(self._copy_directories) or not _is_library_file(path)
@@ -63,31 +91,79 @@ class _Trace:
 
         def record_import(name: str, *arguments: Any, **keywords: Any) -> Any:
             if self.is_plugin_code(sys._getframe(1).f_code.co_filename):
-                self.module_names.add(name.partition(".")[0])
+                self._imported_names.add(name.partition(".")[0])
             return original_import(name, *arguments, **keywords)
 
         sys.addaudithook(self._record_open)
-        builtins.__import__, self._thread_id = record_import, threading.get_ident()
+        builtins.__import__ = record_import
         try:
             yield
         finally:
-            builtins.__import__, self._thread_id = original_import, None
+            builtins.__import__ = original_import
 
     def _record_open(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event != "open" or self._thread_id != threading.get_ident():
+        paths = _list_event_paths(event, arguments)
+        if not paths or threading.get_native_id() in self._other_thread_ids:
             return
-        path, _, flags = arguments
-        if isinstance(path, int) or (path := os.path.abspath(os.fsdecode(path))).endswith(".pyc"):
+        if event == "open" and arguments[2] & os.O_ACCMODE != os.O_RDONLY:
+            self._written_paths.update(paths)
             return
-        if flags & os.O_ACCMODE != os.O_RDONLY:
-            self.written_paths.add(path)
-            return
+        is_loaded = event == "open" and not self._is_decoding
         for frame, _ in traceback.walk_stack(sys._getframe(1)):
             if self.is_plugin_code(frame.f_code.co_filename):
-                self.read_paths.add(path)
+                (self._loaded_paths if is_loaded else self._named_paths).update(paths)
             elif frame.f_code.co_name != "<module>":  # A library's start reads its own settings.
                 continue
             return
+
+    def encode_inputs(self) -> bytes:
+        """Return the JSON of the `PluginInputs` so far."""
+        module_paths = {
+            name: path
+            for name, module in list(sys.modules.items())
+            if isinstance(path := getattr(module, "__dict__", {}).get("__file__"), str)
+        }
+        paths = {module_paths[name] for name in module_paths.keys() - self._former_module_names}
+        for path in self._named_paths.copy():
+            with contextlib.suppress(OSError, ValueError):
+                if os.stat(path).st_ctime_ns < self._start_ns:
+                    paths.add(path)
+        files = {
+            path: digest
+            for path in sorted((paths | self._loaded_paths) - self._written_paths)
+            if not (path.startswith(self._copy_directories) or _is_library_file(path))
+            if (digest := hash_input_file(path))
+        }
+        distributions = packages_distributions()
+        library_names = {
+            library
+            for name in self._imported_names.copy()
+            if not module_paths.get(name, "").startswith(self._copy_directories)
+            for library in distributions.get(name, ())
+        }
+        libraries = {library: read_installed_version(library) for library in sorted(library_names)}
+        return msgspec.json.encode(PluginInputs(files, libraries))
+
+    def trace_decoding(self, decode: Callable[[], Any]) -> bytes | None:
+        """Return `encode_inputs` after `decode`, or None if that ends its child process.
+
+        A crash is left to the batches, which know whom to blame.
+        """
+
+        def run_child() -> None:
+            self._is_decoding = True
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(2 * _DECODE_TIMEOUT_S)  # Native code may hold the GIL.
+            (thread := threading.Thread(target=decode, daemon=True)).start()
+            thread.join(_DECODE_TIMEOUT_S)
+            signal.alarm(0)
+            os.write(file.fileno(), self.encode_inputs())
+
+        with open(os.memfd_create("plugin-inputs"), "r+b", buffering=0) as file:
+            if os.waitpid(fork_child(run_child), 0)[1]:
+                return None
+            file.seek(0)
+            return file.read()
 
 
 def add_plugin_inputs(model: ArrayBundle) -> bytes | None:
@@ -97,38 +173,17 @@ def add_plugin_inputs(model: ArrayBundle) -> bytes | None:
     """
     if not (name := decode_text(model["decoder"])).startswith(PLUGIN_PREFIX):
         return None
-    decoders = get_optional_decoders()
-    copy_directories = tuple(path for x in decoders.values() for path in x.directories)
-    trace, error_model = _Trace(copy_directories), load_error_model(model)
-    loaded_names = set(sys.modules)
+    decoders, error_model = get_optional_decoders(), load_error_model(model)
+    trace = _Trace(tuple(path for x in decoders.values() for path in x.directories))
+    content = None
     try:
         with use_frozen_imports(name), trace.record():
-            exercise_plugin(name.removeprefix(PLUGIN_PREFIX), error_model)
+            if decode := exercise_plugin(name.removeprefix(PLUGIN_PREFIX), error_model):
+                content = trace.trace_decoding(decode)
     except LOCAL_ERRORS:
         raise
     except Exception:
         traceback.print_exc()
-    module_paths = {
-        module_name: path
-        for module_name, module in list(sys.modules.items())
-        if isinstance(path := getattr(module, "__dict__", {}).get("__file__"), str)
-    }
-    paths = trace.read_paths | {module_paths[x] for x in module_paths.keys() - loaded_names}
-    files = {
-        path: digest
-        for path in sorted(paths - trace.written_paths)
-        if not (path.startswith(copy_directories) or _is_library_file(path))
-        if (digest := hash_input_file(path))
-    }
-    distributions = packages_distributions()
-    library_names = {
-        library
-        for module_name in trace.module_names
-        if not module_paths.get(module_name, "").startswith(copy_directories)
-        for library in distributions.get(module_name, ())
-    }
-    libraries = {library: read_installed_version(library) for library in sorted(library_names)}
-    if not (files or libraries):
+    if (content := content or trace.encode_inputs()) == msgspec.json.encode(PluginInputs()):
         return None
-    content = bytearray(msgspec.json.encode(PluginInputs(files, libraries)))
-    return pack_arrays({**model, INPUTS_ARRAY_NAME: np.frombuffer(content, np.uint8)})
+    return pack_arrays({**model, INPUTS_ARRAY_NAME: np.frombuffer(bytearray(content), np.uint8)})

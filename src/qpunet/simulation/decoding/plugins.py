@@ -29,6 +29,7 @@ from qpunet.support.errors import QpunetError, RefusalError
 from qpunet.support.processes.failure_causes import is_resource_error
 
 _MIN_FREE_BYTES = 1 << 20
+_PROBE_FAULT_COUNTS = [0, 1, 2, 4, 8, 16]
 _used_inputs: dict[str, str] = {}
 """The first digest or version of each input with which this process has loaded a plug-in."""
 
@@ -84,15 +85,30 @@ def _require_unchanged(inputs: PluginInputs) -> None:
         raise DecoderChangedError(change)
 
 
-def exercise_plugin(name: str, error_model: Any) -> None:
-    """Load the plug-in `name`. One with only `decode_via_files` loads in each call, so gets one."""
+def _build_probe_events(error_model: Any) -> Array:
+    """Return the b8 detection events of the first 0, 1, 2, 4 and so on of the likeliest faults."""
+    events = np.zeros((_PROBE_FAULT_COUNTS[-1] + 1, error_model.num_detectors), bool)
+    faults = (item for item in error_model.flattened() if item.type == "error")
+    for index, fault in zip(range(1, len(events)), faults, strict=False):
+        for target in fault.targets_copy():
+            if target.is_relative_detector_id():
+                events[index:, target.val] ^= True
+    return np.packbits(events[_PROBE_FAULT_COUNTS], axis=1, bitorder="little")
+
+
+def exercise_plugin(name: str, error_model: Any) -> Callable[[], Any] | None:
+    """Load the plug-in `name`, and return a function that makes it decode a few shots.
+
+    One with only `decode_via_files` loads in each call, so it decodes them now and gives None.
+    """
+    events = _build_probe_events(error_model)
     with _call_plugin():
         decoder = import_plugin(name)()
         with contextlib.suppress(NotImplementedError):
-            decoder.compile_decoder_for_dem(dem=error_model)
-            return
-    events = np.zeros((1, -(-error_model.num_detectors // 8)), np.uint8)
+            compiled = decoder.compile_decoder_for_dem(dem=error_model)
+            return lambda: compiled.decode_shots_bit_packed(bit_packed_detection_event_data=events)
     _decode_via_files(decoder, error_model, events)
+    return None
 
 
 def load_plugin(name: str, model: ArrayBundle, observable_count: int) -> Predict:
