@@ -30,7 +30,7 @@ Tests are in `tests/estimation/`, and without a file name in `test_thresholds.py
 | Threshold | Test |
 |---|---|
 | No failing shot at saturation. **It claimed a rate of 0 without a proof.** | `test_erasures.py` |
-| 60 s for a run, 600 s for single faults, 900 s of CPU time | `test_runs.py`, `test_too_many_single_faults_...` |
+| 60 s for a run, 600 s for single faults, 3,600 s of counted work | `test_runs.py`, `test_too_many_single_faults_...` |
 | 32,768 shots or 2e8 faults of a postselected pilot | `test_runs.py` |
 | 16 s of the search for chains, and 40 s or 1,024 of their moves | `test_chains.py` |
 | 64 steps of the search for waits, 16,384 kept draws, 5 surviving populations | `test_rare_timelines.py`, `test_hidden_modes.py` |
@@ -41,6 +41,5 @@ Tests are in `tests/estimation/`, and without a file name in `test_thresholds.py
 
 - Draws end at 42, which omits timelines with a probability of 6e-19 for each request. It takes over 100 requests whose longest wait fails by itself to reach a tenth of 1e-15.
 - The searches for chains and waits are samples, and two kinds of logical error on the same detectors share one splitting.
-- The 900 s are measured, so a slower machine can refuse what a faster one estimates (`test_slower_processor_gives_the_same_run`).
 - `predicted_error_rate` is rough at every size. A large class gets a looser union bound (`test_prediction_beyond_the_work_limit_...`),
   and a large torus a sample of its cycles. `lowered_distance` [no longer](bugs/estimates/lowered-distance.md) uses that sample.

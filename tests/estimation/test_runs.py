@@ -1,7 +1,5 @@
 """Whole estimates against closed forms and the simulator."""
 
-import itertools
-
 import pytest
 
 from benchmarks.estimation.exact_rates import (
@@ -157,8 +155,15 @@ def test_constant_part_of_a_wait_is_not_rounded_to_ticks(idle_s, tmp_path):
     assert estimate["logical_error_rate"] == pytest.approx(expected_rate, rel=0.1, abs=0)
 
 
-def test_run_beyond_the_limit_on_cpu_time_is_refused(tmp_path, monkeypatch):
+def test_run_beyond_the_limit_on_work_is_refused(tmp_path, monkeypatch):
+    """The limit applies to each run, however many this estimator has executed."""
     write_uncut_model(parse_circuit(build_repetition_codes((9, 1e-3))[0]), "matching", tmp_path)
-    monkeypatch.setattr("time.thread_time", itertools.count(0, 200).__next__)
-    with pytest.raises(RefusalError, match="exceeded the limit of 900 s of CPU time"):
-        Estimator(tmp_path).execute_run(1, 0)
+    estimator, module = Estimator(tmp_path), "qpunet.simulation.estimation.sampler"
+    expected = estimator.execute_run(1, 0)
+    work_s = estimator.sampler._get_work_ns() / 1e9
+    monkeypatch.setattr(f"{module}._WORK_LIMIT_S", 1.01 * work_s)
+    assert estimator.execute_run(1, 0) == expected
+    monkeypatch.undo()
+    monkeypatch.setattr(f"{module}.DECODE_S_PER_FAULT", 1)
+    with pytest.raises(RefusalError, match="exceeded the limit of 3,600 s of predicted CPU time"):
+        estimator.execute_run(1, 0)

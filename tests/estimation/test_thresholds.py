@@ -95,7 +95,6 @@ def test_prediction_beyond_the_work_limit_of_its_bound_stays_a_bound(distance):
     assert expected_rate < predict_error_rate(circuit, circuit) < 30 * expected_rate
 
 
-@pytest.mark.xfail(reason="the limit on a run is measured CPU time", raises=RefusalError)
 def test_slower_processor_gives_the_same_run(tmp_path, monkeypatch):
     estimator = create_uncut_estimator(build_repetition_codes((9, 1e-3))[0], tmp_path)
     expected = estimator.execute_run(1, 0)

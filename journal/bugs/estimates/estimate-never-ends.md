@@ -10,6 +10,15 @@ move of one fault rebuilt most of the matching. The sizes of a run come from pre
 A model with over 384 likely faults moves whole shots, and a run of the second case takes 70 s. A run or a pilot that exceeds 900 s of CPU time
 ends the estimate as `refused`.
 
-**Test.** `tests/estimation/test_runs.py`: `test_run_beyond_the_limit_on_cpu_time_is_refused`.
+**Test.** `tests/estimation/test_runs.py`: `test_run_beyond_the_limit_on_work_is_refused`.
 
-**Cost.** Whether an estimate near that limit is refused depends on the machine. Its figures never do.
+## The refusal depended on the machine
+
+**Found by** reading the code. That limit was measured, so a slower machine refused what a faster one estimated, and a refusal is final.
+
+**Fix.** A run counts its work instead: timelines, faults, single moves, and decoded shots by their defects. Each has the predicted time that already sizes a run.
+
+**Test.** `test_slower_processor_gives_the_same_run` in `tests/estimation/test_thresholds.py`.
+
+**Cost.** On 13 models, counted seconds were 0.06 to 4.6 times the measured ones, on a busy machine. The limit is therefore 3,600 s, so that it refuses little that 900 measured seconds allowed.
+A plug-in counts 1 ms a shot, so a slow one now runs for as long as it needs, as in sampling.

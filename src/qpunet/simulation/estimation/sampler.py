@@ -1,11 +1,11 @@
 """Draws a configuration's shots at any noise scale, and tests them with its own decoder."""
 
 import copy
-import time
 from typing import NamedTuple
 
 import numpy as np
 
+from qpunet.simulation.decoding.cost import estimate_decoder_cost
 from qpunet.simulation.decoding.decoders import load_decoder
 from qpunet.simulation.estimation.chains import ChainPlanter
 from qpunet.simulation.estimation.fault_model import FaultModel
@@ -32,8 +32,14 @@ from qpunet.support.errors import RefusalError
 
 _TIMELINE_WORK = 1 << 23
 _MIN_TIMELINE_COUNT, _MAX_TIMELINE_COUNT = 32, 4096
-_CPU_TIME_LIMIT_S = 900.0
-"""For a run or a pilot. Their sizes come from predicted times, which can be too low."""
+_WORK_LIMIT_S = 3600
+"""For a run or a pilot, in CPU seconds that follow from counts, so that all machines agree."""
+_FAILING_SHOT_FACTOR = 4
+"""Iterative decoders stop early on ordinary shots, and not on these."""
+_PLUGIN_SHOT_S = 1e-3
+"""A plug-in's speed is unknown. This figure gives it the smallest runs, and rarely a refusal."""
+DECODE_S_PER_FAULT, SINGLE_MOVES_S_PER_FAULT = 4e-7, 1.5e-5
+"""CPU seconds for each fault of a shot, beside `estimate_decoder_cost`."""
 
 Planter = PathPlanter | ChainPlanter
 
@@ -67,6 +73,7 @@ class Sampler:
         self.restriction = NO_RESTRICTION
         self.matcher: PerturbedMatcher | None = None
         self.single_fault_outcomes = np.full(len(self.model.intensities), -1, np.int8)
+        self._work_ns = np.zeros(1, np.int64)  # Restricted samplers share it.
 
     def _load_model(self, arrays: ArrayBundle) -> None:
         self.model = FaultModel.from_arrays(arrays)
@@ -98,17 +105,29 @@ class Sampler:
         return restricted
 
     def restart(self, key: int) -> None:
-        """Make everything that follows a function of `key`, and start its limit on CPU time."""
+        """Make everything that follows a function of `key`, and start its limit on work."""
         self.generator, self.decode_count, self.has_discards = create_generator(key), 0, False
-        self._deadline = time.thread_time() + _CPU_TIME_LIMIT_S
+        self._start_ns = self._get_work_ns()
         self.replace_timelines()
 
-    def _check_deadline(self) -> None:
-        if time.thread_time() > self._deadline:
+    def _get_work_ns(self) -> int:
+        return int(self._work_ns[0]) + self.timeline_sampler.operation_count
+
+    def add_work(self, seconds: float) -> None:
+        """Count the predicted CPU `seconds` of the next step, and refuse it beyond the limit."""
+        self._work_ns += int(1e9 * seconds)
+        if self._get_work_ns() - self._start_ns > 1e9 * _WORK_LIMIT_S:
             raise RefusalError(
-                f"a run or its preparation exceeded the limit of {_CPU_TIME_LIMIT_S:g} s of CPU "
-                "time; use a smaller circuit or a faster decoder"
+                f"a run or its preparation exceeded the limit of {_WORK_LIMIT_S:,} s of predicted "
+                "CPU time; use a smaller circuit or a faster decoder"
             )
+
+    def predict_decoder_seconds(self, defect_count: Array) -> float:
+        """Return the time for a shot that fails, or nearly does. `defect_count` has shape (1,)."""
+        cost = estimate_decoder_cost({**self.decoder_model, "defect_count": defect_count})
+        if cost.is_upper_bound:
+            return _PLUGIN_SHOT_S
+        return cost.shot_s * (1 if cost.is_matcher else _FAILING_SHOT_FACTOR)
 
     def replace_timelines(self) -> None:
         """Make later shots independent of the timelines of earlier ones, unless they are late."""
@@ -123,8 +142,8 @@ class Sampler:
         self.timelines = self.timeline_sampler.draw_timelines(self.generator, count)
 
     def build_noise(self, scale: float, timelines: Timelines | None = None) -> Noise:
-        self._check_deadline()
         intensities = self.restriction.get_intensities(timelines or self.timelines)
+        self.add_work(1e-9 * intensities.size)
         return build_noise(self.model, self._hops, intensities, scale)
 
     def draw_timeline_indices(self, count: int) -> Array:
@@ -148,13 +167,16 @@ class Sampler:
 
     def classify_shots(self, shots: FaultShots) -> tuple[Array, Array]:
         """Return whether each shot is kept, and whether it is kept and mispredicted."""
-        self._check_deadline()
+        self.add_work(DECODE_S_PER_FAULT * (len(shots.faults.elements) + shots.shot_count))
         rows = compute_rows(self.model, shots.faults)
         node_words, observable_word = self._node_words, self.model.observable_start // 64
         mispredictions = rows[:, observable_word:]
         is_kept: Array = np.count_nonzero(rows[:, node_words:observable_word], axis=1) == 0
         if self._predict is not None and len(kept := np.flatnonzero(is_kept)):
-            predictions = self._predict(rows[kept, :node_words])
+            syndromes = rows[kept, :node_words]
+            defect_count = np.bitwise_count(syndromes).sum(keepdims=True)[0] / len(kept)
+            self.add_work(len(kept) * self.predict_decoder_seconds(defect_count))
+            predictions = self._predict(syndromes)
             flip_words = mispredictions.shape[1]
             mispredictions[kept] ^= predictions[:, :flip_words]
             is_kept[kept] = ~predictions[:, flip_words:].any(axis=1)

@@ -13,7 +13,11 @@ import numpy as np
 from qpunet.simulation.decoding.cost import estimate_decoder_cost
 from qpunet.simulation.decoding.models import get_decoder_name
 from qpunet.simulation.estimation.random_numbers import compute_log
-from qpunet.simulation.estimation.sampler import Sampler
+from qpunet.simulation.estimation.sampler import (
+    DECODE_S_PER_FAULT,
+    SINGLE_MOVES_S_PER_FAULT,
+    Sampler,
+)
 from qpunet.simulation.estimation.shots import FaultShots, Noise, change_shots, scale_intensities
 from qpunet.support.arrays import Array
 from qpunet.support.errors import RefusalError
@@ -46,12 +50,6 @@ _DECODES_PER_LEVEL = 27
 _BLOCK_LEVEL_VARIANCE, _SINGLE_LEVEL_VARIANCE = 1.5, 0.3
 _TARGET_RUN_VARIANCE, _SKEWED_RUN_VARIANCE, _MAX_RUN_VARIANCE = 0.2, 0.5, 1.0
 """The levels' variances multiply, so a run above the second may take up to `MAX_RUN_S`."""
-_FAILING_SHOT_FACTOR = 4
-"""Iterative decoders stop early on ordinary shots, and not on these."""
-_PLUGIN_SHOT_S = 1e-3
-"""A plug-in's speed is unknown. This figure gives it the smallest runs, and rarely a refusal."""
-# CPU seconds for each fault of a shot, beside `estimate_decoder_cost`.
-_DECODE_S_PER_FAULT, _SINGLE_MOVES_S_PER_FAULT = 4e-7, 1.5e-5
 _WEIGHT_S_PER_ARC = _DECODE_S_PER_WORD = 1e-8
 
 
@@ -139,12 +137,12 @@ def choose_splitting(sampler: Sampler) -> RunSettings | None:
     exponent = _measure_exponent(sampler, noise, failures)
 
     fault_count, decoder_s = noise.total + 2, _predict_decoder_seconds(sampler, noise.scale)
-    decode_s = decoder_s + _DECODE_S_PER_FAULT * fault_count
+    decode_s = decoder_s + DECODE_S_PER_FAULT * fault_count
     level_s, level_variance = _DECODES_PER_LEVEL * decode_s, _BLOCK_LEVEL_VARIANCE
     timeline_moves_s, max_run_s, min_count = level_s / 4, _BLOCK_RUN_S, _MIN_BLOCK_PARTICLE_COUNT
     start_scale, level_factor = noise.scale, 1 - _LEVEL_LOG_RATIO / exponent
     if can_move_single_faults(sampler):
-        level_s, level_variance = _SINGLE_MOVES_S_PER_FAULT * fault_count, _SINGLE_LEVEL_VARIANCE
+        level_s, level_variance = SINGLE_MOVES_S_PER_FAULT * fault_count, _SINGLE_LEVEL_VARIANCE
         timeline_moves_s, max_run_s, min_count = level_s, _SINGLE_RUN_S, _MIN_PARTICLE_COUNT
         # Near the threshold these moves are slow, and the incremental matching is too.
         start_scale *= math.sqrt(level_factor)
@@ -184,23 +182,20 @@ def choose_planted_count(shot_s: float) -> int:
 def predict_shot_seconds(sampler: Sampler, scale: float, defect_count: int) -> float:
     """Return the time to test a shot at `scale` that has `defect_count` more defects."""
     fault_count = scale * math.fsum(np.minimum(sampler.model.intensities, 1)) + defect_count
-    row_s = _DECODE_S_PER_FAULT * fault_count + _DECODE_S_PER_WORD * len(sampler.model.base_row)
+    row_s = DECODE_S_PER_FAULT * fault_count + _DECODE_S_PER_WORD * len(sampler.model.base_row)
     return _predict_decoder_seconds(sampler, scale, defect_count) + row_s
 
 
 def _predict_decoder_seconds(sampler: Sampler, scale: float, defect_count: int = 0) -> float:
     """Return the decoder's time for a shot at `scale` that fails, or nearly does."""
-    model, intensities = dict(sampler.decoder_model), sampler.model.intensities
+    model, intensities = sampler.decoder_model, sampler.model.intensities
     if (fault_mask := sampler.restriction.fault_mask) is not None:
         scaled = scale_intensities(intensities, sampler.model.saturations, scale)
         scale = math.fsum(scaled[fault_mask]) / math.fsum(intensities)
     # Likely faults saturate long before the scale that the rarest ones need.
     scaled_count = model.get("defect_count", np.zeros(1)) * scale
-    model["defect_count"] = np.minimum(scaled_count, len(model["node_detectors"])) + defect_count
-    cost = estimate_decoder_cost(model)
-    if cost.is_upper_bound:
-        return _PLUGIN_SHOT_S
-    return cost.shot_s * (1 if cost.is_matcher else _FAILING_SHOT_FACTOR)
+    node_count = len(model["node_detectors"])
+    return sampler.predict_decoder_seconds(np.minimum(scaled_count, node_count) + defect_count)
 
 
 def _check_run_seconds(sampler: Sampler, seconds: float) -> None:

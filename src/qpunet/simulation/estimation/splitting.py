@@ -14,7 +14,7 @@ import numpy as np
 
 from qpunet.simulation.estimation import block_moves
 from qpunet.simulation.estimation.random_numbers import draw_integers, resample_indices
-from qpunet.simulation.estimation.sampler import Sampler
+from qpunet.simulation.estimation.sampler import SINGLE_MOVES_S_PER_FAULT, Sampler
 from qpunet.simulation.estimation.settings import RunSettings, can_move_single_faults
 from qpunet.simulation.estimation.shots import FaultShots, Noise
 from qpunet.simulation.estimation.single_moves import MatchingRangeError, PerturbedMatcher
@@ -45,12 +45,20 @@ def sample_failures(sampler: Sampler, settings: RunSettings, min_rate: float = 0
         with contextlib.suppress(MatchingRangeError):
             matcher = PerturbedMatcher(sampler.generator, noise, sampler.decoder_model)
             start = _sample_start(sampler, settings, noise, matcher)
-            population = _run_levels(sampler, settings, start, matcher.lower_scale, min_rate)
+            move = functools.partial(_move_single_faults, sampler, matcher)
+            population = _run_levels(sampler, settings, start, move, min_rate)
             sampler.matcher = matcher
             return _remove_perturbation(sampler, population)
     lower_scale = functools.partial(block_moves.lower_scale, sampler)
     start = _sample_start(sampler, settings, noise, None)
     return _run_levels(sampler, settings, start, lower_scale, min_rate)
+
+
+def _move_single_faults(
+    sampler: Sampler, matcher: PerturbedMatcher, noise: Noise, shots: FaultShots, scale: float
+) -> tuple[FaultShots, Array]:
+    sampler.add_work(SINGLE_MOVES_S_PER_FAULT * len(shots.faults.elements))
+    return matcher.lower_scale(noise, shots, scale)
 
 
 def _run_levels(

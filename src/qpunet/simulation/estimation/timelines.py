@@ -112,6 +112,7 @@ class TimelineSampler:
 
     Attributes:
         size: roughly the arithmetic operations for one timeline, or 0 if no fault depends on it.
+        operation_count: `size` times the timelines that have been simulated.
         has_retries: whether a long wait can consist of many elementary pairs whose draws are kept.
         tests: those that each new timeline takes.
         counted_test: the one of them whose levels are being sampled, if any.
@@ -123,7 +124,7 @@ class TimelineSampler:
         self._saturations = arrays["saturations"]
         self.tests, self.has_retries = list[LatenessTest](), False
         self.counted_test: LatenessTest | None = None
-        self.min_level_count = 0
+        self.min_level_count = self.operation_count = 0
         self.size, self._depth, self._draw_count = 0, 1, 0
         if term_count := len(noise.wait_terms) + 30 * noise.pair_faults.size:
             program = Timeline._make(arrays[TIMELINE_PREFIX + name] for name in Timeline._fields)
@@ -236,6 +237,7 @@ class TimelineSampler:
         return max(min(depth, _MAX_DEPTH, _MAX_RETRY_DRAW_COUNT // request_count), _MIN_DEPTH)
 
     def _simulate_timelines(self, generator: Generator, draws: Array) -> Timelines:
+        self.operation_count += self.size * len(draws)
         intensities = np.empty((len(draws), len(self._noise.constant_intensities)), np.float32)
         intensities[:] = self._noise.constant_intensities.astype(np.float32)
         level_counts = np.zeros((len(draws) + LANE_COUNT, len(self.tests)), np.int64)
