@@ -45,4 +45,4 @@ These keep the objective, and change only how well it is minimised.
   16 gates of a compound copy, nets of 32 pins, and 4 times of a QPU's failure.
 - Placement: the sampled pins and the quick preset of the partitioner, the smoothing of coordinates, the windows and steps of phases, and tables of 4,000,000 cells.
 - Routing: chains of 6 moves.
-- Network: a uniform network is searched on 256 QPUs, or on twice as many as there are qubits (`test_subnetwork.py`, with 257 and 300).
+- Network: the search has 256 QPUs, or twice as many as there are qubits, around the best QPU or a given partition (`test_subnetwork.py`, with 257 and 300).

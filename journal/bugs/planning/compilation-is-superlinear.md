@@ -13,5 +13,18 @@ The others are of one compilation on a busy machine.
 **Tests.** `tests/planner/test_subnetwork.py`, `test_parity_checks_drop_dead_columns_but_keep_those_of_later_feedback`,
 `test_each_of_many_observables_reads_only_the_components_of_its_word` and `test_refusal_gives_the_numbers`.
 
-**Open.** With an override, a switch, a list of links or sizes, or a given partition, the search still tabulates all QPUs. An expected failure shows it.
-Many rounds on a link with a deadline, or with attempts fast enough for the cutoff, still run the pilot.
+**Open.** Many rounds on a link with a deadline, or with attempts fast enough for the cutoff, still run the pilot.
+
+## Unequal QPUs
+
+With an override, a switch, a list of links or sizes, or a given partition, the search still tabulated all QPUs.
+
+**Fix.** It has the QPUs around the best one, or around a given partition's QPUs and all shortest routes between them. Their number doubles until each has the share of the qubits
+that it has in the whole network, so `max_imbalance` keeps its meaning. A refused search is repeated on all QPUs, which also keeps their indices in the reason.
+
+On 4,096 QPUs, 17 qubits with an override, a switch or a given partition now take 1.4 GiB and 12 to 13 CPU seconds, like equal QPUs.
+
+**Cost.** On 600 QPUs, six of seven unequal networks kept their predicted rate within 0.5%, also with the good links or QPUs at the highest indices. The seventh was a grid with every third QPU noisy.
+At five sizes it had 0.80, 0.92, 1.20, 1.27 and 1.33 times the former prediction, since its mapping is annealed. A refusal costs what it did, and one small search more.
+
+**Test.** `tests/planner/test_subnetwork.py`.

@@ -1,8 +1,9 @@
 """Chooses a configuration's plan: the best of the search's finalists on its real links."""
 
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
+from typing import TypeVar
 
 import numpy as np
 
@@ -32,7 +33,7 @@ from qpunet.simulation.planner.search_results import (
     decode_ranking,
     encode_ranking,
 )
-from qpunet.simulation.planner.subnetwork import Subnetwork, select_subnetwork
+from qpunet.simulation.planner.subnetwork import Subnetwork, is_uniform, select_subnetwork
 from qpunet.spec.aliases import Document
 from qpunet.spec.configuration import Configuration
 from qpunet.spec.plan_summary import AppliedObjective
@@ -43,8 +44,10 @@ from qpunet.spec.search_keys import (
     describe_search_inputs,
 )
 from qpunet.support.arrays import Array, pack_arrays
-from qpunet.support.errors import RefusalError
+from qpunet.support.errors import InvalidInputError, RefusalError
 from qpunet.support.threads import ThreadPool
+
+_Result = TypeVar("_Result")
 
 _MIN_THREADED_OPERATION_COUNT = 20_000
 """In a smaller planning circuit, kernel calls are so short that threads mostly wait for the GIL."""
@@ -153,13 +156,35 @@ class Planner:
         self._has_gates = bool((circuit.operations["kind"] == GATE2).any())
         self._problems: dict[str, tuple[Problem, StageCache]] = {}
         self.search_results = SearchResults(search_result)
+        self._needs_whole_network = self._has_unequal_subnetwork = False
+
+    def _select_subnetwork(self, configuration: Configuration) -> Subnetwork | None:
+        if self._needs_whole_network:
+            return None
+        subnetwork = select_subnetwork(configuration, self._circuit.qubit_count)
+        self._has_unequal_subnetwork |= bool(subnetwork) and not is_uniform(configuration)
+        return subnetwork
+
+    def _widen_on_refusal(self, search: Callable[[], _Result]) -> _Result:
+        """Repeat a refused `search` on all QPUs, if those that it left out may differ."""
+        try:
+            return search()
+        except (RefusalError, InvalidInputError):
+            if self._needs_whole_network or not self._has_unequal_subnetwork:
+                raise
+        self._needs_whole_network = True
+        return search()
 
     def run_search(self, configuration: Configuration) -> None:
         """Add the search of `configuration` to `search_results`. Raises as `choose_plan` does."""
-        if self._has_gates:
-            subnetwork = select_subnetwork(configuration, self._circuit.qubit_count)
+
+        def search() -> None:
+            subnetwork = self._select_subnetwork(configuration)
             searched = subnetwork.configuration if subnetwork else configuration
             self._find_finalists(self._create_builder(_remove_limits(searched)))
+
+        if self._has_gates:
+            self._widen_on_refusal(search)
 
     def choose_plan(self, configuration: Configuration) -> SelectedPlan:
         """Return the best plan found for `plan.objective` within the budget.
@@ -174,7 +199,7 @@ class Planner:
                 the budget.
         """
         try:
-            return self._choose_within_budget(configuration)
+            return self._widen_on_refusal(lambda: self._choose_within_budget(configuration))
         except RefusalError:
             hardware = Hardware.from_configuration(configuration)
             is_kept = find_connected_qpus(hardware)
@@ -185,7 +210,7 @@ class Planner:
             if not can_retry or isinstance(configuration.plan.partition, tuple):
                 raise
         variant = update_section(configuration, "network", data_qubits=tuple(slot_counts.tolist()))
-        plan = self._choose_within_budget(variant)
+        plan = self._widen_on_refusal(lambda: self._choose_within_budget(variant))
         hardware = replace(plan.evaluation.hardware, data_qubits=hardware.data_qubits)
         return replace(plan, evaluation=replace(plan.evaluation, hardware=hardware))
 
@@ -334,7 +359,7 @@ class Planner:
         Raises:
             RefusalError: no candidate can run.
         """
-        subnetwork = select_subnetwork(configuration, self._circuit.qubit_count)
+        subnetwork = self._select_subnetwork(configuration)
         circuit = self._circuit
         builder = self._create_builder(subnetwork.configuration if subnetwork else configuration)
         hardware = Hardware.from_configuration(configuration) if subnetwork else builder.hardware
