@@ -99,6 +99,6 @@ Moving every clock, pool and sum to the first-level cache took the version with 
 
 A member's 11.7 us under a profiler were 5.7 for taking candidates, 1.4 for drawing and testing them, 2.7 for reading sites and writing events, and 2.0 for sorting.
 
-A pool's insertion is still linear in its size. With prefetching, 2,240 requests on two QPUs take 22, 48 and 412 us with 4, 64 and 1,000 communication qubits.
+A pool's insertion was linear in its size. With prefetching, 2,240 requests on two QPUs took 22, 48 and 412 us with 4, 64 and 1,000 communication qubits.
 Release 0.5.0 took 22, 41 and 39, because it [wrongly capped](bugs/timing/comm-qubits-capped.md) the pools at 48. Without prefetching, so large a pool is dropped.
-A pool that moves up by one register with each insertion could stop at the first earlier end, and its addresses would be static. It needs a register for each claim, which the limits on memory do not count, and was not built.
+Large pools now [slide](bugs/timing/comm-qubits-capped.md#large-pools-were-slow).

@@ -6,6 +6,7 @@ import numpy as np
 import pydantic
 import pytest
 
+from qpunet.simulation.compiler.lowering import link_claims
 from qpunet.simulation.engine.clock_sampler import ClockSampler
 from qpunet.support.errors import InvalidInputError, RefusalError
 from tests.support.decoding import generate_memory
@@ -28,6 +29,34 @@ def test_every_communication_qubit_stores_a_pair(comm_qubits):
     text = "I[delay=1s] 0 1\n" + "CX 0 1\n" * 40
     batch = simulate_batch(compile_gates(text, schedule, network={"comm_qubits": comm_qubits}), 1)
     assert get_mean_duration(batch) == pytest.approx(1 + 0.01 * (math.ceil(40 / comm_qubits) - 1))
+
+
+@pytest.mark.parametrize(
+    ("plan", "topology"),
+    [
+        ({"remote_gate": "gate", "packing": "none"}, "all_to_all"),
+        ({"remote_gate": "gate", "packing": "full"}, "all_to_all"),
+        ({"remote_gate": "state"}, "line"),
+    ],
+)
+def test_sliding_pools_give_the_times_of_pools_in_place(monkeypatch, plan, topology):
+    text = generate_memory(distance=5, rounds=6, noise=0.001)
+    network = {"qpu_count": 3, "comm_qubits": 6, "data_qubits": 20, "topology": topology}
+    plan = plan | {"partition": "random", "prefetch_depth": 6, "effort": 0.1}
+    clocks = []
+    for size in (1000, 5):
+        monkeypatch.setattr(link_claims, "_MIN_SLIDING_SIZE", size)
+        pilot = compile_text(text, {"network": network, "plan": plan}).plan.evaluation.pilot
+        assert pilot.timeline.claims["padding"].any() == (size == 5)
+        (sampler := ClockSampler(pilot.timeline, pilot.faults)).run(0)
+        clocks.append(sampler.clocks[: len(pilot.timeline.steps) + 1])
+    assert np.array_equal(*clocks)
+
+
+def test_end_in_a_large_pool_does_not_shift_the_pool():
+    schedule = {"prefetch_timers": [{"request": gate} for gate in range(80)]}
+    compiled = compile_gates("CX 0 1\n" * 80, schedule, network={"comm_qubits": 64})
+    assert compiled.plan.evaluation.pilot.timeline.claims["padding"].all()
 
 
 def test_one_qubit_too_few_delays_only_the_last_pair():

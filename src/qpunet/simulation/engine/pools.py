@@ -9,6 +9,10 @@ latest times at which they start. Both lists ascend in each lane. A kept slot ha
 release, and instead shifts the indices below by a claim's `rank`. From `ends[depth]` on, a slot is
 unreserved. From `ends[0]` on, one is idle except during the intervals [starts[i], ends[i + 1]).
 
+The ends of a large pool slide up by one register with each new end, into spare registers before the
+starts. The claim's `address` then is that of the earliest end, its `size` includes the remaining
+spare registers, and its end address is the first of those.
+
 Each function works on as many lanes as its times have, from the first element of `registers`.
 Its loops stay rolled until a caller knows the pool's size. LLVM would otherwise unroll them partly
 for AMD processors, and then never unroll the remainder.
@@ -21,7 +25,7 @@ import numpy as np
 from qpunet.simulation.engine.timeline_format import LANE_COUNT, USUAL_DEPTH, USUAL_SIZE
 from qpunet.simulation.kernels.hints import keep_loops_rolled
 from qpunet.simulation.kernels.jit import inline_int64_kernel, inline_kernel
-from qpunet.simulation.kernels.simd import Vector, load_like, select, store
+from qpunet.simulation.kernels.simd import Vector, load_like, pack_mask, select, store
 from qpunet.support.arrays import Array, Row
 
 Claims = Any
@@ -37,12 +41,14 @@ class UnrolledClaim(NamedTuple):
     depth: int
     rank: int
     borrow_rank: int
+    padding: int
 
 
 @inline_int64_kernel
 def unroll_claim(claim: Row, rank: int, borrow_rank: int) -> UnrolledClaim:
     """Return a claim of a pool of the usual size, with the given ranks."""
-    return UnrolledClaim(claim.hold_time, claim.address, USUAL_SIZE, USUAL_DEPTH, rank, borrow_rank)
+    hold_time, address = claim.hold_time, claim.address
+    return UnrolledClaim(hold_time, address, USUAL_SIZE, USUAL_DEPTH, rank, borrow_rank, 0)
 
 
 @inline_kernel
@@ -112,7 +118,15 @@ def replace_earliest(registers: Array, address: int, count: int, time: Vector) -
 def record_end(registers: Array, pool: Row, time: Vector) -> None:
     """Add the end of a use of one slot."""
     keep_loops_rolled()
-    replace_earliest(registers, pool.address, pool.size + pool.depth, time)
+    if not pool.padding:
+        replace_earliest(registers, pool.address, pool.size + pool.depth, time)
+        return
+    for address in range(pool.padding, pool.address, -LANE_COUNT):
+        previous = load_like(time, registers, address - LANE_COUNT)
+        store(registers, address, max(previous, time))
+        if not pack_mask(previous > time):
+            break
+        time = min(previous, time)
 
 
 @inline_kernel

@@ -79,7 +79,8 @@ CLAIM = np.dtype(
 """One of the `size` slots of the pool at `address`; see `engine.pools`. `rank` counts the slots
 that are kept for now, and the request's earlier claims of this pool. `borrow_rank` is `rank` if it
 may borrow, and otherwise `rank + depth`. A `hold_time` of -1 keeps a communication qubit until a
-release. With it, a request needs an idle attempt slot, but does not take it."""
+release. With it, a request needs an idle attempt slot, but does not take it. `padding` is 0, or
+the end address of a pool that slides. Another field name would change every stream key."""
 
 _OPTIONAL_HOP_FIELDS = (
     [(name, "i8") for name in ("deadline", "reconfiguration_time", "recall_time")]

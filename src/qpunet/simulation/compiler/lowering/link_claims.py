@@ -24,12 +24,14 @@ _EXCLUSIVE_ATTEMPTS, _EXCLUSIVE_ROUTES = POOL_KIND_COUNT, POOL_KIND_COUNT + 1
 requests yield the first without taking it. Repeated requests wait for the second."""
 _MAX_POOL_ADDRESS = 1 << 28
 """The pools then take at least 1 GB, and leave most int32 addresses to the clocks."""
+_MIN_SLIDING_SIZE, _MAX_SPARE_COUNT = 64, 1 << 18
+"""Smaller pools are faster in place. The spare registers of all pools take up to 64 MiB."""
 
 
 def allocate_pools(policy: Policy, routes: Routes) -> tuple[Array, int]:
     """Return a `CLAIM` row by entry of `_POOL_KINDS` and QPU, and the address after the pools.
 
-    A pool that no request can exhaust has size 0.
+    A pool that no request can exhaust has size 0. One that slides needs `slide_claims`.
 
     Raises:
         RefusalError: the pools are too large.
@@ -60,8 +62,30 @@ def allocate_pools(policy: Policy, routes: Routes) -> tuple[Array, int]:
             f"need {lengths.sum() // LANE_COUNT:,} registers, above the limit of "
             f"{_MAX_POOL_ADDRESS // LANE_COUNT:,}; lower network.comm_qubits"
         )
+    spare_counts = np.bincount(routes.qpus, routes.slot_counts, len(comm_counts)).astype(np.int64)
+    spare_counts *= comm_counts >= _MIN_SLIDING_SIZE
+    spare_counts *= np.cumsum(spare_counts) <= _MAX_SPARE_COUNT
+    lengths[COMM_POOL] += spare_counts * LANE_COUNT
     pools["address"] = FIRST_POOL_ADDRESS + np.cumsum(lengths).reshape(lengths.shape) - lengths
+    end_addresses = pools["address"] + (sizes + depths) * LANE_COUNT
+    pools["padding"][COMM_POOL] = end_addresses[COMM_POOL] * (spare_counts > 0)
+    sizes[COMM_POOL] += spare_counts
     return pools, FIRST_POOL_ADDRESS + int(lengths.sum())
+
+
+def slide_claims(claims: Array, steps: Array) -> Array:
+    """Move the `claims` of sliding pools past the ends of earlier ones. `steps` ascend."""
+    rows = np.flatnonzero(claims["padding"])
+    rows = rows[np.argsort(claims["address"][rows], stable=True)]
+    addresses, has_end = claims["address"][rows].astype(np.int64), claims["hold_time"][rows] >= 0
+    end_counts = np.cumsum(has_end) - has_end
+    end_counts -= end_counts[np.searchsorted(addresses, addresses)]
+    keys = addresses << 32 | steps[rows]  # A request reads its pools before it adds any end.
+    shifts = end_counts[np.searchsorted(keys, keys)]
+    claims["address"][rows] += shifts * LANE_COUNT
+    claims["size"][rows] -= shifts
+    claims["padding"][rows] += end_counts * LANE_COUNT
+    return claims
 
 
 def _count_kept_slots(routes: Routes, is_kept: Array, steps: tuple[Array, Array]) -> Array:

@@ -8,7 +8,11 @@ import numpy as np
 from qpunet.simulation.compiler.attempt_hazards import build_hop_dephasing
 from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.simulation.compiler.lowering.link_analyzers import assign_analyzers
-from qpunet.simulation.compiler.lowering.link_claims import allocate_pools, build_claims
+from qpunet.simulation.compiler.lowering.link_claims import (
+    allocate_pools,
+    build_claims,
+    slide_claims,
+)
 from qpunet.simulation.compiler.lowering.link_resources import (
     add_preparation_errors,
     build_hops,
@@ -347,7 +351,9 @@ def lower_timeline(
         notice,
         (request_steps, pair_release_steps[problem.request_pairs]),
     )
-    claim_order = np.argsort(np.append(request_steps[owners], release_steps), kind="stable")
+    claim_steps = np.append(request_steps[owners], release_steps)
+    claim_order = np.argsort(claim_steps, kind="stable")
+    all_claims = np.append(claims, pools[formats.COMM_POOL, release_qpus])[claim_order]
     requests["hop_start"], requests["hop_stop"] = first_hops, first_hops + routes.hop_counts
     # Only the rounding to ticks can make a preparation longer than a pair may be stored.
     max_ages = np.where(is_prefetched | ~routes.is_direct, hops["cutoff"][first_hops], max_ticks)
@@ -379,7 +385,7 @@ def lower_timeline(
         steps,
         inputs,
         requests,
-        np.append(claims, pools[formats.COMM_POOL, release_qpus])[claim_order],
+        slide_claims(all_claims, claim_steps[claim_order]),
         hops,
         release_qpus,
         lower_times(problem.finish_times),
