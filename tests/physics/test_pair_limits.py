@@ -178,12 +178,24 @@ def test_no_pair_is_below_the_budget_with_attempts_of_its_own_and_other_routes()
     assert min(margins) >= 0
 
 
-@pytest.mark.xfail(
-    raises=RefusalError, reason="the bound assumes that other requests attempt at the same time"
+OTHER_SOURCES = pytest.mark.xfail(
+    raises=RefusalError, reason="requests of other qubits are assumed to attempt at the same time"
 )
-def test_budget_that_every_pair_meets_is_accepted_beside_a_later_request():
+
+
+@pytest.mark.parametrize(
+    ("text", "depth"),
+    [
+        ("CX 0 1\nH 0 1\nCX 0 1", 0),
+        ("CX 0 1\nH 0 1\nCX 0 1", "auto"),
+        pytest.param("CX 0 1\nCX 0 2\nCX 2 1", 0, marks=OTHER_SOURCES),
+    ],
+)
+def test_budget_that_every_pair_meets_is_accepted_beside_a_later_request(text, depth):
     link = {"success_probability": 1, "override": [{"qpus": [0, 1], "attempt_time": 0.02}]}
     sections = {"network": {"topology": "line"}, "link": link, "qpu": {"attempt_dephasing": 0.001}}
-    sections["plan"], text = {"prefetch_depth": 0}, "CX 0 1\nH 0 1\nCX 0 1"
-    assert get_min_fidelity(simulate_cut(text, [0, 2], 64, **sections)) > 0.998
-    simulate_cut(text, [0, 2], 64, budget={"min_pair_fidelity": 0.99}, **sections)
+    placement = [0, 2, 0] if "2" in text else [0, 2]
+    unlimited = simulate_cut(text, placement, 64, plan={"prefetch_depth": 0}, **sections)
+    assert get_min_fidelity(unlimited) > 0.998
+    sections |= {"plan": {"prefetch_depth": depth}, "budget": {"min_pair_fidelity": 0.99}}
+    simulate_cut(text, placement, 64, **sections)

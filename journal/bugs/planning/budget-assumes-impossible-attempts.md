@@ -15,9 +15,14 @@
 
 **Cost.** One more row for each hop of a route, which is touched only with attempt dephasing.
 
+## Requests of one qubit
+
+A second remote gate on the same qubits still got the budget refused. Without prefetching, a data qubit is the source of one unfinished request at a time, which already sizes the pools.
+The bound now counts each other source once, and a pair's own source not at all. In 84 random sequential circuits with resets, no pair fell below its budget.
+
 ## Still open
 
-Other requests are assumed to attempt whenever they could have a slot (`test_budget_that_every_pair_meets_is_accepted_beside_a_later_request`). The exact count is out of reach of this engine.
+Requests of other qubits are assumed to attempt whenever they could have a slot (the last case of `test_budget_that_every_pair_meets_is_accepted_beside_a_later_request`). The exact count is out of reach of this engine.
 It runs requests in the policy's order, and a later request can attempt while an earlier pair is stored. That later request's times depend on whether the earlier pair expired, so the count and the decision
 define each other, and only a simulation in the order of time resolves that. Any lower guess would use some pairs below the budget, which is a promise. A tighter safe bound would have to
 exclude the requests that the task graph orders before or after each one. That helps sequential circuits, and not the rounds of a code, whose requests do overlap. It was not built.

@@ -42,6 +42,15 @@ def compute_qpu_dephasing(routes: Routes, hardware: Hardware, tick_s: float) -> 
     return rows
 
 
+def _count_other_attempts(routes: Routes, qpu_count: int) -> Array:
+    """Return by entry the most pairs that the requests of other series attempt at its QPU."""
+    keys = routes.series[routes.requests] * qpu_count + routes.qpus
+    keys, indices = np.unique(keys, return_inverse=True)
+    peaks = np.zeros(len(keys), np.int64)
+    np.maximum.at(peaks, indices, routes.attempt_counts)
+    return np.asarray(np.bincount(keys % qpu_count, peaks)[routes.qpus] - peaks[indices])
+
+
 def _bound_stored_halves(
     routes: Routes, hardware: Hardware, tick_s: float, entries: Array, hops: Array | None = None
 ) -> Array:
@@ -54,11 +63,11 @@ def _bound_stored_halves(
         entries: the entry of `routes` at which each half is stored.
         hops: the hop that each half waits for, if any.
     """
-    qpus, own_counts = routes.qpus[entries], routes.attempt_counts[entries]
+    qpus = routes.qpus[entries]
     hazards = compute_qpu_dephasing(routes, hardware, tick_s)["hazard"][qpus] * _ROUNDING_MARGIN
     limit = hardware.link.max_parallel_attempts or np.inf
     slot_counts = np.minimum(hardware.comm_qubits[qpus] - 1, limit)
-    counts = np.bincount(routes.qpus, routes.attempt_counts)[qpus] - own_counts
+    counts = _count_other_attempts(routes, hardware.qpu_count)[entries]
     min_ticks = _find_min_attempt_ticks(routes, hardware, tick_s)[qpus]
     rates = counts / min_ticks
     if hops is not None:

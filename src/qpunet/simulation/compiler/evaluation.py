@@ -225,7 +225,7 @@ def evaluate_routing(
     _check_operation_times(circuit, routing, hardware)
     hardware = hardware.with_purification(routing.purification)
     protocols = write_protocols(circuit, routing, hardware)
-    routes = measure_routes(protocols, hardware)
+    routes = measure_routes(protocols, hardware, prefetch=options.prefetch_depth != 0)
     problem = schedule_circuit(protocols, routes, hardware, options, cache_directory, pool)
     herald_clocks = np.empty(len(problem.request_pairs), np.int64)
     herald_clocks[problem.request_pairs] = np.where(

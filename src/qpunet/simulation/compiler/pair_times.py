@@ -9,6 +9,7 @@ from qpunet.simulation.compiler.protocols import DistributedCircuit
 from qpunet.simulation.compiler.routes import Routes, check_links, order_routes
 from qpunet.simulation.compiler.schedule.clocks import CLOCK, INPUT, TIME, Schedule
 from qpunet.simulation.compiler.schedule.policy import Policy, create_timers
+from qpunet.simulation.compiler.schedule.slots import list_request_sources
 from qpunet.simulation.compiler.schedule.tasks import DEPENDENCY, REQUEST, TASK, TaskGraph
 from qpunet.simulation.compiler.waiting_sites import GROUP
 from qpunet.simulation.engine.clock_sampler import ClockSampler
@@ -42,14 +43,18 @@ def _sample_pair_times(routes: Routes, hardware: Hardware) -> Array:
     return np.hstack(groups)
 
 
-def measure_routes(distributed: DistributedCircuit, hardware: Hardware) -> Routes:
+def measure_routes(
+    distributed: DistributedCircuit, hardware: Hardware, *, prefetch: bool
+) -> Routes:
     """Return the routes in the order of pairs, with sampled times for those that are not direct.
 
     Raises:
         RefusalError: a pair is practically never delivered.
     """
     offsets, qpus = distributed.route_offsets, distributed.route_qpus
-    routes = order_routes(offsets, qpus, np.arange(len(offsets) - 1), hardware)
+    all_pairs = np.arange(len(offsets) - 1)
+    series = all_pairs if prefetch else list_request_sources(distributed)
+    routes = order_routes(offsets, qpus, series, all_pairs, hardware)
     check_links(routes, hardware)
     pairs = np.flatnonzero(~routes.is_direct)
     if len(pairs):
@@ -60,7 +65,8 @@ def measure_routes(distributed: DistributedCircuit, hardware: Hardware) -> Route
             for key, pair in zip(keys, pairs.tolist(), strict=True)
         ]
         distinct_pairs, rows = np.unique(representatives, return_inverse=True)
-        times = _sample_pair_times(order_routes(offsets, qpus, distinct_pairs, hardware), hardware)
+        distinct_routes = order_routes(offsets, qpus, series, distinct_pairs, hardware)
+        times = _sample_pair_times(distinct_routes, hardware)
         routes.pair_times[pairs] = times.mean(axis=1)[rows]
         routes.pair_deviations[pairs] = times.std(axis=1)[rows]
     return routes

@@ -108,7 +108,8 @@ class _ProblemBuilder:
     def build_problem(self, policy: Policy, schedule: Schedule | None = None) -> TimingProblem:
         schedule = schedule or assign_clocks(self.graph, policy)
         pairs = schedule.request_pairs
-        routes = order_routes(self.routes.offsets, self.routes.qpus, pairs, self.hardware)._replace(
+        columns = self.routes.offsets, self.routes.qpus, self.routes.series
+        routes = order_routes(*columns, pairs, self.hardware)._replace(
             pair_times=self.routes.pair_times[pairs],
             pair_deviations=self.routes.pair_deviations[pairs],
         )

@@ -41,6 +41,7 @@ class Routes(NamedTuple):
         pair_times: the mean seconds that each request takes to deliver its pair. Unless it is
             direct, `order_routes` only guesses this, and `measure_routes` samples it.
         pair_deviations: the standard deviation of that time.
+        series: by request, a label. Of the requests with one label, only one is unfinished at once.
     """
 
     offsets: Array
@@ -61,6 +62,7 @@ class Routes(NamedTuple):
     is_direct: Array
     pair_times: Array
     pair_deviations: Array
+    series: Array
 
     @property
     def hop_counts(self) -> Array:
@@ -112,7 +114,9 @@ def _share_analyzers(
     return leaders
 
 
-def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) -> Routes:
+def order_routes(
+    offsets: Array, qpus: Array, series: Array, pairs: Array, hardware: Hardware
+) -> Routes:
     """Return the routes of `pairs`, where pair p passes `qpus[offsets[p]:offsets[p + 1]]`."""
     lengths = np.diff(offsets)[pairs]
     requests, positions = enumerate_members(lengths)
@@ -160,6 +164,7 @@ def order_routes(offsets: Array, qpus: Array, pairs: Array, hardware: Hardware) 
         is_direct,
         pair_times,
         pair_deviations,
+        series[pairs],
     )
 
 

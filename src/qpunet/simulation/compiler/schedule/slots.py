@@ -50,6 +50,15 @@ def choose_notice(graph: TaskGraph, hardware: Hardware) -> int:
     return int(hold_times[hold_times <= 2 * protocol_time].max(initial=0))
 
 
+def list_request_sources(distributed: DistributedCircuit) -> Array:
+    """Return by pair the data qubit that is its source, or else a label of its own."""
+    operations = distributed.circuit.operations
+    sources = operations["a"][np.flatnonzero(operations["kind"] == model.PAIR) + 1].astype(np.int64)
+    # A communication qubit's index stands for any of them.
+    unique_sources = distributed.circuit.qubit_count + np.arange(len(sources))
+    return np.where(distributed.is_comm_qubit[sources], unique_sources, sources)
+
+
 def _bound_demands(
     distributed: DistributedCircuit,
     graph: TaskGraph,
@@ -62,12 +71,8 @@ def _bound_demands(
     A data qubit is the source of one unconsumed request at a time, and the next one is ready a gate
     or `notice` after that consumption. A longer hold overlaps several of them.
     """
-    operations, qpu_count = distributed.circuit.operations, hardware.qpu_count
-    sources = operations["a"][np.flatnonzero(operations["kind"] == model.PAIR) + 1].astype(np.int64)
-    # A communication qubit's index stands for any of them.
-    unique_sources = distributed.circuit.qubit_count + np.arange(len(sources))
-    sources = np.where(distributed.is_comm_qubit[sources], unique_sources, sources)
-    keys = sources[routes.requests] * qpu_count + routes.qpus
+    qpu_count = hardware.qpu_count
+    keys = list_request_sources(distributed)[routes.requests] * qpu_count + routes.qpus
     keys, key_indices = np.unique(keys, return_inverse=True)
     gap = max(get_operation_times(hardware)[model.TWO_QUBIT_GATE_TIME], notice)
     min_pair_time = min(hardware.link_table[name].min() for name in ("attempt_time", "deadline"))
