@@ -2,6 +2,7 @@
 
 import os
 import random
+import re
 import sqlite3
 from contextlib import closing, suppress
 
@@ -127,27 +128,24 @@ def test_failed_statement_is_no_corruption(tmp_path):
     assert not corruptions
 
 
+@pytest.mark.parametrize("index", [100, 101, 150, 198, 199])
 @pytest.mark.parametrize(
     "damaged_key",
-    [
-        b"planskey-19x",
-        pytest.param(
-            b"planskez-199",
-            marks=pytest.mark.xfail(
-                raises=AssertionError, reason="no checksum covers the keys of a range"
-            ),
-        ),
-    ],
+    [b"planskey-%dx", b"planskez-%d9", b"planskea-%d0", b"planzkey-%d0", b"planskey-%d5"],
 )
-def test_damage_to_the_index_gives_no_wrong_list_of_keys(tmp_path, damaged_key):
+@pytest.mark.parametrize("damages_row", [False, True])
+def test_damage_to_the_index_gives_no_wrong_list_of_keys(tmp_path, index, damaged_key, damages_row):
     rows = {f"key-{index}": encode_value(index) for index in range(100, 200)}
     with closing(Database(path := tmp_path / "replica.sqlite")) as database:
         database.write_checkpoint([("plans", rows)], Position(), 0)
         database.empty_write_ahead_log()
         with path.open("r+b") as file:
             content = file.read()
-            file.seek(0)
-            file.write(content.replace(b"planskey-199", damaged_key))
+            offsets = [x.start() for x in re.finditer(b"planskey-%d" % index, content)]
+            assert len(offsets) == 2
+            for offset in offsets if damages_row else offsets[1:]:
+                file.seek(offset)
+                file.write(damaged_key % (index // 10))
         drop_page_caches(database)
         with suppress(CorruptReplicaError):
             assert Table("plans", int, database).list_keys("key-") == list(rows)

@@ -16,7 +16,6 @@ from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import DisputeCause
 from qpunet.support.errors import SweepDeletedError
 from tests.ledger.test_finality import draw_entry, list_statuses, read_result
-from tests.support.known_issues import parametrize_trigger
 from tests.support.ledger_entries import create_batch, create_plan, create_sweep, get_key
 from tests.support.ledger_state import Ledger
 
@@ -71,7 +70,7 @@ def draw_repetition(generator, state):
 
 def draw_entry_with_deletions(generator, state, purge_probability):
     if generator.random() < purge_probability:
-        return PurgeSweeps()
+        return PurgeSweeps(generator.choice([None, 2, 2, 4000]))
     if generator.random() < 0.01:
         return draw_repetition(generator, state)
     if len(sweeps := state.list_sweeps()) > 3 and generator.random() < 0.08:
@@ -303,7 +302,7 @@ def test_one_step_deletes_a_bounded_number_of_shared_batches(ledger, max_shared_
     assert read_rows(ledger).keys() <= BOUNDED_TABLES | {"deleted_sweeps"}
 
 
-@parametrize_trigger("is_one_configuration", "one step purges all records of a configuration")
+@pytest.mark.parametrize("is_one_configuration", [False, True])
 def test_one_step_deletes_a_bounded_number_of_unaudited_results(
     ledger, monkeypatch, is_one_configuration
 ):
@@ -318,6 +317,44 @@ def test_one_step_deletes_a_bounded_number_of_unaudited_results(
     ledger.apply(DeleteSweep(sweep.sweep_id))
     ledger.apply(PurgeSweeps(50))
     assert 500 < len(ledger.state.unaudited_results.list_keys()) < 1000
+
+
+@pytest.mark.parametrize("has_other_holder", [False, True])
+@pytest.mark.parametrize("step_count", range(12))
+def test_every_batch_that_is_copied_during_a_purge_keeps_a_record(
+    ledger, monkeypatch, step_count, has_other_holder
+):
+    monkeypatch.setattr(deletion, "_ROWS_PER_STEP", 7)
+    source = run_configuration(ledger, "source", shots=4000)
+    if has_other_holder:
+        run_configuration(ledger, "other", shots=1000)
+    ledger.apply(DeleteSweep(source.sweep_id))
+    for _ in range(step_count):
+        previous_count = len(ledger.state.shared_batches.list_keys())
+        ledger.apply(PurgeSweeps(9))
+        assert previous_count - len(ledger.state.shared_batches.list_keys()) <= 9
+    key = ledger.start_configuration("later", reuse_key="shared", shots=4000)
+    ledger.apply(entries.ReuseBatches(key, tuple(range(40))))
+    copied_indices = set(ledger.state.get_batch_digests(key))
+    while ledger.state.purges.rows:
+        ledger.apply(PurgeSweeps(9))
+    records = read_rows(ledger).get("unaudited_results", {}).values()
+    assert copied_indices <= {index for record in records for index in record.fingerprints}
+    assert all(record.key != source for record in records)
+
+
+def test_no_run_is_offered_after_a_step_that_ends_within_its_configuration(ledger, monkeypatch):
+    monkeypatch.setattr(deletion, "_ROWS_PER_STEP", 300)
+    key = run_configuration(ledger, "source", shots=60_000)
+    ledger.apply(entries.RequestEstimates(key.sweep_id, [0], 1.5, ledger.state.position.index))
+    ledger.apply(entries.PublishEstimate(key, 1.5, "shared/1", "running", None, 0, 8, "{}"))
+    results = UnauditedResults("worker", key, 0, {0: ("digest", "")}, runs_key="shared/1")
+    run = RunResult(1e-9, 0, 0, 1)
+    ledger.apply(entries.CommitEstimateRun(key, "shared/1", 0, run, unaudited=results))
+    for entry in (entries.CancelSweep(key.sweep_id), DeleteSweep(key.sweep_id), PurgeSweeps(4000)):
+        ledger.apply(entry)
+    assert len(ledger.state.unaudited_results.list_keys()) == 301
+    assert not ledger.state.get_estimate_runs("shared/1")
 
 
 def test_a_configuration_that_starts_during_a_purge_gets_the_results_of_a_fresh_run(ledger):

@@ -20,7 +20,7 @@ class EmptySource:
     def read_rows(self, table_name):
         return []
 
-    def list_keys(self, table_name, prefix):
+    def list_keys(self, table_name, prefix, max_count):
         return []
 
 

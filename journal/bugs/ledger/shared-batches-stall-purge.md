@@ -9,10 +9,8 @@
 **Fix.** Without the copy, the step still took 0.6 s of CPU time, and its checkpoint 4.3 s. So `PurgeSweeps` now names a limit of 4,000 shared batches.
 The excess is deleted before its configuration, as an eviction would delete it, so no batch outlasts the record of its audit or dispute. A stored entry has no limit, and replays as it did.
 
-**Cost.** A new field in ledger format 10. Batches that are deleted because another holder cannot vouch for them still go in one step.
+**Cost.** A new field in ledger format 10.
 
 **Test.** `test_one_step_deletes_a_bounded_number_of_shared_batches`.
 
-**Still open.** The original case deposed the leader again in two runs on an overloaded machine, with pauses of 4.9 and 10.9 s. The run whose logs were kept had no election in
-6 minutes of sampling, and the first came 15 s after the deletion. The likely cause, not profiled: hosts are now audited, so their batches have records in `unaudited_results`,
-and one step removes all of a configuration's. `test_one_step_deletes_a_bounded_number_of_unaudited_results` shows that step, as an expected failure.
+The original case still deposed the leader, by [a second cause](audit-records-stall-purge.md).

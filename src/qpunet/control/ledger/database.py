@@ -73,6 +73,13 @@ PRAGMA secure_delete = FAST;
 _SELECT_ROW = "SELECT checksum, value FROM rows WHERE table_name = ? AND key = ?"
 _SELECT_RECORD = "SELECT record_index, data FROM log WHERE record_index = ?"
 _SELECT_RECORDS = "SELECT record_index, data FROM log WHERE record_index >= ? ORDER BY record_index"
+_SELECT_KEYS = (
+    "SELECT key FROM rows WHERE table_name = ? AND key >= ? AND key < ? ORDER BY 1 LIMIT ?"
+)
+_SELECT_PREVIOUS = (
+    "SELECT * FROM rows WHERE (table_name, key) < (?, ?) ORDER BY 1 DESC, 2 DESC LIMIT 1"
+)
+_SELECT_NEXT = "SELECT * FROM rows WHERE (table_name, key) > (?, ?) ORDER BY 1, 2 LIMIT 1"
 _SELECT_HISTORY = "SELECT checksum FROM rows WHERE table_name IN ('epoch_ends', 'epoch_labels')"
 _SELECT_COLUMNS = (
     "SELECT record_index, data, table_name, key, checksum, value FROM log, rows LIMIT 0"
@@ -333,12 +340,20 @@ class Database:
         """Return whether the checkpoint has a row. No thread may be writing that row."""
         return self.checksums.get_checksum(table_name, key) is not None
 
-    def list_keys(self, table_name: str, prefix: str) -> list[str]:
-        """Return the keys of a table of the checkpoint that start with `prefix`."""
-        statement = "SELECT key FROM rows WHERE table_name = ? AND key >= ? AND key < ?"
+    def list_keys(self, table_name: str, prefix: str, max_count: int = sys.maxsize) -> list[str]:
+        """Return the first keys of a table of the checkpoint that start with `prefix`.
+
+        A damaged key in the index can move either end of the range, so its neighbours are verified.
+        """
+        bounds = table_name, prefix, prefix + "\U0010ffff", min(max_count, sys.maxsize)
         with self._translate_errors():
-            rows = self._reader.execute(statement, (table_name, prefix, prefix + "\U0010ffff"))
-            return [key for (key,) in rows]
+            keys = [key for (key,) in self._reader.execute(_SELECT_KEYS, bounds)]
+            if not all(isinstance(key, str) for key in keys) or keys != sorted(set(keys)):
+                raise CorruptReplicaError(f"the index of {table_name} is out of order")
+            for statement, key in (_SELECT_PREVIOUS, prefix), (_SELECT_NEXT, [prefix, *keys][-1]):
+                for row in self._reader.execute(statement, (table_name, key)).fetchall():
+                    _verify_row(*row)
+        return keys
 
     def sum_sweep_bytes(self, sweep_ids: Iterable[str]) -> int:
         """Return the size of the checkpoint's rows whose keys start with one of `sweep_ids`."""

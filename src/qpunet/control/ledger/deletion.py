@@ -4,6 +4,8 @@ deleted_sweeps   by sweep ID, the record index of the deletion. Nothing else rem
 purges           by sweep ID, the progress of the removal
 """
 
+import functools
+import sys
 from collections import defaultdict
 
 from msgspec.structs import replace
@@ -61,61 +63,53 @@ def purge_sweeps(state: LedgerState, max_shared_count: int | None = None) -> Out
 
 
 class _PurgeStep:
-    """Removes about `_ROWS_PER_STEP` rows. Its methods return whether they have finished."""
+    """Removes about `_ROWS_PER_STEP` rows. Its methods return whether they have finished.
+
+    A step without `max_shared_count` removes each configuration as a whole, however large it is.
+    """
 
     def __init__(self, state: LedgerState, max_shared_count: int | None) -> None:
         self._state = state
-        self._shared_count = max_shared_count
+        self._is_bounded = max_shared_count is not None
+        self._shared_count = sys.maxsize if max_shared_count is None else max_shared_count
         """How many more shared batches this step may delete."""
         self._released_keys: set[str] = set()
-        """The reuse keys that `_shared_count` includes."""
+        """The reuse keys of which `_batch_keys` has all shared batches."""
         self._batch_keys: list[str] = []
         self._remaining_count = _ROWS_PER_STEP
         self._holders = defaultdict[str, set[ConfigurationKey]](set)
         """By results key, the purged configurations."""
         self._short_batches = defaultdict[str, set[str]](set)
         """By reuse key, the keys in `shared_batches` of their last batches."""
-        self._unverifiable_keys: set[str] = set()
-        """The reuse keys with shared batches that could no longer be repeated."""
+        self._list_holders = functools.cache(functools.partial(holders.list_holders, state))
 
     def purge_configurations(self, sweep_id: str) -> bool:
         state, purge = self._state, self._state.purges[sweep_id]
         index, digests = purge.next_index, set(purge.blob_digests)
-        pages = unaudited.list_pages(state, sweep_id) if index < purge.configuration_count else {}
         while index < purge.configuration_count and self._remaining_count > 0:
-            key = ConfigurationKey(sweep_id, index)
-            if not self._limit_shared_batches(state.plans.get(format_row_key(key))):
+            spec = state.specs[row_key := format_row_key(ConfigurationKey(sweep_id, index))]
+            if not self._purge_configuration(state.statuses[row_key]):
                 break
-            spec = state.specs[format_row_key(key)]
             digests.update(filter(None, (spec.circuit_digest, spec.plan_file_digest or None)))
-            self._purge_configuration(state.statuses[format_row_key(key)], pages.get(index, []))
             index += 1
         state.purges[sweep_id] = replace(purge, next_index=index, blob_digests=sorted(digests))
         return index == purge.configuration_count
 
-    def _limit_shared_batches(self, plan: Plan | None) -> bool:
-        """Return whether this step can delete all shared batches that nobody needs after `plan`.
-
-        Otherwise it deletes some, as an eviction would, and the configuration stays for now.
-        """
-        state, reuse_key = self._state, plan.reuse_key if plan else None
-        if self._shared_count is None or not reuse_key or reuse_key in self._released_keys:
-            return True
-        self._released_keys.add(reuse_key)
-        if next(holders.iterate_holders(state, reuse_key), None):
-            return True
-        batch_keys = state.shared_batches.list_keys(f"{reuse_key}/")
-        if len(batch_keys) > self._shared_count:
-            # In order of index, since neighbours share their pages of the queue for eviction.
-            self._batch_keys = sorted(batch_keys, key=len)[len(batch_keys) - self._shared_count :]
-            return False
-        self._shared_count -= len(batch_keys)
+    def _release_shared_batches(self, reuse_key: str) -> bool:
+        """Have this step delete the shared batches of `reuse_key`, or some as an eviction would."""
+        if reuse_key not in self._released_keys:
+            keys = self._state.shared_batches.list_keys(f"{reuse_key}/", self._shared_count + 1)
+            self._batch_keys += keys[: self._shared_count]
+            if len(keys) > self._shared_count:
+                return False
+            self._shared_count -= len(keys)
+            self._released_keys.add(reuse_key)
         return True
 
     def purge_remaining_rows(self, sweep_id: str) -> bool:
         state = self._state
         for table in state.sweep_tables:
-            for row_key in table.list_keys(f"{sweep_id}/"):
+            for row_key in table.list_keys(f"{sweep_id}/", max(self._remaining_count, 0) + 1):
                 if self._remaining_count <= 0:
                     return False
                 del table[row_key]
@@ -127,20 +121,44 @@ class _PurgeStep:
         del state.purges[sweep_id]
         return True
 
-    def _purge_configuration(self, status: ConfigurationStatus, page_keys: list[str]) -> None:
+    def _purge_configuration(self, status: ConfigurationStatus) -> bool:
+        """Nothing may be offered for reuse once its record for a repetition is gone."""
         state, row_key = self._state, format_row_key(status.key)
-        plan = state.plans.get(row_key)
-        for page_key in page_keys:
-            for results in unaudited.remove_page(state, page_key):
-                self._remaining_count -= 1
-                self._transfer_results(status, results)
-        if plan:
+        if plan := state.plans.get(row_key):
+            is_last = plan.reuse_key and self._is_bounded and not self._list_holders(plan.reuse_key)
+            if is_last and not self._release_shared_batches(plan.reuse_key or ""):
+                return False
             self._withdraw_results(status, plan)
+        for page_key in state.unaudited_pages.list_keys(f"{row_key}/"):
+            if not self._purge_page(status, page_key):
+                return False
         rows = [(table, row_key) for table in state.configuration_tables if table.has_row(row_key)]
         rows += [(state.digest_pages, f"{row_key}/{i}") for i in status.list_digest_pages()]
         for table, table_key in rows:
             del table[table_key]
         self._remaining_count -= len(rows)
+        state.changed_keys.add(status.key)  # Subscribers drop what they have cached.
+        return True
+
+    def _purge_page(self, status: ConfigurationStatus, page_key: str) -> bool:
+        """Move the records to the holders of copies, which a faulty worker must still dispute."""
+        state, count, all_copies = self._state, 0, list[UnauditedResults]()
+        for results in unaudited.iterate_page(state, page_key):
+            if self._is_bounded and self._remaining_count <= 0:
+                break
+            if results:
+                copies = self._list_copies(status, results)
+                is_complete = sum(len(x.fingerprints) for x in copies) == len(results.fingerprints)
+                reuse_key = None if is_complete or results.runs_key else results.reuse_key
+                if reuse_key and not self._release_shared_batches(reuse_key):
+                    break
+                all_copies += copies
+                self._remaining_count -= 1
+            count += 1
+        unaudited.shorten_page(state, page_key, count)
+        for copy in all_copies:
+            unaudited.record_results(state, copy)
+        return not state.unaudited_pages.has_row(page_key)
 
     def _withdraw_results(self, status: ConfigurationStatus, plan: Plan) -> None:
         state, key = self._state, status.key
@@ -156,29 +174,27 @@ class _PurgeStep:
             for runs_key in filter(None, [estimate.runs_key, *former_keys]):
                 self._holders[runs_key].add(key)
 
-    def _transfer_results(self, source: ConfigurationStatus, results: UnauditedResults) -> None:
-        """Record `results` for the holders of copies, which a faulty worker must still dispute."""
-        state, remaining = self._state, dict(results.fingerprints)
-        for key in holders.iterate_holders(state, results.runs_key or results.reuse_key):
+    def _list_copies(
+        self, source: ConfigurationStatus, results: UnauditedResults
+    ) -> list[UnauditedResults]:
+        """Divide `results` among the remaining holders that may have copied them."""
+        state, remaining, copies = self._state, dict(results.fingerprints), []
+        for key in self._list_holders(results.runs_key or results.reuse_key):
+            if not remaining:
+                break
             status, indices = require_status(state, key), list(remaining)
+            self._remaining_count -= self._is_bounded
             if not results.runs_key:
+                indices = indices if status.may_have_copies else []
                 indices = disputes.list_equal_batches(state, source, status, indices)
-            if indices and (results.runs_key or status.may_have_copies):
-                copied = {index: remaining.pop(index) for index in indices}
-                copy = replace(
-                    results, key=key, discard_count=status.discard_count, fingerprints=copied
-                )
-                unaudited.record_results(state, copy)
-                if not remaining:
-                    return
-        if results.reuse_key and not results.runs_key:
-            self._unverifiable_keys.add(results.reuse_key)
+            if copied := {index: remaining.pop(index) for index in indices}:
+                count = status.discard_count
+                copies.append(replace(results, key=key, discard_count=count, fingerprints=copied))
+        return copies
 
     def release_shared_results(self) -> None:
         """Delete what only the purged configurations held, and offer other holders' results."""
         state, batch_keys = self._state, self._batch_keys
-        for reuse_key in self._unverifiable_keys:
-            batch_keys += state.shared_batches.list_keys(f"{reuse_key}/")
         for results_key, keys in self._holders.items():
             batch_keys += reuse.release_holders(state, results_key, keys)
             others = holders.list_holders(state, results_key)[-_MAX_REPLACEMENT_COUNT:]

@@ -129,7 +129,8 @@ class PurgeSweeps(_Entry, frozen=True):
     """Removes a bounded number of the rows of deleted sweeps. The leader appends it.
 
     Attributes:
-        max_shared_count: of the shared batches that it deletes. Up to format 9 there is no limit.
+        max_shared_count: of the shared batches that it deletes. Up to format 9 there is no limit,
+            and a step never ends within a configuration.
     """
 
     max_shared_count: int | None = None

@@ -1,5 +1,6 @@
 """Typed tables that buffer their changes in memory, over a source of stored rows."""
 
+import sys
 import threading
 from collections.abc import Iterable, Iterator
 from itertools import islice
@@ -37,7 +38,8 @@ _CONTEXTS = _Contexts()
 def encode_value(value: object) -> bytes:
     """Return `value` as compressed JSON, which, unlike MessagePack, holds integers of any size."""
     try:
-        return _CONTEXTS.compressor.compress(msgspec.json.encode(value))
+        # `compress` returns its worst-case allocation unshrunk, which the copy releases.
+        return bytes(memoryview(_CONTEXTS.compressor.compress(msgspec.json.encode(value))))
     except zstandard.ZstdError:
         with translate_allocation_errors():  # Entering it for every row would take 2 us.
             raise
@@ -73,7 +75,7 @@ class RowSource(Protocol):
 
     def has_row(self, table_name: str, key: str) -> bool: ...
 
-    def list_keys(self, table_name: str, prefix: str) -> Iterable[str]: ...
+    def list_keys(self, table_name: str, prefix: str, max_count: int) -> Iterable[str]: ...
 
     def sum_sweep_bytes(self, sweep_ids: Iterable[str]) -> int: ...
 
@@ -135,13 +137,15 @@ class Table(Generic[Value]):
             return self.changes[key] is not None
         return self._source.has_row(self.name, key)
 
-    def list_keys(self, prefix: str = "") -> list[str]:
-        """Return the keys that start with `prefix`, in order."""
-        keys = {key for key in self._source.list_keys(self.name, prefix) if key not in self.changes}
+    def list_keys(self, prefix: str = "", max_count: int = sys.maxsize) -> list[str]:
+        """Return the first `max_count` keys that start with `prefix`, in order."""
+        changes = {k: v for k, v in self.changes.items() if k.startswith(prefix)}
+        stored_keys = self._source.list_keys(self.name, prefix, max_count + len(changes))
+        keys = {key for key in stored_keys if key not in changes}
         if not all(self._source.has_row(self.name, key) for key in keys):
             raise CorruptReplicaError(f"the index of {self.name} has a key that was never written")
-        keys.update(k for k, v in self.changes.items() if k.startswith(prefix) and v is not None)
-        return sorted(keys)
+        keys.update(key for key, value in changes.items() if value is not None)
+        return sorted(keys)[:max_count]
 
     def __getitem__(self, key: str) -> Value:
         value = self.get(key)

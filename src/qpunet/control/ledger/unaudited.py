@@ -6,6 +6,8 @@ unaudited_pages     by a configuration's row key and a page index, the worker ID
 suspect_workers     by worker ID, the first sequence number whose repetition has not ended
 """
 
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
 from qpunet.control.ledger.entries import APPLIED, DUPLICATE, Outcome
@@ -43,23 +45,18 @@ def list_due_numbers(state: LedgerState, worker_id: str) -> range:
     return range(state.suspect_workers[worker_id], next_number)
 
 
-def list_pages(state: LedgerState, sweep_id: str) -> dict[int, list[str]]:
-    """Return a sweep's keys in `unaudited_pages`, by configuration index."""
-    pages: dict[int, list[str]] = {}
-    for page_key in state.unaudited_pages.list_keys(f"{sweep_id}/"):
-        pages.setdefault(int(page_key.split("/")[1]), []).append(page_key)
-    return pages
+def iterate_page(state: LedgerState, page_key: str) -> Iterator[UnauditedResults | None]:
+    """Yield the results in a row of `unaudited_pages`, with None where a repetition has ended."""
+    return (get_results(state, *record_id) for record_id in state.unaudited_pages[page_key])
 
 
-def remove_page(state: LedgerState, page_key: str) -> list[UnauditedResults]:
-    """Delete a row of `unaudited_pages` and its stored results, and return those."""
-    removed = []
-    for worker_id, number in state.unaudited_pages[page_key]:
-        if results := get_results(state, worker_id, number):
+def shorten_page(state: LedgerState, page_key: str, count: int) -> None:
+    """Delete the first `count` items of a row of `unaudited_pages`, and their stored results."""
+    page = state.unaudited_pages[page_key]
+    for worker_id, number in page[:count]:
+        if state.unaudited_results.has_row(f"{worker_id}/{number}"):
             remove_results(state, worker_id, number)
-            removed.append(results)
-    del state.unaudited_pages[page_key]
-    return removed
+    state.unaudited_pages[page_key] = page[count:] or None
 
 
 def remove_results(state: LedgerState, worker_id: str, number: int) -> None:
