@@ -160,7 +160,7 @@ def test_held_batches_are_not_computed_again(ledger):
     scheduler = create_scheduler(ledger)
     work = scheduler.queue.works[sweep_id, 0]
     work.claim_batches(tuple(range(1, 900)))
-    work.held_counts["worker"] = 899
+    work.held_counts = {"worker": 899}
     forecast = get_forecasts(ledger, [sweep_id], scheduler=scheduler)[sweep_id]
     assert forecast.finish_seconds == pytest.approx(100 * 3**3, rel=1e-3)
 

@@ -1,4 +1,4 @@
-"""Open bugs of a saturated agent's periodic tasks, on a simulated clock."""
+"""The periodic tasks of a saturated agent, on a simulated clock."""
 
 import asyncio
 import subprocess
@@ -43,7 +43,7 @@ asyncio.run(module.collect_garbage())
 """
 
 
-@parametrize_trigger("is_slow", "the collector's budget counts only time")
+@pytest.mark.parametrize("is_slow", [False, True])
 def test_cyclic_garbage_stays_within_the_agents_memory(is_slow):
     """Each 0.2 s leaves a cycle of 1 MiB."""
     command = [sys.executable, "-c", GARBAGE_SCRIPT, "1" if is_slow else "0.001"]

@@ -9,9 +9,12 @@ import pytest
 
 from qpunet.control.forecasts.forecaster import GET_FORECASTS
 from qpunet.control.ledger.entries import (
+    CancelSweep,
+    DeleteSweep,
     DiscardPlan,
     DisputeBatch,
     EndRepetition,
+    PurgeSweeps,
     SupersedePlan,
     SuspectWorker,
 )
@@ -203,3 +206,16 @@ def test_results_of_several_sweeps_show_one_position(ledger, monkeypatch, module
     apply_during_read(monkeypatch, module, ledger, *(create_batch(k, 0, errors=7) for k in keys))
     documents = read_documents(views.SweepViews(ledger, None), [key.sweep_id for key in keys])
     assert [x["configurations"][0]["values"][2] for x in documents] == [error_count] * 2
+
+
+def test_a_purge_drops_the_cached_results(ledger):
+    key = ledger.start_configuration()
+    ledger.apply(CancelSweep(key.sweep_id))
+    cache, row = encoded_results.ResultCache(ledger), snapshots.read_row(ledger.state, key)
+    cache.put_result(row.status, False, b"result")
+    assert cache.get_result(row.status, False)
+    ledger.state.changed_keys.clear()
+    for entry in (DeleteSweep(key.sweep_id), PurgeSweeps(1)):
+        ledger.apply(entry)
+    ledger.subscribe.call_args.args[0](ledger.state.changed_keys)
+    assert cache.get_result(row.status, False) is None

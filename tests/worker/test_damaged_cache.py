@@ -173,6 +173,15 @@ def test_files_are_hashed_again_after_their_pages_were_read_again(verified_direc
     assert hashed_paths == [path]
 
 
+def test_work_that_keeps_no_pages_maps_no_file(verified_directory, hashed_paths):
+    verified_directory.close()
+    with ProgramDirectory(verified_directory.path) as directory:
+        for _ in range(3):
+            asyncio.run(directory.run_verified(asyncio.sleep(0), keeps_pages=False))
+        mapped_paths = {row.path for row in psutil.Process().memory_maps()}
+        assert str(directory.path / "link.bin") not in mapped_paths and len(hashed_paths) == 3
+
+
 def test_files_beyond_the_limit_of_mappings_are_hashed(
     verified_directory, hashed_paths, monkeypatch
 ):

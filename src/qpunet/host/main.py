@@ -16,7 +16,7 @@ from qpunet.operations.machine import DataDirectory
 from qpunet.support.errors import QpunetError
 from qpunet.support.logs import configure_logging
 from qpunet.support.processes.interpreter import exit_without_teardown, freeze_imports
-from qpunet.support.processes.linux import exit_with_parent
+from qpunet.support.processes.linux import exit_with_parent, limit_allocator_retention
 from qpunet.support.processes.supervisor import start_task_server_early
 
 _SWITCH_INTERVAL_S = 2e-4
@@ -62,6 +62,7 @@ def main() -> None:
     """Run an agent until SIGTERM. On an error, log its cause for the watchdog and exit."""
     directory, name = DataDirectory(Path(sys.argv[1])), sys.argv[2]
     exit_with_parent(int(sys.argv[3]))
+    limit_allocator_retention()
     configure_logging()
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     try:

@@ -308,7 +308,8 @@ class LeaseRunner:
         subprocesses = self._resources.subprocesses
         with self._arbitrate(member.account):
             batch = await entry.directory.run_verified(
-                subprocesses.run(task, LocalBatch, member.account, entry.program.key)
+                subprocesses.run(task, LocalBatch, member.account, entry.program.key),
+                keeps_pages=False,
             )
         self._report_batch(member.source.key, index, batch.result)
 
@@ -319,6 +320,6 @@ class LeaseRunner:
         subprocesses = self._resources.subprocesses
         with self._arbitrate(account):
             run = await entry.directory.run_verified(
-                subprocesses.run(task, EstimateRun, account, entry.program.key)
+                subprocesses.run(task, EstimateRun, account, entry.program.key), keeps_pages=False
             )
         self._queue_report(reports.RunFinished(self.lease.lease_id, key, index, run.result))

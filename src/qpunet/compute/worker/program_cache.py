@@ -118,10 +118,12 @@ class ProgramDirectory:
         self._checksums = verify_directory(self.path, self._checksums)
         self.size_bytes = self.size_bytes or _sum_file_sizes(self.path)
 
-    async def _verify_if_changed(self) -> None:
-        """Like `verify`, but hash no pages that an earlier call has verified."""
+    async def _verify_if_changed(self, keeps_pages: bool) -> None:
+        """Like `verify`, but hash no pages that an earlier call has verified and kept."""
         pages = self._verified_pages
-        if pages is None or not await _run_verification(pages.is_unchanged):
+        if not keeps_pages:
+            await _run_verification(self._verify_files)
+        elif pages is None or not await _run_verification(pages.is_unchanged):
             self._set_verified_pages(None)
             self._set_verified_pages(await _run_verification(self._map_and_verify_files))
 
@@ -141,20 +143,25 @@ class ProgramDirectory:
             loop = asyncio.get_running_loop()
             self._expiry = loop.call_later(_CACHED_PAGES_LIFETIME_S, self._set_verified_pages, None)
 
-    async def run_verified(self, work: Coroutine[Any, Any, _Result]) -> _Result:
+    async def run_verified(
+        self, work: Coroutine[Any, Any, _Result], *, keeps_pages: bool = True
+    ) -> _Result:
         """Return or raise as `work` does, if the files that it has read are intact afterwards.
 
         Nodes and subprocesses map the files, so they see damage that occurs after loading too.
+
+        Args:
+            keeps_pages: saves the next call's hashing, but the files count as resident meanwhile.
 
         Raises:
             ProgramUnavailableError: as `verify`.
         """
         try:
-            result = await run_first(work, self._verify_periodically())
+            result = await run_first(work, self._verify_periodically(keeps_pages))
         except Exception:
             await self.verify()
             raise
-        await self._verify_if_changed()
+        await self._verify_if_changed(keeps_pages)
         return result
 
     def delete(self) -> None:
@@ -171,10 +178,10 @@ class ProgramDirectory:
         if not os.path.samestat(os.fstat(self._lock.descriptor), self.path.stat()):
             raise FileNotFoundError(self.path)
 
-    async def _verify_periodically(self) -> NoReturn:
+    async def _verify_periodically(self, keeps_pages: bool) -> NoReturn:
         while True:
             await asyncio.sleep(_VERIFICATION_INTERVAL_S)
-            await self._verify_if_changed()
+            await self._verify_if_changed(keeps_pages)
 
 
 class ProgramCache:

@@ -1,14 +1,15 @@
 """The memory budget of all of an agent's caches."""
 
 from operator import itemgetter
-from typing import Generic, Literal, TypeVar, get_args
+from typing import Generic, TypeVar
 
 import cachetools
 
-CACHE_BYTES = 192 << 20
+CACHE_BYTES = 128 << 20
 
-_Partition = Literal["table_rows", "progress_rows", "results", "detailed_results"]
-"""Equal parts, so that reading one large sweep's plans does not evict everybody's results."""
+_WEIGHTS = {"specs": 1, "table_rows": 23, "progress_rows": 8, "results": 16, "detailed_results": 16}
+"""Of the partitions, so that reading one large sweep's plans does not evict everybody's results.
+The leader reads the spec of every queued configuration, but seldom twice."""
 
 _ENTRY_OVERHEAD_BYTES = 1 << 10
 """Covers an entry's key, its slots in the dictionaries and the headers of a few objects."""
@@ -20,9 +21,9 @@ _Value = TypeVar("_Value")
 class BoundedCache(Generic[_Key, _Value]):
     """One partition of `CACHE_BYTES`. It evicts the least recently used entries."""
 
-    def __init__(self, partition: _Partition) -> None:
+    def __init__(self, partition: str) -> None:
         self._entries = cachetools.LRUCache[_Key, tuple[_Value, int]](
-            CACHE_BYTES / len(get_args(_Partition)), getsizeof=itemgetter(1)
+            CACHE_BYTES * _WEIGHTS[partition] / sum(_WEIGHTS.values()), getsizeof=itemgetter(1)
         )
 
     def get(self, key: _Key) -> _Value | None:

@@ -65,7 +65,7 @@ def hash_token(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
-class ConfigurationSpec(msgspec.Struct, frozen=True):
+class ConfigurationSpec(msgspec.Struct, frozen=True, gc=False):
     """A submitted configuration: its JSON text, and the values that the state machine uses.
 
     Attributes:
@@ -161,7 +161,7 @@ class BatchFormat(NamedTuple):
     reuse_key: str | None
 
 
-class ConfigurationStatus(msgspec.Struct, frozen=True):
+class ConfigurationStatus(msgspec.Struct, frozen=True, gc=False):
     """A configuration's progress. It is `queued` until its plan commits, then `running`.
 
     Attributes:

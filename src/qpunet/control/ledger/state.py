@@ -103,7 +103,7 @@ class LedgerState:
         self.blob_references = ResidentTable("blob_references", int, source)
         self.versions = ResidentTable("versions", int, source)
         self.request_outcomes = Table("request_outcomes", Outcome, source)
-        self.specs = Table("specs", ConfigurationSpec, source, cache, expansion=1)
+        self.specs = Table("specs", ConfigurationSpec, source, BoundedCache("specs"), expansion=1)
         self.shared_values = Table("shared_values", str, source, cache, expansion=1)
         self.statuses = Table("statuses", ConfigurationStatus, source, cache, expansion=2)
         self.plans = Table("plans", Plan, source, cache, expansion=1)

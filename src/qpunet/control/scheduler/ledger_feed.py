@@ -137,6 +137,7 @@ class LedgerFeed:
             self._queue.set_priority(key.sweep_id, sweep.priority)
         status = self._state.active_statuses.get(key)
         shot_count = status.requested_shots if status else MIN_RUN_COUNT * SHOTS_PER_RUN
+        key = status.key if status else key  # The ledger keeps that object anyway.
         work = self._scheduler.add_work(key, shot_count, phase, traits)
         work.request_index = sweep.submission_index if phase == "sample" else request_index
         if work.sweep.shot_count == shot_count:  # Sorting many new sweeps at once would take long.

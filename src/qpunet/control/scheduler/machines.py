@@ -83,6 +83,7 @@ class Executor:
         """Record that it has opened the programs of `work`, or with None that it has not."""
         self.prepared.pop(work, None)
         if prepared:
+            work.executors = work.executors or {}
             self.prepared[work], self.opened_works[work], work.executors[self] = (
                 prepared,
                 None,
@@ -326,6 +327,7 @@ class Machine:
 
     def attach_work(self, work: Work, change: int) -> None:
         """Add `change` to the reasons for which it is one of `work.machines`."""
+        work.machines, work.family.machines = work.machines or {}, work.family.machines or {}
         if work.has_ended or not add_count(work.machines, self, change):
             return
         family, user, sign = work.family, work.sweep.user, 1 if change > 0 else -1

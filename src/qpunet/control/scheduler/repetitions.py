@@ -88,6 +88,7 @@ class Repetitions:
         work.batch_size = SHOTS_PER_RUN if results.runs_key else plan.batch_size
         work.batch_seconds = predict_shot_seconds(plan) * work.batch_size
         work.discard_count = results.discard_count
+        work.create_group()
         work.restriction = Restriction(traits.decoder, plan.decoder_version)
         fingerprints = {index: Fingerprint(*x) for index, x in results.fingerprints.items()}
         return self._audits.windows.open_committed_window(

@@ -1,5 +1,7 @@
 """What the scheduler reads from a configuration and from its plan."""
 
+import sys
+
 import msgspec
 import xxhash
 
@@ -71,8 +73,8 @@ def derive_traits(state: LedgerState, key: ConfigurationKey) -> WorkTraits:
     # No host may have audited what workers find for an optional decoder, so no other one uses it.
     suffix = f"/{decoder}" if decoder else ""
     return WorkTraits(
-        compute_family_key(settings, decoder),
-        search_key and search_key + suffix,
-        compute_plan_key(settings) + suffix,
+        sys.intern(compute_family_key(settings, decoder)),
+        search_key and sys.intern(search_key + suffix),
+        sys.intern(compute_plan_key(settings) + suffix),
         decoder,
     )

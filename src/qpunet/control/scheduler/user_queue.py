@@ -200,6 +200,7 @@ class UserQueue:
         for index in (self._in_order, self._by_size, self._waiting_in_order):
             index.discard(sweep)
         self._stale_sweeps.discard(sweep)
+        sweep._last_families.clear()  # They refer to `sweep`, and cycles are seldom collected.
         self.end_priority(sweep)
         self._is_foreground_stale = True
 

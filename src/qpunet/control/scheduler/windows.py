@@ -218,7 +218,8 @@ class WindowTable:
             window = Window(
                 executor.host, executor.identity, work, now, lease, lease.assignment.is_urgent
             )
-            lease.windows[work.key], work.windows[window] = window, None
+            lease.windows[work.key] = window
+            work.add_window(window)
             self._queue_window(window, [(PLAN_INDEX,)])
         return window
 
@@ -228,7 +229,7 @@ class WindowTable:
         """Return a window of committed results, all of which one lease repeats."""
         window = Window(None, worker_id, work, now, fingerprints=fingerprints)
         window.worker_seconds = work.batch_seconds * len(fingerprints)
-        work.windows[window] = None
+        work.add_window(window)
         self._queue_window(window, [tuple(sorted(fingerprints))])
         return window
 
@@ -244,7 +245,8 @@ class WindowTable:
                 self.close_window(window, now)  # One audit cannot cover two results of an index.
             if (window := self._open.get(window_key)) is None:
                 window = self._open[window_key] = Window(host, event.worker_id, work, now)
-                work.windows[window] = work.sweep.audits.open_windows[window] = None
+                work.add_window(window)
+                work.sweep.audits.open_windows[window] = None
                 self._open_sweeps[work.sweep] = None
             window.holds.append(event)
             window.fingerprints |= event.fingerprints
@@ -259,6 +261,7 @@ class WindowTable:
             self._count_shots(work, event, 1)
         self._holds[event.hold_id] = _Hold(host, event, work, window)
         work.claim_batches(tuple(event.fingerprints))
+        work.held_counts = work.held_counts or {}
         add_count(work.held_counts, event.worker_id, len(event.fingerprints))
         return window
 

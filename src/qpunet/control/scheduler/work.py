@@ -6,7 +6,8 @@ import math
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from operator import attrgetter
-from typing import TYPE_CHECKING, NamedTuple, TypeVar
+from types import MappingProxyType
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 
 from qpunet.spec.plans import ConfigurationKey, Phase
 
@@ -25,6 +26,13 @@ PREDICTED_LINK_FRACTION = 0.3
 
 UNMEASURED_SHOT_SECONDS = 1e-3
 """Pessimistic, so that a started sweep counts as smaller than an equal one that has not started."""
+
+_EMPTY: Any = MappingProxyType({})
+
+
+def _get_empty_table() -> Any:
+    """Return a shared, read-only table, as most works only wait. An insertion must replace it."""
+    return _EMPTY
 
 
 def add_count(counts: dict[_Key, int], key: _Key, change: int) -> bool:
@@ -67,7 +75,7 @@ class Family:
 
     sweep: SweepQueue
     works: list[Work] = field(default_factory=list)
-    machines: dict[Machine, int] = field(default_factory=dict)
+    machines: dict[Machine, int] = field(default_factory=_get_empty_table)
     core_count: int = 0
     pending_seconds: float = 0.0
     member_count: int = 1
@@ -160,6 +168,10 @@ class ReuseGroup:
             self.committed_count = max((x.committed_count for x in self.works), default=0)
 
 
+_NO_GROUP = ReuseGroup([], lease_counts=_EMPTY)
+"""Of the works that have had neither a plan nor a lease."""
+
+
 @dataclass(eq=False, slots=True)
 class Work:
     """The remaining batches of a configuration, or the remaining runs of its estimate.
@@ -203,23 +215,30 @@ class Work:
     discard_count: int = 0
     is_measured: bool = False
     timeline: str | None = None
-    machines: dict[Machine, int] = field(default_factory=dict)
+    machines: dict[Machine, int] = field(default_factory=_get_empty_table)
     former_family: Family | None = None
     restriction: Restriction | None = None
     audit_restriction: Restriction | None = None
-    windows: dict[Window, None] = field(default_factory=dict)
-    executors: dict[Executor, None] = field(default_factory=dict)
+    windows: dict[Window, None] = field(default_factory=_get_empty_table)
+    executors: dict[Executor, None] = field(default_factory=_get_empty_table)
     plan_auditor_id: str | None = None
-    held_counts: dict[str, int] = field(default_factory=dict)
-    group: ReuseGroup = field(init=False)
+    held_counts: dict[str, int] = field(default_factory=_get_empty_table)
+    group: ReuseGroup = _NO_GROUP
     committed_count: int = 0
     _prefix_length: int = 0
     _later_batches: frozenset[int] = frozenset()
     _cursor: int = 0
     """Every lower batch index is committed or leased."""
 
-    def __post_init__(self) -> None:
-        self.group = ReuseGroup([self])
+    def create_group(self) -> None:
+        """Give it a `group` of its own, unless it has one."""
+        if self.group is _NO_GROUP:
+            self.group = ReuseGroup([self])
+
+    def add_window(self, window: Window) -> None:
+        """Add `window` to `windows`."""
+        self.windows = self.windows or {}
+        self.windows[window] = None
 
     @property
     def is_long(self) -> bool:
@@ -285,6 +304,7 @@ class Work:
 
     def claim_batches(self, indices: tuple[int, ...]) -> None:
         """Record a lease of the batches `indices`."""
+        self.create_group()
         counts = self.group.lease_counts
         for index in indices:
             counts[index] = counts.get(index, 0) + 1

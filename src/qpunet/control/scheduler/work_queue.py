@@ -104,6 +104,7 @@ class WorkQueue:
         self.lost_works.pop(work, None)
         if work.is_measured:
             self.measurements.append((work, False, 0.0))
+        work.create_group()
         work.group.remove_work(work)
         if work.group.reuse_key and not work.group.works:
             del self._reuse_groups[work.group.reuse_key]
@@ -147,6 +148,7 @@ class WorkQueue:
                 sweep.invalidate_joinable()
             sweep.predicted_shot_seconds = shot_seconds
             sweep.user.shot_seconds = sweep.estimate_shot_seconds()
+        work.create_group()
         if reuse_key:
             work.group = self._reuse_groups.setdefault(reuse_key, ReuseGroup([], reuse_key))
             work.group.works.append(work)

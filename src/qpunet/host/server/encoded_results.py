@@ -73,6 +73,8 @@ class ResultCache:
                 entries.clear()
                 self._completed_keys[is_detailed].clear()
         for key in keys or ():
+            for entries in self._entries.values():
+                entries.discard(key)
             status = None if self._state.get_phase(key) else self._state.get_status(key)
             if status and status.state == "completed":
                 for queue in self._completed_keys.values():

@@ -12,6 +12,7 @@ from typing import Any
 _PR_SET_PDEATHSIG = 1
 _PR_SET_CHILD_SUBREAPER = 36
 _MFD_CLOEXEC = 1
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 SINGLE_THREAD_ENVIRONMENT = {
     "OMP_NUM_THREADS": "1",
@@ -78,6 +79,14 @@ def measure_anonymous_bytes(pid: int | None = None) -> int:
         _, resident, shared, *_ = Path(f"/proc/{pid or 'self'}/statm").read_bytes().split()
         return (int(resident) - int(shared)) * mmap.PAGESIZE
     return 0
+
+
+def limit_allocator_retention() -> None:
+    """Have the C allocator return large blocks at once, and use one heap for all threads."""
+    if hasattr(_libc, "mallopt"):
+        _libc.mallopt(_M_ARENA_MAX, 1)
+        _libc.mallopt(_M_MMAP_THRESHOLD, 2 << 20)
+        _libc.mallopt(_M_TRIM_THRESHOLD, 4 << 20)
 
 
 def release_free_memory() -> None:
