@@ -78,7 +78,7 @@ def slide_claims(claims: Array, steps: Array) -> Array:
     rows = np.flatnonzero(claims["padding"])
     rows = rows[np.argsort(claims["address"][rows], stable=True)]
     addresses, has_end = claims["address"][rows].astype(np.int64), claims["hold_time"][rows] >= 0
-    end_counts = np.cumsum(has_end) - has_end
+    end_counts: Array = np.cumsum(has_end) - has_end
     end_counts -= end_counts[np.searchsorted(addresses, addresses)]
     keys = addresses << 32 | steps[rows]  # A request reads its pools before it adds any end.
     shifts = end_counts[np.searchsorted(keys, keys)]
