@@ -32,7 +32,8 @@ The rules, with their promises, fail in these cases:
 - `credential`: A host accepts a revoked worker file, or a worker's token on the HTTP API. Or it
   does not refuse a user's change of another user's sweep.
 - `liveness`: For 120 s a majority commits nothing, a repaired host is not ready, or a sweep does
-  not end. The committed runs of the sweep's estimates extend that `Deadline`.
+  not end. The committed runs of the sweep's estimates extend that `Deadline`, by at most the time
+  for which the cluster has computed.
 - `unexpected_status`, `malformed_reply`, `client_error`, `outage`: A valid request gets an error
   other than 429, 503 or 507, or a scenario's own condition fails.
 

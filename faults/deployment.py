@@ -227,6 +227,18 @@ class Deployment:
     def kill_workers(self) -> None:
         kill_processes([p for worker in self.worker_processes for p in list_process_tree(worker)])
 
+    def has_runnable_subprocess(self) -> bool:
+        """Return whether a compilation or an estimate of this cluster runs or waits for a core."""
+        for process in psutil.process_iter():
+            with contextlib.suppress(psutil.Error):
+                if (
+                    process.status() == psutil.STATUS_RUNNING
+                    and "subprocess_main" in (command := " ".join(process.cmdline()))
+                    and f"{self.directory.resolve()}/" in command
+                ):
+                    return True
+        return False
+
     def get_document(self, host: Host, path: str) -> dict[str, Any]:
         """Return a host's reply to `GET path`, whatever its status, or {} if there is none."""
         settings = self.settings

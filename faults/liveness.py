@@ -1,7 +1,10 @@
 """The timeouts of everything that the injected faults must not prevent."""
 
+import contextlib
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 LIVENESS_TIMEOUT_S = 120
 STEP_ALLOWANCE_S = 10
@@ -9,6 +12,39 @@ STEP_ALLOWANCE_S = 10
 
 MAX_WAIT_S = 600
 """Ends a livelock, whose steps never end."""
+
+_SAMPLE_INTERVAL_S = 3.0
+
+
+class BusyClock:
+    """A monotonic clock that stands still while the observed cluster computes nothing."""
+
+    def __init__(self) -> None:
+        self.idle_s = 0.0
+
+    def get_time(self) -> float:
+        return time.monotonic() - self.idle_s
+
+    @contextlib.contextmanager
+    def observe(self, is_computing: Callable[[], bool]) -> Iterator[None]:
+        """Sample `is_computing` in a thread, inside a `with` block."""
+        has_ended = threading.Event()
+
+        def sample_periodically() -> None:
+            while not has_ended.wait(_SAMPLE_INTERVAL_S):
+                if not is_computing():
+                    self.idle_s += _SAMPLE_INTERVAL_S
+
+        with ThreadPoolExecutor(1) as executor:
+            sampler = executor.submit(sample_periodically)
+            try:
+                yield
+            finally:
+                has_ended.set()
+            sampler.result()
+
+
+BUSY_CLOCK = BusyClock()
 
 
 class LivenessError(Exception):
@@ -18,8 +54,9 @@ class LivenessError(Exception):
 class Deadline:
     """Expires after `LIVENESS_TIMEOUT_S`, plus `STEP_ALLOWANCE_S` for each step of progress.
 
-    It is never more than `LIVENESS_TIMEOUT_S` away, nor later than `MAX_WAIT_S`. CPU-bound work
-    thus meets it on a busy machine, but work that stops or never ends does not.
+    It is never more than `LIVENESS_TIMEOUT_S` away, nor later than `MAX_WAIT_S`, and steps add
+    at most the time of `BUSY_CLOCK`. CPU-bound work thus meets it on a busy machine, but work that
+    idles, stops or never ends does not.
 
     Args:
         get_step_count: returns the progress of the awaited work. Only its maximum counts.
@@ -28,7 +65,7 @@ class Deadline:
     def __init__(self, description: str, get_step_count: Callable[[], int] = lambda: 0) -> None:
         self._description, self._get_step_count = description, get_step_count
         self._initial_count = self._step_count = get_step_count()
-        self._start_s = time.monotonic()
+        self._start_s, self._busy_start_s = time.monotonic(), BUSY_CLOCK.get_time()
         self._expiry_s = self._start_s + LIVENESS_TIMEOUT_S
 
     def require_unexpired(self) -> None:
@@ -37,9 +74,11 @@ class Deadline:
         extension_s = STEP_ALLOWANCE_S * (step_count - self._step_count)
         self._expiry_s = min(self._expiry_s + extension_s, now_s + LIVENESS_TIMEOUT_S)
         self._step_count = step_count
-        if now_s > min(self._expiry_s, self._start_s + MAX_WAIT_S):
+        busy_s = max(BUSY_CLOCK.get_time() - self._busy_start_s, 0)
+        max_wait_s = min(LIVENESS_TIMEOUT_S + busy_s, MAX_WAIT_S)
+        if now_s > min(self._expiry_s, self._start_s + max_wait_s):
             raise LivenessError(
-                f"timeout after {now_s - self._start_s:.0f} s and "
+                f"timeout after {now_s - self._start_s:.0f} s, {busy_s:.0f} s of computing and "
                 f"{step_count - self._initial_count} steps: {self._description}"
             )
 

@@ -15,7 +15,7 @@ from faults.deployment import Deployment
 from faults.expected_results import ExpectedResults
 from faults.history import Call, Event, History, Note
 from faults.injector import Injector
-from faults.liveness import LivenessError
+from faults.liveness import BUSY_CLOCK, LivenessError
 from faults.network import Network
 from faults.scenario_steps import Run
 from faults.scenarios import Scenario
@@ -119,6 +119,7 @@ def run_scenario(
         stack.callback(deployment.kill_machines)
         stack.callback(deployment.kill_workers)
         stack.enter_context(_record_errors(history))
+        stack.enter_context(BUSY_CLOCK.observe(deployment.has_runnable_subprocess))
         scenario.prepare(deployment)
         deployment.grow(scenario.host_count)
         workload = Workload(

@@ -56,6 +56,11 @@ The first two rows count each lease at its start, and the rest come from the mac
 3. **The first user** opens a family on every idle machine before the others submit, and is still 1.4 shares ahead after 17 minutes, as in 0.5.0.
 4. **The mix.** Each user's second and third families are the costly `state` and `auto` plans on 40 QPUs. The limit of 1,250 assumes the sweep's mean.
 
+## The second run's questions
+
+Only separate machines can answer these. Do the agents level off, and does the leader keep its term, over 30 minutes of this backlog? Do workers with an enforced 2 GiB a core and 5 GB of disk keep up?
+After a power loss of all hosts and a loss of 90% of the workers, do small jobs go on, and do configurations finish?
+
 ## Wrong guesses
 
 The virtual cluster showed neither the collapse of 307b28d6 nor the split families. Both came from how real batches vary within a lease, which it does not model.

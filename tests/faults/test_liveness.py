@@ -19,10 +19,11 @@ def clock(monkeypatch):
     clock = SimpleNamespace(now_s=0, monotonic=lambda: clock.now_s, sleep=advance_clock)
     for module in (liveness, workload):
         monkeypatch.setattr(module, "time", clock)
+    monkeypatch.setattr(liveness, "BUSY_CLOCK", liveness.BusyClock())
     return clock
 
 
-def wait_for_sweeps(clock, *step_functions):
+def wait_for_sweeps(clock, *step_functions, idle_fraction=0):
     """Each function gives a sweep's step count at a time. A sweep ends after 40 steps."""
     clients = workload.Workload(None, None, seed=0, has_sharing=False)
     clients._sweeps += [
@@ -30,6 +31,7 @@ def wait_for_sweeps(clock, *step_functions):
     ]
 
     def update_sweeps():
+        liveness.BUSY_CLOCK.idle_s += idle_fraction
         for sweep, get_step_count in zip(clients._sweeps, step_functions, strict=True):
             sweep.step_count = get_step_count(clock.now_s)
             sweep.is_finished = sweep.step_count >= 40
@@ -57,6 +59,12 @@ def test_stalled_sweep_times_out_while_another_advances(clock, get_step_count, e
     with pytest.raises(LivenessError, match="sweep-1 does not end"):
         wait_for_sweeps(clock, lambda time_s: time_s // 10, get_step_count)
     assert clock.now_s == expected_time_s + 1
+
+
+def test_steps_do_not_excuse_a_cluster_that_idles(clock):
+    with pytest.raises(LivenessError, match="sweep-0 does not end"):
+        wait_for_sweeps(clock, lambda time_s: time_s // 10, idle_fraction=0.75)
+    assert clock.now_s == LIVENESS_TIMEOUT_S / 0.75 + 1
 
 
 def test_endless_progress_times_out(clock):
