@@ -47,6 +47,10 @@ class State(NamedTuple):
     epoch_labels: Table = Table({})
     history: tuple[Record, ...] = ()
 
+    def estimate_sweep_bytes(self, entry: object, entry_bytes: int) -> int:
+        """Return the entry's own size, since this state has no sweeps."""
+        return entry_bytes
+
     def apply_record(self, record: Record) -> tuple["State", list[Outcome]]:
         """Return the state after `record`, and the outcomes of its entries."""
         members, indices, outcomes = self.members, self.batch_indices, []

@@ -1,15 +1,19 @@
 """What becomes of the committed results of a worker that is later found wrong."""
 
+import asyncio
 import random
+import time
 
 import pytest
 
-from qpunet.control.ledger.entries import DeleteSweep, PurgeSweeps
+from qpunet.control.ledger import unaudited
+from qpunet.control.ledger.entries import DeleteSweep, EndRepetition, PurgeSweeps, SuspectWorker
 from qpunet.control.scheduler import repetitions, windows
 from qpunet.control.scheduler.estimate_publisher import build_publication
 from qpunet.host.server.snapshots import read_row
 from qpunet.host.server.unconfirmed_results import UnconfirmedResults
 from qpunet.spec.states import DisputeCause
+from tests.ledger.test_deletion import run_configuration
 from tests.scheduler.test_auditors import DECODER, run_without_hosts
 from tests.support.audited_cluster import AuditedCluster
 
@@ -201,3 +205,32 @@ def test_unrepeatable_results_delay_no_other_repetition(ledger):
                 cluster.finish_lease(names[0])
         cluster.advance_time(5)
     assert get_dispute(cluster, key) == DisputeCause.FAULTY_WORKER
+
+
+def test_the_index_of_unconfirmed_results_reads_each_record_once_and_in_slices(ledger, monkeypatch):
+    key, index = run_configuration(ledger, "many", shots=30_000), UnconfirmedResults()
+    ledger.apply(SuspectWorker("worker"))
+    numbers, get_results = [], unaudited.get_results
+
+    async def count_turns():
+        task, turn_count = asyncio.create_task(index.load_index(ledger.state)), 0
+        while not task.done():
+            turn_count += 1
+            await asyncio.sleep(0)
+        return turn_count
+
+    def record_read(state, worker_id, number):
+        numbers.append(number)
+        time.sleep(0.001)
+        return get_results(state, worker_id, number)
+
+    monkeypatch.setattr(unaudited, "get_results", record_read)
+    assert asyncio.run(count_turns()) > 5 and numbers == list(range(300))
+    monkeypatch.undo()
+    for number in range(300):
+        assert index.has_results(ledger.state, read_row(ledger.state, key))
+        ledger.apply(EndRepetition("worker", number, ()))
+        with monkeypatch.context() as patch:
+            patch.setattr(unaudited, "get_results", record_read)
+            index.update_index(ledger.state)
+    assert len(numbers) == 300 and not index.has_results(ledger.state, read_row(ledger.state, key))

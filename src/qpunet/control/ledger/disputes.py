@@ -102,7 +102,8 @@ def _dispute_copies(
     source, reuse_key = require_status(state, results.key), results.reuse_key
     reuse.mark_disputed(state, reuse_key)
     for key in [source.key, *list_holders(state, reuse_key)]:
-        status = require_status(state, key)
+        if (status := require_status(state, key)).dispute:
+            continue
         is_source = (key, status.discard_count) == (source.key, results.discard_count)
         is_copy = status.may_have_copies and reuse_key and state.get_reuse_key(key) == reuse_key
         if (is_source or is_copy) and list_equal_batches(state, source, status, indices):
@@ -141,7 +142,9 @@ def _dispute_batch(
     shot_count = require_status(state, repetition.key).get_shot_count(index)
     reuse.mark_disputed(state, reuse_key)
     for key in [repetition.key, *list_holders(state, reuse_key)]:
-        digest, status = state.get_recorded_digest(key, index), require_status(state, key)
+        if (status := require_status(state, key)).dispute:
+            continue
+        digest = state.get_recorded_digest(key, index)
         has_errors = errors in (None, batch_errors.get_errors(state, status, index))
         if (
             digest is not None

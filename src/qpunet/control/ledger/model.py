@@ -236,7 +236,7 @@ class ConfigurationStatus(msgspec.Struct, frozen=True, gc=False):
         )
 
 
-class EstimateStatus(msgspec.Struct, frozen=True):
+class EstimateStatus(msgspec.Struct, frozen=True, gc=False):
     """The progress of a configuration's estimate. Its runs start when the sampling has ended.
 
     Attributes:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from qpunet.control.ledger.caches import BoundedCache
 from qpunet.control.ledger.digest_pages import DigestPageTable
-from qpunet.control.ledger.entries import Outcome, SubmitSweep
+from qpunet.control.ledger.entries import CancelSweep, Entry, EntryPart, Outcome, SubmitSweep
 from qpunet.control.ledger.model import DIGEST_PAGE_SIZE as DIGEST_PAGE_SIZE
 from qpunet.control.ledger.model import (
     BatchFormat,
@@ -36,6 +36,9 @@ from qpunet.control.ledger.worker_credentials import WorkerCredential
 from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.estimates import RunResult
 from qpunet.support.network.members import Member
+
+_CONFIGURATION_BYTES = 1 << 10
+"""Cancelling a configuration takes about as long as submitting one of this size."""
 
 
 def format_row_key(key: ConfigurationKey, index: int | None = None) -> str:
@@ -193,6 +196,15 @@ class LedgerState:
     def has_request(self, request_id: str) -> bool:
         """Return whether an entry with `request_id` has been applied."""
         return self.request_outcomes.get(request_id) is not None
+
+    def estimate_sweep_bytes(self, entry: Entry, entry_bytes: int) -> int:
+        """Return the size of the sweep that `entry` would add or cancel, or 0 if there is none."""
+        if isinstance(entry, CancelSweep) and (sweep := self.sweeps.active.get(entry.sweep_id)):
+            return _CONFIGURATION_BYTES * sweep.configuration_count
+        if isinstance(entry, SubmitSweep | EntryPart) and entry.sweep_id:
+            size_bytes = entry_bytes if isinstance(entry, SubmitSweep) else entry.entry_bytes
+            return 0 if self.sweeps.has_row(entry.sweep_id) else size_bytes
+        return 0
 
     def format_request_key(self, request_id: str, sweep_id: str | None) -> str:
         """Return a key in `request_outcomes`. A sweep's deletion removes those of its requests."""

@@ -75,13 +75,15 @@ def add_sweep(
         priority=entry.priority or 0,
         tags=entry.tags or (),
     )
-    for index, spec in enumerate(entry.configurations):
-        key = ConfigurationKey(sweep_id, index)
-        state.specs[format_row_key(key)] = spec
-        store_status(state, ConfigurationStatus(key, spec.shots, spec.max_errors, revision))
-        if precision := (entry.requested_precisions or {}).get(index) or spec.estimate_precision:
-            estimate = EstimateStatus(precision, is_conditional=not spec.estimate_precision)
-            estimates.store_estimate(state, key, estimate)
+    precisions = entry.requested_precisions or {}
+    with state.sweeps.combine_updates(sweep_id):
+        for index, spec in enumerate(entry.configurations):
+            key = ConfigurationKey(sweep_id, index)
+            state.specs[format_row_key(key)] = spec
+            store_status(state, ConfigurationStatus(key, spec.shots, spec.max_errors, revision))
+            if precision := precisions.get(index) or spec.estimate_precision:
+                estimate = EstimateStatus(precision, is_conditional=not spec.estimate_precision)
+                estimates.store_estimate(state, key, estimate)
     for digest in entry.blob_digests:
         add_blob_references(state, digest, 1)
 

@@ -32,6 +32,7 @@ class SweepTable(Table[StoredSweep]):
         """By owner, `_get_order_key` of the active sweeps. None has those of all owners."""
         self._snapshots: dict[object, dict[str, StoredSweep | None]] = {}
         """For each `open_snapshot`, the earlier rows of the sweeps that have changed since."""
+        self._combined_id: str | None = None
         rows = []
         for _, data in source.read_rows(self.name):
             sweep = self._decode(data)[0]
@@ -58,6 +59,9 @@ class SweepTable(Table[StoredSweep]):
             raise SweepDeletedError(f"sweep {sweep_id} has been deleted")
 
     def __setitem__(self, key: str, value: StoredSweep | None) -> None:
+        if key == self._combined_id and value:
+            self.active[key] = value
+            return
         for previous_rows in self._snapshots.values():
             previous_rows.setdefault(key, self.get(key))
         if value is None:
@@ -65,6 +69,14 @@ class SweepTable(Table[StoredSweep]):
         else:
             self._update_indices(value, self.get(key))
         super().__setitem__(key, value)
+
+    @contextmanager
+    def combine_updates(self, sweep_id: str) -> Iterator[None]:
+        """Store and index the active sweep `sweep_id` only once, at the end of the block."""
+        previous, self._combined_id = self.active[sweep_id], sweep_id
+        yield
+        latest, self.active[sweep_id], self._combined_id = self.active[sweep_id], previous, None
+        self[sweep_id] = latest
 
     @contextmanager
     def open_snapshot(self) -> Iterator[Callable[[str], StoredSweep | None]]:

@@ -1,6 +1,7 @@
 """The state machine: a deterministic function of state and entry, with no clock and no network."""
 
 from collections.abc import Sequence
+from contextlib import nullcontext
 from typing import assert_never, cast
 
 import msgspec
@@ -238,11 +239,12 @@ def _publish_estimate(state: LedgerState, entry: PublishEstimate) -> Outcome:
 def _cancel_sweep(state: LedgerState, entry: CancelSweep) -> Outcome:
     """The successors run the sweep's own work, so they are cancelled too."""
     statuses = submissions.list_cancelled_statuses(state, entry)
-    for status in statuses:
-        if status.is_active:
-            finish_configuration(state, status.key, "cancelled", entry.reason)
-        else:
-            estimates.stop_estimate(state, status.key, "cancelled", entry.reason)
+    with state.sweeps.combine_updates(entry.sweep_id) if statuses else nullcontext():
+        for status in statuses:
+            if status.is_active:
+                finish_configuration(state, status.key, "cancelled", entry.reason)
+            else:
+                estimates.stop_estimate(state, status.key, "cancelled", entry.reason)
     successor_ids = filter(state.get_sweep, state.sweeps[entry.sweep_id].successor_ids)
     outcomes = [_cancel_sweep(state, replace(entry, sweep_id=other)) for other in successor_ids]
     return APPLIED if statuses or APPLIED in outcomes else DUPLICATE

@@ -180,6 +180,7 @@ class SweepViews:
             )
         elif any(sweep.is_active for sweep in sweeps):
             await self._refresh_scheduler_status(_UNCOMMITTED_SHOTS_AGE_S)
+        await self._unconfirmed.load_index(self._host.state)
         row_lists = await self._snapshots.read_rows(sweep_ids, visit_row)
         return list(map(self._explain_rows, sweep_ids, row_lists))
 

@@ -6,7 +6,7 @@ from typing import Protocol
 
 import msgspec
 
-from qpunet.control.ledger.entries import Outcome
+from qpunet.control.ledger.entries import Entry, Outcome
 from qpunet.control.ledger.history import LabeledRecordId
 from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.records import Record, RecordId
@@ -35,6 +35,7 @@ class _StateView(Protocol):
     @property
     def members(self) -> dict[str, Member]: ...
     def has_request(self, request_id: str) -> bool: ...
+    def estimate_sweep_bytes(self, entry: Entry, entry_bytes: int) -> int: ...
 
 
 class ReplicaView(Protocol):

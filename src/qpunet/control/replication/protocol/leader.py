@@ -32,6 +32,9 @@ _FULL_DISK_GRACE_S = 1.5
 _BATCH_PACING_FACTOR = 4
 """A record costs every host a disk sync, so those with no urgent entry are this much rarer."""
 
+_MAX_UNPACED_BYTES, _SWEEP_BYTES_PER_S = 64 << 10, 8 << 20
+"""A host applies and stores about 15 MiB of configurations in a second of CPU time."""
+
 _logger = logging.getLogger(__name__)
 
 
@@ -65,6 +68,7 @@ class Leader:
         self._queue = ProposalQueue(self._runner)
         self._groups: dict[int, list[Proposal]] = {}
         self._confirmed_round = 0
+        self._next_sweep_time = 0.0
         self.replicator.update_links(reports)
 
     async def run_term(self, *further_tasks: BackgroundTask) -> None:
@@ -245,8 +249,23 @@ class Leader:
         self.term.procedures.start_once(incarnation, lambda: self._confirm_admission(incarnation))
         return None
 
+    async def _pace_sweeps(self, entry: Entry, entry_bytes: int) -> None:
+        """Let large submissions and cancellations take turns, the smallest first.
+
+        Hosts would apply several in one step, and then store them in one checkpoint.
+        """
+        runner, replica = self._runner, self._replica
+        while (size := replica.state.estimate_sweep_bytes(entry, entry_bytes)) > _MAX_UNPACED_BYTES:
+            seconds = size / _SWEEP_BYTES_PER_S
+            if runner.now >= self._next_sweep_time:
+                self._next_sweep_time = runner.now + seconds
+                return
+            await runner.sleep(self._next_sweep_time - runner.now + seconds / 100)
+            self._require_current()
+
     async def propose_entry(self, entry: Entry, entry_json: bytes) -> AppendResponse:
         """Add `entry` to a record, and wait until that is durable."""
+        await self._pace_sweeps(entry, len(entry_json))
         self._require_current()
         proposal = self._queue.add_entry(entry, entry_json)
         await self._runner.wait_until(proposal.finished, lambda: proposal.is_done)
