@@ -235,7 +235,7 @@ def test_advice_fits_what_is_known(machine, replica, host_fields, cause, advice)
     assert (issue.cause, issue.reason.endswith(advice)) == (cause, True)
 
 
-def run_elections(machine, replica, get_report, duration_s):
+def run_elections(machine, replica, get_report, duration_s, get_timer_delay=lambda now: 0):
     """Yield the instructions of `duration_s`. Each host answers with `get_report(member)`."""
     now, new_events = 0, [events.Started()]
     while now < duration_s:
@@ -260,7 +260,23 @@ def run_elections(machine, replica, get_report, duration_s):
             if isinstance(instruction, instructions.Operation) and not is_endless:
                 new_events.append(events.OperationFinished(instruction, result))
         if not new_events:
-            now, new_events = deadline, [events.TimerExpired()]
+            now, new_events = deadline + get_timer_delay(now), [events.TimerExpired()]
+
+
+@pytest.mark.parametrize("has_answers", [False, True])
+def test_leader_whose_timers_are_late_resigns_only_without_answers(machine, replica, has_answers):
+    """From second 3 on, its event loop stalls for 1.5 s at a time."""
+
+    def get_report(member):
+        if machine.host.runner.now > 3 and not has_answers:
+            return UnavailableError("timeout")
+        report = replace(machine.host.get_report(), member=member, admission="admitted")
+        return replace(report, incarnation=member.name, etcd=messages.EtcdReport(0, ""))
+
+    machine.host.is_admitted = True
+    output = list(run_elections(machine, replica, get_report, 20, lambda now: 1.5 * (now > 3)))
+    assert len(find_instructions(output, instructions.MaintainEtcd)) == 1
+    assert bool(find_instructions(output, instructions.DisconnectEtcd)) != has_answers
 
 
 def check_old_disk_completes_no_quorum(machine, replica):

@@ -140,19 +140,26 @@ class Leader:
         )
 
     async def _monitor_quorum(self) -> None:
-        """Resign once no majority can acknowledge, so that an election can restore one."""
-        term, runner = self.term, self._runner
-        quorum_time = runner.now
-        while runner.now - quorum_time < LEADER_TIMEOUT_S:
+        """Resign once no majority can acknowledge, so that an election can restore one.
+
+        The time by which its own timer is late does not count, since no answer can arrive then.
+        """
+        term, runner, late_s = self.term, self._runner, 0.0
+        deadline = runner.now + LEADER_TIMEOUT_S
+        while runner.now < deadline:
             self._require_current()
             self._host.follow_leader(self._host.member)
             if term.incarnation in self._admissions:
                 await self._writer.admit_at(term.position)
             term.request_count()
             self.replicator.update_trim_index()
-            if self.replicator.has_majority(self._can_acknowledge):
-                quorum_time = runner.now
-            await runner.sleep(HEARTBEAT_INTERVAL_S if term.is_established else RETRY_DELAY_S)
+            if self.replicator.has_majority(self._can_acknowledge, LEADER_TIMEOUT_S + late_s):
+                deadline = runner.now + LEADER_TIMEOUT_S
+            interval_s = HEARTBEAT_INTERVAL_S if term.is_established else RETRY_DELAY_S
+            due_time = runner.now + interval_s
+            await runner.sleep(interval_s)
+            late_s = runner.now - due_time
+            deadline += late_s
         raise UnavailableError("no majority of the hosts answers")
 
     async def _count_on_request(self) -> None:

@@ -65,9 +65,11 @@ class Replicator:
         new_names = [name for name, link in self.links.items() if link.report is None]
         return new_names + self.list_unresponsive_hosts(LEADER_TIMEOUT_S)
 
-    def has_majority(self, predicate: Callable[[ReplicaReport], bool]) -> bool:
+    def has_majority(
+        self, predicate: Callable[[ReplicaReport], bool], max_age_s: float = LEADER_TIMEOUT_S
+    ) -> bool:
         """Return whether the recent reports of a majority satisfy `predicate`."""
-        reports = self.list_reports(LEADER_TIMEOUT_S).items()
+        reports = self.list_reports(max_age_s).items()
         return is_majority(self._host.replica.members, (n for n, r in reports if predicate(r)))
 
     def get_majority_value(self, own_value: int, get_value: Callable[[FollowerLink], int]) -> int:
