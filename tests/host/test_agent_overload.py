@@ -9,7 +9,6 @@ from unittest.mock import Mock
 import pytest
 
 from qpunet.host import worker_endpoint
-from tests.support.known_issues import parametrize_trigger
 
 GARBAGE_SCRIPT = """
 import asyncio, gc, sys, weakref
@@ -51,7 +50,7 @@ def test_cyclic_garbage_stays_within_the_agents_memory(is_slow):
     assert peak_mib < 192
 
 
-@parametrize_trigger("had_no_alternative", "a session records the alternatives only at its start")
+@pytest.mark.parametrize("had_no_alternative", [False, True])
 def test_a_host_that_is_saturated_for_an_hour_moves_workers(monkeypatch, had_no_alternative):
     """With the trigger, the other hosts had refused these workers when they connected."""
     clock = SimpleNamespace(now=0.0)

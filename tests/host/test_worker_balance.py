@@ -24,7 +24,7 @@ def test_some_host_always_has_room_for_a_further_worker(host_count, worker_count
 )
 @run_async
 async def test_only_a_saturated_host_moves_its_excess_workers(monkeypatch, utilization, expected):
-    """Worker i has i leases, and worker 0 can reach no other host."""
+    """Worker i has i leases, and worker 0 has just failed to reach another host."""
     clock, rounds = SimpleNamespace(now=0.0), itertools.count()
     clock.monotonic, clock.thread_time = lambda: clock.now, lambda: utilization * clock.now
 
@@ -38,7 +38,7 @@ async def test_only_a_saturated_host_moves_its_excess_workers(monkeypatch, utili
     host = Mock(**{"state.accepts_workers.return_value": False})
     endpoint = worker_endpoint.WorkerEndpoint(host, Mock(worker_limit=8, usage_interval_s=0), None)
     for index in range(20):
-        worker = Mock(has_alternatives=index > 0, session=Mock(lease_count=index))
+        worker = Mock(has_alternatives=index > 0, session=Mock(lease_count=index), connected_at=0)
         worker.close = lambda index=index: endpoint._workers.pop(index)
         endpoint._workers[index] = worker
     with pytest.raises(asyncio.CancelledError):

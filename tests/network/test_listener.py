@@ -1,6 +1,12 @@
 import asyncio
+import contextlib
 import resource
+import socket
+import ssl
+from types import SimpleNamespace
 
+from qpunet.compute.worker.connection import HostConnector
+from qpunet.operations.hosts import create_local_hosts
 from qpunet.support.network.listener import Listener
 from qpunet.support.resource_limits import get_limit
 from tests.support.ledger_cluster import run_async
@@ -52,3 +58,35 @@ async def list_survivors(names):
 async def test_a_full_listener_evicts_from_whoever_holds_the_most():
     assert await list_survivors("ab" + "?" * 30 + "c") == "ab?????c"
     assert await list_survivors("?aa" + "b" * 30 + "c") == "?aabbbbc"
+
+
+def send_client_hello(address, context):
+    outgoing = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), outgoing, server_hostname="localhost").do_handshake()
+    stream = socket.create_connection(address)
+    stream.sendall(outgoing.read())
+    stream.setblocking(False)
+    return stream
+
+
+@run_async
+async def test_a_users_handshake_goes_before_those_of_earlier_and_later_workers(tmp_path):
+    context = create_local_hosts(tmp_path, 1)[0].credentials.create_context(is_server=True)
+    started_addresses = []
+
+    def create_protocol(connection):
+        started_addresses.append(connection.socket.getpeername())
+        return asyncio.Protocol()
+
+    listener = Listener(("127.0.0.1", 0), create_protocol, context, 0.5, handshake_rate=20)
+    worker_file = SimpleNamespace(endpoints=[], worker_token="", ca_certificate=None)
+    contexts = [HostConnector(worker_file)._tls_context] * 40
+    contexts[8] = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    streams = [send_client_hello(listener._socket.getsockname(), x) for x in contexts]
+    for stream in streams:
+        assert await asyncio.get_running_loop().sock_recv(stream, 1)
+    assert started_addresses.index(streams[8].getsockname()) < 8
+    for stream in streams:
+        stream.close()
+    await listener.close()

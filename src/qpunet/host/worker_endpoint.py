@@ -46,6 +46,9 @@ _FILE_REQUESTS_PER_ITERATION = 16
 _SATURATED_UTILIZATION, _MAX_MOVED_COUNT = 0.8, 5
 """In each heartbeat interval. A worker that changes hosts loses its running batches."""
 
+_ALTERNATIVES_RETRY_S = 60.0
+"""A worker that the other hosts have turned away may have to try them again after this long."""
+
 _MAX_NAME_LENGTH = 128
 _MAX_DECODER_COUNT = 64
 
@@ -148,7 +151,10 @@ class WorkerEndpoint:
     def _move_excess_workers(self) -> None:
         """Disconnect a few workers beyond the limit, as after an election or a host's return."""
         count = min(len(self._workers) - self._gateway.worker_limit, _MAX_MOVED_COUNT)
-        movable = (worker for worker in self._workers.values() if worker.has_alternatives)
+        max_time = time.time() - _ALTERNATIVES_RETRY_S
+        movable = (
+            x for x in self._workers.values() if x.has_alternatives or x.connected_at < max_time
+        )
         for worker in heapq.nsmallest(count, movable, lambda x: x.session.lease_count):
             worker.close()
 

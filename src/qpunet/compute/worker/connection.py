@@ -25,6 +25,7 @@ from qpunet.support.errors import InvalidInputError, RefusalError, UnavailableEr
 from qpunet.support.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
 from qpunet.support.leases.orders import Order
 from qpunet.support.leases.reports import BatchFinished, LeaseEnded, Progress, Report
+from qpunet.support.network.listener import BACKGROUND_ALPN_PROTOCOL
 from qpunet.support.network.streams import MessageStream
 from qpunet.support.network.transfer import receive_file, split_chunks
 
@@ -177,6 +178,7 @@ class HostConnector:
             f"{protocol.VERSIONS_HEADER}: {json.dumps(protocol.collect_versions())}\r\n"
         )
         self._tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._tls_context.set_alpn_protocols(["http/1.1", BACKGROUND_ALPN_PROTOCOL])
         if worker_file.ca_certificate:
             try:
                 self._tls_context.load_verify_locations(cadata=worker_file.ca_certificate)

@@ -19,6 +19,10 @@ _ANONYMOUS_TIMEOUT_S = 60.0
 _ACCEPT_BATCH_SIZE = 16
 _ACCEPT_RETRY_DELAY_S = 0.1
 _HANDSHAKE_BATCH_SIZE = 4
+_MAX_CLIENT_HELLO_BYTES = 4096
+
+BACKGROUND_ALPN_PROTOCOL = "qpunet-background"
+"""A TLS client that offers it gets a handshake only while no other client waits for one."""
 
 _logger = logging.getLogger(__name__)
 
@@ -102,6 +106,7 @@ class _HandshakeQueue:
         self._interval_s = _HANDSHAKE_BATCH_SIZE / rate
         self._free_count = _HANDSHAKE_BATCH_SIZE
         self._turns: dict[AcceptedConnection, asyncio.Event] = {}
+        self._background_turns: dict[AcceptedConnection, asyncio.Event] = {}
 
     async def wait_for_turn(self, connection: "AcceptedConnection") -> None:
         """Return once `connection` may start its handshake, or has been closed by either end."""
@@ -111,16 +116,30 @@ class _HandshakeQueue:
 
     def end_wait(self, connection: "AcceptedConnection") -> None:
         """End `wait_for_turn` of `connection`, if it waits."""
-        if turn := self._turns.pop(connection, None):
+        if turn := self._turns.pop(connection, None) or self._background_turns.pop(
+            connection, None
+        ):
             turn.set()
 
     def _start_turns(self, freed_count: int = 0) -> None:
         self._free_count += freed_count
-        while self._free_count and self._turns:
-            self.end_wait(connection := next(reversed(self._turns)))
+        while self._free_count and (turns := self._turns or self._background_turns):
+            connection = next(reversed(turns))
+            if turns is self._turns and _is_background(connection.socket):
+                self._background_turns[connection] = turns.pop(connection)
+                continue
+            self.end_wait(connection)
             if not _is_shut_down(connection.socket):
                 self._free_count -= 1
                 asyncio.get_running_loop().call_later(self._interval_s, self._start_turns, 1)
+
+
+def _is_background(stream: socket.socket) -> bool:
+    """Return whether its ClientHello, which is not encrypted, has `BACKGROUND_ALPN_PROTOCOL`."""
+    with suppress(OSError):
+        hello = stream.recv(_MAX_CLIENT_HELLO_BYTES, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        return BACKGROUND_ALPN_PROTOCOL.encode() in hello
+    return False
 
 
 def _is_shut_down(stream: socket.socket) -> bool:
