@@ -5,6 +5,7 @@ During the run, further users submit small jobs, single reference configurations
 
     python -m benchmarks.cluster.virtual_backlog --samples /tmp/samples
     python -m benchmarks.cluster.virtual_backlog --workers 1 --cores 32 --on-hosts
+    python -m benchmarks.cluster.virtual_backlog --lose-workers-at 600 --late-at 580 --seconds 200
 """
 
 import argparse
@@ -120,6 +121,7 @@ class Backlog:
         self.dispatcher, self.gateway = Dispatcher(self.host), Gateway(self.host)
         self.simulation, self.user_shots, self.sweep_users = simulation, Counter(), {}
         self.durations = {"small job": [], "single": [], "late sweep": []}
+        self.core_count = options.workers * options.cores
 
     def serve_executor(self, name, is_worker, is_computing):
         def record_batch(key, _):
@@ -129,6 +131,13 @@ class Backlog:
         totals = self.totals if is_computing else None
         executor = SimulatedExecutor(self.simulation, totals, record_batch)
         return executor.serve_session(self.gateway.open_session(info, is_worker=is_worker))
+
+    async def lose_workers(self, worker_tasks):
+        await asyncio.sleep(self.options.lose_workers_at)
+        survivor_count = max(len(worker_tasks) // 10, 1)
+        self.core_count = survivor_count * self.options.cores
+        for task in worker_tasks[survivor_count:]:
+            task.cancel()
 
     async def submit_sweep(self, user, sweep, shot_count):
         update = {"seed": random.getrandbits(31)}
@@ -179,7 +188,7 @@ class Backlog:
         totals, cpu_seconds = np.array(self.totals), self.get_user_seconds()
         started_at = time.process_time()
         await asyncio.sleep(options.seconds)
-        core_count = options.workers * options.cores
+        core_count = self.core_count
         shares = (self.totals - totals) / (options.seconds * core_count)
         sweeps = [self.host.state.sweeps[sweep_id] for sweep_id in self.sweep_users]
         states = sum((Counter(sweep.state_counts) for sweep in sweeps), Counter())
@@ -217,9 +226,13 @@ async def run_backlog(ledger, sample, options):
         tasks.create_task(backlog.gateway.serve())
         for index in range(0 if options.on_hosts else _HOST_COUNT):
             tasks.create_task(backlog.serve_executor(f"host{index}", False, False))
-        for index in range(options.workers):
+        worker_tasks = [
             tasks.create_task(backlog.serve_executor(f"node{index}:1", not options.on_hosts, True))
+            for index in range(options.workers)
+        ]
         await asyncio.sleep(5)
+        if options.lose_workers_at:
+            tasks.create_task(backlog.lose_workers(worker_tasks))
         tasks.create_task(backlog.submit_backlog())
         for request in backlog.list_late_requests() if options.late_at else ():
             tasks.create_task(request)
@@ -247,6 +260,7 @@ def main():
     add("--varied", action="store_true", help="the sweeps and costs of `record_cluster backlog`")
     add("--on-hosts", action="store_true", help="hosts compute, instead of workers")
     add("--late-at", type=int, default=400, help="when the further users begin; 0 for never")
+    add("--lose-workers-at", type=float, help="when 90%% of the workers vanish")
     add("--seed", type=int, default=0)
     parser.set_defaults(workers=40, cores=4, costs=_COSTS, seconds=515, periods=2)
     options = parser.parse_args()

@@ -1,6 +1,7 @@
 """For how long results are held, and what their audits delay."""
 
 import gc
+from collections import Counter
 
 import pytest
 
@@ -150,6 +151,30 @@ def test_a_survivor_builds_the_programs_of_one_audit_at_a_time(ledger):
     cluster.advance_time(5)
     assert len(cluster.scheduler.audits.windows.closed) > 20
     assert len({x.keys for x in cluster.list_leases("worker-0:1") if x.is_audit}) == 1
+
+
+def test_survivors_keep_sampling_while_they_audit_the_windows_of_lost_workers(ledger):
+    cluster = create_cluster(ledger, worker_count=20)
+    for index in range(10):
+        cluster.submit_sweep(f"user-{index}", shots=1000 * BATCH_SIZE, configuration_count=20)
+    run_cluster(cluster, 75)
+    for index in range(2, 20):
+        cluster.disconnect_machine(f"worker-{index}:1")
+    cluster.advance_time(5)
+    closed = cluster.scheduler.audits.windows.closed
+    lost_windows = {x for x in closed if not x.plan_lease and x.worker_id not in cluster.machines}
+    lease_counts = Counter()
+    deadline = cluster.now + 10_000
+    while lost_windows & closed.keys() and cluster.now < deadline:
+        cluster.now += cluster.batch_seconds
+        cluster.schedule()
+        for name in cluster.machines:
+            if leases := cluster.list_leases(name):
+                lease_counts[leases[0].is_audit] += name not in cluster.hosts
+                cluster.finish_lease(name)
+    is_committed = [x.work.committed_count >= len(x.fingerprints) for x in lost_windows]
+    assert len(is_committed) > 20 and all(is_committed)
+    assert lease_counts[False] > 1.5 * lease_counts[True]
 
 
 @pytest.mark.parametrize("keeps_sessions", [False, True])

@@ -218,3 +218,18 @@ def test_a_single_large_configuration_does_not_wait_for_a_turn():
     [job] = simulation.submit("late", 1, 100, batch_seconds=4, compile_seconds=4)
     simulation.run(250)
     assert job.finished_at
+
+
+def test_survivors_of_a_mass_loss_open_few_families_and_finish_the_started_ones_first():
+    simulation = create_backlog(12, 4, user_count=12)
+    simulation.run(330)
+    started_jobs = {x for x in simulation.jobs.values() if x.committed and not x.finished_at}
+    finished_jobs = {x for x in simulation.jobs.values() if x.finished_at}
+    for [executor] in list(simulation.machines.values())[2:]:
+        simulation.disconnect(executor)
+    initial_count = simulation.compile_counts.total()
+    simulation.run(80)
+    assert simulation.compile_counts.total() - initial_count <= 5 * MEMBER_COUNT
+    simulation.run(120)
+    new_jobs = {x for x in simulation.jobs.values() if x.finished_at} - finished_jobs
+    assert len(new_jobs) >= 7 * MEMBER_COUNT and new_jobs <= started_jobs

@@ -29,8 +29,10 @@ waiting moves to the next machine that serves its sweep (see `family_moves`).
 A machine prefers batches that were lost with a machine or a window, whoever's turn it is. Then come
 the programs that it holds, a family that no machine has, and last a copy of another machine's
 programs. A full machine starts lost batches beside its leases. A worker builds a family for them
-only if workers have been living 10 times as long as that takes. Programs that were opened for an
-audit get no batches otherwise.
+only if workers have been living 10 times as long as that takes. Beside its own serial family it
+builds no other one for them, unless they end a configuration: that family resumes in its user's
+turn, for which its progress so far does not count. Programs that were opened for an audit get no
+batches otherwise.
 
 On an empty cluster, each family gets an equal number of idle machines as soon as its search ends.
 They divide its plans and audit each other, and an auditor of its plans joins it too.

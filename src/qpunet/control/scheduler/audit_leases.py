@@ -121,6 +121,7 @@ class AuditLeases:
         if lead.plan_lease:
             task = Task("plan", works, (), True, lead.plan_lease.assignment)
         lease = self._granter.add_lease(executor, task, lead.is_urgent)
+        self._auditors.record_lease(lease, lead)
         lease.windows = {window.work.key: window for window in windows}
         for window in windows:
             window.audit_leases[lease] = None

@@ -30,6 +30,9 @@ _SLOTS_PER_AUDIT = 4
 _MAX_EXTRA_AUDIT_COUNT = 8
 """For audits that need not wait for any of the running ones."""
 
+_MAX_DEFERRABLE_FRACTION = 0.2
+"""Of a busy machine, for the windows of lost workers. A mass loss leaves minutes of such audits."""
+
 _SMALL_SWEEP_RATIO, _STALL_TIMEOUT_S = 2, 5.0
 
 _HOST_AUDIT_INTERVAL_S = 60.0
@@ -167,6 +170,9 @@ class Auditors:
         for executor in candidates:
             machine = executor.machine
             allows_extra = machine.is_worker or needs_host
+            is_deferrable = self._is_deferrable(window, executor)
+            if is_deferrable and machine.load and now < executor.next_deferrable_time:
+                continue
             if can_audit(executor, work, now) and _has_capacity(machine, window, allows_extra, now):
                 if not (machine.is_worker or window.is_from_host):
                     is_due = _is_first_sample(window) or now >= executor.next_audit_time
@@ -175,6 +181,24 @@ class Auditors:
                     work.sweep.audits.host_capabilities.add(window.capability)
                 return executor
         return None
+
+    def record_lease(self, lease: ActiveLease, window: Window) -> None:
+        """Count the new audit `lease` of `window` against `_MAX_DEFERRABLE_FRACTION`."""
+        executor = lease.executor
+        if executor.machine.load > lease.load and self._is_deferrable(window, executor):
+            duration_s = lease.expected_seconds / executor.machine.core_count
+            start_time = max(executor.next_deferrable_time, lease.started_at)
+            executor.next_deferrable_time = start_time + duration_s / _MAX_DEFERRABLE_FRACTION
+
+    def _is_deferrable(self, window: Window, executor: Executor) -> bool:
+        """Return whether the worker of `window` is gone, and nothing waits for its audit yet."""
+        work = window.work
+        return (
+            self._machines.find_executor(window.worker_id) is None
+            and not (window.is_urgent or window.votes or window.host is None)
+            and work not in executor.opened_works
+            and work.find_pending_batch() is not None
+        )
 
     def list_hosts(self, window: Window, now: float) -> list[Executor]:
         """Return the hosts that can give `window` a further vote, now or later.

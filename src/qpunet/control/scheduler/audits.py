@@ -47,7 +47,8 @@ batch and run, and one audit a minute of a sweep that has work left.
 
 A machine has room for one audit for each compile slot, and each program that an audit must build
 takes a slot. A first result or a much smaller sweep does not wait for other users' audits, and
-batches that need no compilation do not wait for plans.
+batches that need no compilation do not wait for plans. A busy machine spends at most a fifth of its
+time on the windows of lost workers whose programs it lacks, unless they end a configuration.
 
 Once an audit has taken 2 s longer than the worker's lease, a second machine runs it too, if that
 should need under half of the remaining time. Unless the first auditor still ends first, it is then

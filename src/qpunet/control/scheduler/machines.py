@@ -51,6 +51,7 @@ class Executor:
             unless they are only for audits.
         opened_works: those of `prepared`, and those that the leader has only stopped placing here.
         next_audit_time: when a host next takes an audit that a worker could run.
+        next_deferrable_time: when it next takes an audit of a lost worker beside other leases.
         slow_until: before then it is the last choice for audits, since one was repeated elsewhere.
         failure_counts: by sweep ID, the works that have failed on it since its last result.
         suspended_until: by sweep ID, the time before which it starts no work of that sweep.
@@ -70,6 +71,7 @@ class Executor:
     opened_works: dict[Work, None] = field(default_factory=dict)
     compile_count: float = 0
     next_audit_time: float = -math.inf
+    next_deferrable_time: float = -math.inf
     slow_until: float = -math.inf
     failure_counts: dict[str, int] = field(default_factory=dict)
     suspended_until: dict[str, float] = field(default_factory=dict)

@@ -24,6 +24,7 @@ from qpunet.control.scheduler.serial_families import (
     Role,
     SerialOrder,
     Turn,
+    awaits_turn,
     get_advance_seconds,
     get_serial_seconds,
     is_ending,
@@ -131,8 +132,8 @@ class Placement:
         self._start_keys: dict[Kinds, Callable[[UserQueue], float]] = {
             Kinds.ALL: self._get_start_time,
             Kinds.INTERLEAVED: lambda user: self._get_start_time(user) - get_advance_seconds(user),
-            Kinds.SERIAL: self._serial_order.get_reserved_time,
-            Kinds.NEXT: self._serial_order.get_reserved_time,
+            Kinds.SERIAL: self._serial_order.get_start_time,
+            Kinds.NEXT: self._serial_order.get_start_time,
         }
 
     @property
@@ -267,7 +268,7 @@ class Placement:
     def _scan_users(self, machine: Machine) -> Task | None:
         def get_scan_time(user: UserQueue) -> float:
             if get_serial_seconds(user):
-                return self._serial_order.get_reserved_time(user)
+                return self._serial_order.get_start_time(user)
             return self._get_start_time(user)
 
         users = sorted(self._queue.users.values(), key=get_scan_time)
@@ -402,7 +403,7 @@ class Placement:
             if self.now < lost_works.get(work, math.inf) + _RECONNECTION_S:
                 continue
             compile_seconds = len(work.family.works) * work.sweep.estimate_compile_seconds()
-            if not work.has_lost_batch():
+            if not work.has_lost_batch() or awaits_turn(machine, work):
                 del lost_works[work]
             elif (
                 not work.machines

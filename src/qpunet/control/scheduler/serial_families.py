@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple
 
 from qpunet.control.scheduler.machines import Machine, Task
 from qpunet.control.scheduler.user_queue import SweepQueue, UserQueue
-from qpunet.control.scheduler.work import Family
+from qpunet.control.scheduler.work import Family, Work
 from qpunet.control.scheduler.work_queue import WorkQueue
 
 MIN_SERIAL_SECONDS = 300.0
@@ -63,6 +63,15 @@ def is_serial(machine: Machine, family: Family) -> bool:
     return seconds > MIN_SERIAL_SECONDS and not (
         sweep.has_result and seconds >= _get_max_seconds(machine.core_count)
     )
+
+
+def awaits_turn(machine: Machine, work: Work) -> bool:
+    """Return whether `machine` could run the lost batches of `work` now, but not its other ones.
+
+    It would then build the programs of a whole family, and finish no configuration with them.
+    """
+    is_stopped = not work.family.machines and work.lost_limit < work.batch_limit
+    return is_stopped and bool(machine.reservations) and is_serial(machine, work.family)
 
 
 def is_too_long(machine: Machine, family: Family) -> bool:
@@ -136,6 +145,15 @@ class SerialOrder:
     def get_reserved_time(self, user: UserQueue) -> float:
         """Return the virtual time that `user` will have after its reserved families."""
         return self._queue.get_virtual_time(user) + self.unit_seconds * user.reserved_count
+
+    def get_start_time(self, user: UserQueue) -> float:
+        """Return the reserved time with which the next family of `user` competes for a machine.
+
+        As in `list_turns`, the progress of one that has lost its machine does not count.
+        """
+        family = next(iter(user.serial_sweep.waiting), None) if user.serial_sweep else None
+        progress = 1 - family.pending_fraction if family else 0.0
+        return self.get_reserved_time(user) - self.unit_seconds * progress
 
     def list_turns(self, machine: Machine, families: list[Family]) -> list[Turn]:
         """Return those of the serial `families` of `machine` that have pending work, in order.
