@@ -201,3 +201,34 @@ asyncio.run(read_blob())
 
 def test_failed_allocation_is_not_corruption(tmp_path):
     subprocess.run([sys.executable, "-c", READ_WITHOUT_MEMORY, tmp_path], check=True)
+
+
+@pytest.mark.parametrize("deleted_index", [0, 1200, 2499])
+def test_a_deleted_file_is_found_without_listing_the_directory_before(
+    tmp_path, monkeypatch, deleted_index
+):
+    digests = [f"{index:064x}" for index in range(2500)]
+    for digest in digests:
+        (tmp_path / f"{digest}.zst").write_bytes(b"abc")
+    blobs = BlobStore(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.delattr("os.listdir")
+        patch.delattr("pathlib.Path.stat")
+        for _ in range(3):
+            blobs.probe_files()
+        assert sum(map(blobs.get_size, digests)) == 7500
+    blobs.get_path(digests.pop(deleted_index)).unlink()
+    for _ in range(3):
+        blobs.probe_files()
+    assert sorted(blobs) == digests
+
+
+@run_async
+async def test_retention_starts_when_the_last_reference_ends(tmp_path, monkeypatch):
+    monkeypatch.setattr("qpunet.control.ledger.blobs.time", SimpleNamespace(monotonic=lambda: now))
+    now = 0
+    digest = await (blobs := BlobStore(tmp_path)).put(b"a")
+    for now in range(1, 32):
+        assert digest in blobs, now
+        blobs.collect_garbage({digest} if now in (*range(11), 20) else set(), retention_s=10)
+    assert digest not in blobs

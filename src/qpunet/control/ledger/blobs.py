@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Iterator, Set
 from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
+from itertools import filterfalse
 from pathlib import Path
 
 import cachetools
@@ -21,7 +22,7 @@ from qpunet.support.network.compression import compress_blob, compute_digest, de
 BLOB_DIRECTORY_NAME = "blobs"
 _CHECKSUM_CACHE_SIZE = 1024
 _MAX_CLOCK_STEP_S = 2.0
-_MAX_DELETION_COUNT = 256
+_MAX_DELETION_COUNT, _MAX_PROBE_COUNT = 256, 1000
 _SCRUB_INTERVAL_S = 3600.0
 _MAX_SCRUB_PAUSE_S = 10.0
 """After one blob. A failing sector may take a minute to read."""
@@ -30,6 +31,12 @@ _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """The read errors that say nothing about the file."""
 
 _logger = logging.getLogger(__name__)
+
+
+def _read_size(file: os.DirEntry[str]) -> int:
+    with suppress(OSError):
+        return file.stat().st_size
+    return 0
 
 
 class BlobStore:
@@ -45,7 +52,6 @@ class BlobStore:
         self._track_write = track_write
         self._checksums = cachetools.LRUCache[str, int](_CHECKSUM_CACHE_SIZE)
         """Of recently verified files."""
-        self._sizes: dict[str, int] = {}
         self._pin_counts: Counter[str] = Counter()
         self._damaged_digests: set[str] = set()
         """Absent blobs whose files stay: the fault may pass, and there may be no other copy."""
@@ -54,8 +60,13 @@ class BlobStore:
             path.unlink()
         sync_path(directory)  # A killed process may have renamed a blob without syncing that.
         self._clock_s, self._collection_time = 0.0, time.monotonic()
-        self._use_times = {path.stem: 0.0 for path in directory.iterdir() if path.suffix == ".zst"}
+        files = (file for file in os.scandir(directory) if file.name.endswith(".zst"))
+        self._sizes = {file.name.removesuffix(".zst"): _read_size(file) for file in files}
+        self._use_times = dict.fromkeys(self._sizes, 0.0)
         """Of all files, including the damaged ones."""
+        self._unused_digests: set[str] = set()
+        """As of the last collection. All other blobs were in use then."""
+        self._unprobed_digests: list[str] = []
 
     def _read_clock(self) -> float:
         """Return the seconds that count as retention time.
@@ -68,6 +79,9 @@ class BlobStore:
     def __contains__(self, digest: str) -> bool:
         return digest in self._use_times and digest not in self._damaged_digests
 
+    def __iter__(self) -> Iterator[str]:
+        return filterfalse(self._damaged_digests.__contains__, self._use_times)
+
     def get_path(self, digest: str) -> Path:
         """Return the file of the blob `digest`."""
         if not re.fullmatch("[0-9a-f]{64}", digest):
@@ -76,10 +90,7 @@ class BlobStore:
 
     def get_size(self, digest: str) -> int:
         """Return the bytes of a blob's file, or 0 if it is absent."""
-        if digest in self and digest not in self._sizes:
-            with suppress(OSError):
-                self._sizes[digest] = self.get_path(digest).stat().st_size
-        return self._sizes.get(digest, 0)
+        return self._sizes.get(digest, 0) if digest in self._use_times else 0
 
     def retain(self, digest: str) -> bool:
         """Restart a blob's retention time, and return whether the blob is present."""
@@ -138,7 +149,7 @@ class BlobStore:
         create_private_directory(self._directory)
         with self._track_write():
             await asyncio.to_thread(write_durably, self.get_path(digest), compressed)
-        self._use_times[digest] = self._read_clock()
+        self._use_times[digest], self._sizes[digest] = self._read_clock(), len(compressed)
         self._damaged_digests.discard(digest)
         self._checksums[digest] = xxhash.xxh3_64_intdigest(compressed)
 
@@ -190,6 +201,14 @@ class BlobStore:
         names = set(os.listdir(self._directory)) if self._directory.is_dir() else set()
         self._use_times = {d: t for d, t in self._use_times.items() if f"{d}.zst" in names}
 
+    def probe_files(self) -> None:
+        """Check the next few files, and call `forget_deleted_files` if one of them is gone."""
+        self._unprobed_digests = self._unprobed_digests or list(self._use_times)
+        digests = filter(self._use_times.__contains__, self._unprobed_digests[-_MAX_PROBE_COUNT:])
+        del self._unprobed_digests[-_MAX_PROBE_COUNT:]
+        if not all(os.path.lexists(f"{self._directory}/{digest}.zst") for digest in digests):
+            self.forget_deleted_files()
+
     async def scrub(self) -> None:
         """Verify every blob now and then, with about 1% of one core, until cancelled."""
         while True:
@@ -205,14 +224,14 @@ class BlobStore:
 
         Returns False if some remain, because deleting more would hold up the event loop.
         """
-        now = self._clock_s = self._read_clock()
+        previous_s, self._clock_s = self._clock_s, self._read_clock()
         self._collection_time = time.monotonic()
-        expired_digests = []
-        for digest, use_time in self._use_times.items():
-            if digest in referenced_digests or digest in self._pin_counts:
-                self._use_times[digest] = now
-            elif now - use_time > retention_s:
-                expired_digests.append(digest)
+        unused = set(filterfalse(referenced_digests.__contains__, self._use_times))
+        unused.difference_update(self._pin_counts)
+        for digest in unused - self._unused_digests:
+            self._use_times[digest] = max(self._use_times[digest], previous_s)
+        self._unused_digests = unused
+        expired_digests = [x for x in unused if self._clock_s - self._use_times[x] > retention_s]
         for digest in expired_digests[:_MAX_DELETION_COUNT]:
             self._delete_blob(digest)
         return len(expired_digests) <= _MAX_DELETION_COUNT

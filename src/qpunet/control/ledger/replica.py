@@ -298,8 +298,9 @@ class Replica:
     @property
     def referenced_blobs(self) -> set[str]:
         """The digests of the blobs that the state or a pending record refers to."""
-        pending_digests = (record.blob_digests for record in self.pending)
-        return set(self.state.blob_references.rows).union(*pending_digests)
+        digests = set(self.state.blob_references.rows)
+        digests.update(*(record.blob_digests for record in self.pending))
+        return digests
 
     def get_record(self, index: int) -> Record | None:
         """Return the record at `index`, or None if it is trimmed or not yet synced."""

@@ -68,7 +68,7 @@ class StorageMaintenance:
         if await replica.needs_reopening():
             _logger.error("the replica is damaged, and is being reloaded")
             await driver.send_request(events.OPEN, None)
-        driver.blobs.forget_deleted_files()
+        driver.blobs.probe_files()
         driver.send_event(events.BlobsScanned())
         driver.transfer.delete_abandoned_snapshots()
         await driver.etcd.stop(below_epoch=host.term.epoch)

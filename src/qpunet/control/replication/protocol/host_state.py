@@ -1,7 +1,7 @@
 """The variables of one host that all its protocol roles share."""
 
 import random
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Protocol
 
 import msgspec
@@ -72,6 +72,7 @@ class BlobView(Protocol):
     """The digests of the synced blobs."""
 
     def __contains__(self, digest: str, /) -> bool: ...
+    def __iter__(self) -> Iterator[str]: ...
 
 
 class DiskProgress(msgspec.Struct, frozen=True):

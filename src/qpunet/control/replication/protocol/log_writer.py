@@ -209,7 +209,7 @@ class LogWriter:
         """Compare the referenced blobs with the stored ones, and start to repair the difference."""
         host = self._host
         referenced = self._replica.referenced_blobs.union(*self._deferred_digests)
-        absent = {digest for digest in referenced if digest not in host.blobs}
+        absent = referenced.difference(host.blobs)
         host.lost_blobs &= absent
         host.missing_blobs = absent - host.lost_blobs
         host.is_missing_blobs = bool(host.missing_blobs.difference(*self._deferred_digests))
