@@ -1,6 +1,7 @@
 """Large requests leave a host's event loop and memory to others. No test measures a time."""
 
 import asyncio
+import gc
 import io
 import json
 import sys
@@ -15,6 +16,7 @@ from msgspec.structs import replace
 
 from qpunet.control.ledger.entries import CancelSweep, DeleteSweep
 from qpunet.control.scheduler.status import SchedulerStatus
+from qpunet.control.scheduler.traits import derive_traits
 from qpunet.host import subprocess_main
 from qpunet.host.server import stored_entries, submissions, sweep_routes, views
 from qpunet.host.server.request_tasks import RequestTasks
@@ -35,6 +37,7 @@ class ThreadedSubprocesses:
 
     async def run(self, task, result_type):
         result = await asyncio.to_thread(subprocess_main._handle_task, msgspec.msgpack.encode(task))
+        gc.enable()
         return msgspec.msgpack.decode(msgspec.msgpack.encode(result), type=result_type)
 
 
@@ -176,3 +179,20 @@ def test_refusing_a_body_takes_a_small_multiple_of_its_size(path, value):
     finally:
         tracemalloc.stop()
     assert peak_bytes < 20 * len(body)
+
+
+def test_the_scheduler_decodes_no_long_list_and_still_tells_such_lists_apart(ledger):
+    def derive_keys(qpu_count, copy_index):
+        topology = [[first, second] for first in range(qpu_count) for second in range(first)]
+        body = json.loads(encode_body(qpu_count=400, topology=topology))
+        body |= {"idempotency_key": f"{qpu_count}/{copy_index}"}
+        key = get_key(store_sweep(ledger, json.dumps(body).encode()))
+        tracemalloc.start()
+        try:
+            traits = derive_traits(ledger.state, key)
+            assert tracemalloc.get_traced_memory()[1] < 6 * len(json.dumps(topology))
+        finally:
+            tracemalloc.stop()
+        return traits
+
+    assert derive_keys(400, 0) == derive_keys(400, 1) != derive_keys(399, 0)

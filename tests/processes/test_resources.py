@@ -23,6 +23,11 @@ VERSION_1 = {
     "cpu,cpuacct/job/step/cpu.cfs_quota_us": "-1\n",
     "cpu,cpuacct/job/step/cpu.cfs_period_us": "100000\n",
 }
+THROTTLED = VERSION_2 | {"job/memory.max": f"{400 * MIB}\n", "job/memory.high": f"{200 * MIB}\n"}
+RENAMED = {
+    name.replace("cpu,cpuacct", "cpu"): text.replace("cpu,cpuacct", "cpuacct,cpu")
+    for name, text in VERSION_1.items()
+}
 
 
 @pytest.fixture(autouse=True)
@@ -35,7 +40,9 @@ def isolate_machine(tmp_path, monkeypatch):
         monkeypatch.delenv(name)
 
 
-@pytest.mark.parametrize("files", [VERSION_1, VERSION_2], ids=["v1", "v2"])
+@pytest.mark.parametrize(
+    "files", [VERSION_1, VERSION_2, THROTTLED, RENAMED], ids=["v1", "v2", "high", "renamed"]
+)
 def test_the_limits_of_an_ancestor_cgroup_apply(tmp_path, files):
     for name, text in files.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)

@@ -1,6 +1,7 @@
 """A host's fork server for subprocesses: the executor's tasks, and those of the HTTP API."""
 
 import functools
+import gc
 import operator
 from collections.abc import Callable
 from typing import Any
@@ -36,11 +37,16 @@ _HANDLERS: dict[type, Callable[[Any], msgspec.Struct]] = {
     tasks.RebuildTask: submissions.rebuild_submission,
     tasks.ResultsTask: result_sources.encode_results,
 }
+_ACYCLIC_TASKS = tasks.ArchiveTask, tasks.ComparisonTask, tasks.ParseTask, tasks.RebuildTask
+"""They build millions of objects without cycles, and collections would double their time."""
+
 _TASK_DECODER = msgspec.msgpack.Decoder(functools.reduce(operator.or_, _HANDLERS, Task))
 
 
 def _handle_task(encoded_task: bytes) -> msgspec.Struct:
     task = _TASK_DECODER.decode(encoded_task)
+    if isinstance(task, _ACYCLIC_TASKS):
+        gc.disable()
     return _HANDLERS.get(type(task), run_task)(task)
 
 

@@ -16,7 +16,8 @@ class ParsedSubmission(msgspec.Struct, frozen=True, tag=True):
     """The result of a `ParseTask` or a `RebuildTask`: the entry, and its new blobs."""
 
     entry: SubmitSweep
-    blobs: list[bytes]
+    blobs: list[memoryview]
+    """They refer to the subprocess's reply, since a copy would hold the event loop."""
 
 
 class RebuildTask(msgspec.Struct, frozen=True, tag=True):

@@ -4,8 +4,11 @@ Each function takes a configuration as decoded JSON, which a scheduler need not 
 """
 
 import hashlib
+import re
+from typing import cast
 
 import msgspec
+import xxhash
 
 from qpunet.spec.aliases import Document
 
@@ -15,6 +18,30 @@ NOISY_FIDELITY = 0.9
 SEARCH_FIDELITIES = {0.95: (0.97, 0.995, 0.9), 0.9: (0.92, 0.94, 0.9), 0: (0.84, 0.76, 0.89)}
 """By the lowest `link.fidelity` of each range, those among whose finalists it chooses. A sweep
 searches once for each range, and its curves are smooth there. See journal/planner-ranges.md."""
+
+_MAX_DECODED_BYTES = 64 << 10
+"""A list with a count for each QPU is shorter."""
+
+_FIDELITY_VALUE = re.compile(rb'"fidelity": ?\d')
+
+
+def _decode_value(text: bytes) -> object:
+    if len(text) > _MAX_DECODED_BYTES and text.startswith(b"{"):
+        members = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
+        return {key: _decode_value(bytes(value)) for key, value in members.items()}
+    if len(text) > _MAX_DECODED_BYTES and text.startswith(b"["):
+        digest = xxhash.xxh3_128_hexdigest(text)
+        return [{"digest": digest, "fidelity": bool(_FIDELITY_VALUE.search(text))}]
+    return msgspec.json.decode(text)
+
+
+def decode_settings(configuration_json: str) -> Document:
+    """Return a configuration's JSON decoded for scheduling, in which no long list matters.
+
+    Such a list would hold the event loop. It gets one entry, with its digest and whether it sets a
+    fidelity, so that the keys below still tell configurations apart.
+    """
+    return cast(Document, _decode_value(configuration_json.encode()))
 
 
 def describe_plan_inputs(configuration: Document) -> Document:

@@ -42,6 +42,7 @@ _BACKGROUND_NICENESS = 3
 _BACKGROUND_GROUP_NICENESS = 10
 """Gives a scheduling group of one process about the weight of one node in the nodes' group."""
 
+_WRITE_CHUNK_BYTES = 4 << 20
 _MAX_CRASH_COUNT = 3
 _MAX_KILL_COUNT = 10
 
@@ -274,7 +275,7 @@ class SubprocessPool:
         subprocess.is_estimate = isinstance(task, EstimateTask)
         marker = ESTIMATE_MARKER if subprocess.is_estimate else b"."
         with open(create_memory_file("task"), "r+b") as file:
-            file.write(msgspec.msgpack.encode(task))
+            await _write_task(file, task)
             file.seek(0)
             if (child_exit := await self._run_subprocess(subprocess, file, marker)).exit_code:
                 return child_exit
@@ -378,6 +379,15 @@ class SubprocessPool:
             limit = f"{self._memory_limit_bytes / 2**20:,.0f} MiB"
             message = f"it needs more than the memory limit of {limit}"
             subprocess.kill(UnsupportedTaskError(message, memory_bytes))
+
+
+async def _write_task(file: IO[bytes], task: msgspec.Struct) -> None:
+    """Write in chunks, since a submission may have 256 MiB."""
+    content = memoryview(msgspec.msgpack.encode(task))
+    for start in range(0, len(content), _WRITE_CHUNK_BYTES):
+        if start:
+            await asyncio.sleep(0)
+        file.write(content[start : start + _WRITE_CHUNK_BYTES])
 
 
 def _handle_event(server: _ForkServer, pid: int, child_exit: list[int] | None) -> None:

@@ -108,9 +108,9 @@ def _estimate_entries_per_detector(gate_count: float, measurement_count: float) 
     return math.pow(min(max(check_weight, 2), 8), 3.3)
 
 
-def build_file_profile(text: bytes) -> CircuitProfile:
+def build_file_profile(text: bytes | memoryview) -> CircuitProfile:
     """Return the profile of Stim text, which need not be valid. A long one is extrapolated."""
-    head, repetitions = text[:_MAX_SCANNED_BYTES].upper(), [1.0]
+    head, repetitions = bytes(text[:_MAX_SCANNED_BYTES]).upper(), [1.0]
     parts, token_count, fault_count = _BLOCK_BOUNDARY.split(head), 0.0, 0.0
     gate_count = measurement_count = 0.0
     for block, repetition_count in zip(parts[::2], [*parts[1::2], None], strict=True):

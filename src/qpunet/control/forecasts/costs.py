@@ -16,6 +16,7 @@ from qpunet.control.scheduler.reuse_keys import compute_input_digest
 from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.estimates import RATE_FLOOR, needs_estimate, predict_run_count
 from qpunet.spec.plans import ConfigurationKey
+from qpunet.spec.search_keys import decode_settings
 
 _Item = TypeVar("_Item")
 
@@ -150,7 +151,7 @@ def read_cost_inputs(
     file_profile: CircuitProfile | None,
 ) -> CostInputs:
     """Return the inputs of `spec`. `file_profile` is that of its stored circuit, if it has one."""
-    settings = msgspec.json.decode(spec.configuration_json)
+    settings = decode_settings(spec.configuration_json)
     plan, link = settings.get("plan", {}), settings.get("link", {})
     circuit = file_profile or build_generator_profile(settings["circuit"])
     circuit = circuit._replace(distance=settings["circuit"].get("distance") or circuit.distance)

@@ -89,6 +89,8 @@ class Dispatcher:
         self._publisher = EstimatePublisher(host)
         self._term: _Term | None = None
         self._changed = asyncio.Event()
+        self._load_resume_time = 0.0
+        """A configuration with long lists overruns its slice. Other work then gets as long."""
         self._tasks = TaskSet()
         self._credit = GrantCredit()
         host.register(UPDATE, self._handle_update)
@@ -124,10 +126,13 @@ class Dispatcher:
         """
         if self._term is None or any(x.is_partial for x in self._term.streams.values()):
             return False
-        deadline = time.monotonic() + SLICE_S
+        if (now := time.monotonic()) < self._load_resume_time:
+            return True
+        deadline = now + SLICE_S
         try:
             while self._term and self._term.feed.update_next():
-                if time.monotonic() > deadline:
+                if (now := time.monotonic()) > deadline:
+                    self._load_resume_time = now + min(now - deadline - SLICE_S, 2 * _TICK_S)
                     self._changed.set()
                     return True
         except UnavailableError:  # The replica is damaged. The next update starts a new queue.
@@ -137,6 +142,7 @@ class Dispatcher:
     async def _load_remainder(self) -> None:
         """One slice for each round of offers would take a new leader minutes."""
         while self._load_slice():
+            await asyncio.sleep(max(self._load_resume_time - time.monotonic(), 0))
             await pause_bulk_work()
 
     def _advance_term(self, term: _Term, waited_at: float) -> None:

@@ -16,6 +16,7 @@ from qpunet.spec.engine_version import ENGINE_VERSION
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.plan_summary import PlanSummary
 from qpunet.spec.plans import Plan, PlanCosts
+from qpunet.spec.search_keys import decode_settings
 from qpunet.support.network.compression import MAX_BLOB_BYTES
 
 _MAX_DIGEST_LENGTH = 64
@@ -54,7 +55,7 @@ def list_expected_lengths(plan: Plan) -> tuple[int, ...]:
 
 def check_plan(plan: Plan, configuration_json: str) -> None:
     """Check a new plan."""
-    settings = msgspec.json.decode(configuration_json)
+    settings = decode_settings(configuration_json)
     qpu_count, batch_size = settings["network"]["qpu_count"], settings["batch_size"]
     _require_range("engine_version", plan.engine_version, ENGINE_VERSION, ENGINE_VERSION)
     _require_range("qpu_count", plan.qpu_count, qpu_count, qpu_count)

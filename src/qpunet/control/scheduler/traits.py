@@ -12,7 +12,7 @@ from qpunet.control.scheduler.work import WorkTraits
 from qpunet.spec.aliases import Document
 from qpunet.spec.optional_decoders import is_optional_decoder
 from qpunet.spec.plans import ConfigurationKey, Plan, get_shot_costs
-from qpunet.spec.search_keys import compute_plan_key, compute_search_key
+from qpunet.spec.search_keys import compute_plan_key, compute_search_key, decode_settings
 
 _NOISE_KEYS = {
     "circuit": ("noise", "noise_model", "digest", "name", "generator"),
@@ -63,7 +63,7 @@ def compute_family_key(settings: Document, decoder: str | None) -> str:
 
 def derive_traits(state: LedgerState, key: ConfigurationKey) -> WorkTraits:
     """Return the traits of an unfinished configuration, or of its estimate."""
-    settings = msgspec.json.decode(state.get_spec(key).configuration_json)
+    settings = decode_settings(state.get_spec(key).configuration_json)
     decoder = settings.get("decoder", "")
     decoder = decoder if is_optional_decoder(decoder) else None
     if (status := state.active_statuses.get(key)) is None or "network" not in settings:

@@ -17,7 +17,12 @@ router = APIRouter(prefix="/v1/sweeps", tags=["sweeps"])
 async def _release_reserves(agent: AgentDependency, token: TokenDependency, sweep_id: str) -> None:
     """Full disks may prevent a quorum, so this trusts the host's own, possibly old, replica."""
     user, sweep = agent.host.state.authenticate(token), agent.host.state.get_sweep(sweep_id)
-    if user and sweep and (user.is_administrator or user.name == sweep.owner):
+    if (
+        user
+        and sweep
+        and not user.is_disabled
+        and (user.is_administrator or user.name == sweep.owner)
+    ):
         agent.host.release_reserves()
 
 

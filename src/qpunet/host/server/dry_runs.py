@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 
-import msgspec
 from fastapi import APIRouter, Request, Response
 
 from qpunet.compute.worker.subprocesses import CpuAccount
@@ -22,22 +21,24 @@ from qpunet.host.server.submissions import iterate_specs
 from qpunet.host.server.sweep_forecasts import describe_forecast
 from qpunet.host.server.sweep_routes import read_submission
 from qpunet.host.subprocess_tasks import DecoderChoice, DecoderChoiceTask
-from qpunet.spec.configuration import hash_circuit_text
-from qpunet.spec.search_keys import compute_search_key
+from qpunet.spec.search_keys import compute_search_key, decode_settings
 from qpunet.spec.submission import Submission
 from qpunet.support.errors import QpunetError
+from qpunet.support.network.compression import compute_digest
 
 _LEADER_TIMEOUT_S, _ANALYSIS_TIMEOUT_S = 10.0, 5.0
+_MAX_ANALYZED_BYTES = 16 << 20
+"""The analysis of a longer file would time out."""
 
 router = APIRouter(prefix="/v1/sweeps", tags=["sweeps"], dependencies=[require_user])
 
 
-def _index_by_digest(blobs: list[bytes], digests: set[str | None]) -> dict[str, bytes]:
-    return {digest: text for text in blobs if (digest := hash_circuit_text(text)) in digests}
+def _index_by_digest(blobs: list[memoryview], digests: set[str | None]) -> dict[str, memoryview]:
+    return {digest: text for text in blobs if (digest := compute_digest(text)) in digests}
 
 
 async def _analyze_files(
-    request: Request, agent: Agent, texts: dict[str, bytes]
+    request: Request, agent: Agent, texts: dict[str, memoryview]
 ) -> dict[str | None, CircuitProfile]:
     """Return the profiles of `texts`, with the decoders that `auto` selects.
 
@@ -48,8 +49,9 @@ async def _analyze_files(
     decoders: dict[str, str] = {}
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_ANALYSIS_TIMEOUT_S):
-            for digest in sorted(texts, key=lambda digest: profiles[digest].size):
-                task, account = DecoderChoiceTask(texts[digest]), CpuAccount()
+            digests = (digest for digest in texts if len(texts[digest]) <= _MAX_ANALYZED_BYTES)
+            for digest in sorted(digests, key=lambda digest: profiles[digest].size):
+                task, account = DecoderChoiceTask(bytes(texts[digest])), CpuAccount()
                 with contextlib.suppress(QpunetError):
                     async with request.app.state.decoder_choice_lock:
                         choice = await agent.subprocesses.run(task, DecoderChoice, account)
@@ -75,7 +77,7 @@ async def forecast_submission(
         profiles = await _analyze_files(request, agent, texts)
         state = agent.host.state
         async for index, spec in iterate_cooperatively(enumerate(iterate_specs(entry))):
-            settings = msgspec.json.decode(spec.configuration_json)
+            settings = decode_settings(spec.configuration_json)
             search_keys.add(compute_search_key(settings))
             family_keys.add(compute_family_key(settings, None))
             if index in sample_indices:

@@ -128,7 +128,8 @@ def parse_submission(task: ParseTask) -> ParsedSubmission:
     key = submission.idempotency_key or ""
     entry = specs.build_entry(task.owner, key, submission.name, submission.swept_keys)
     entry = replace(entry, priority=submission.priority, tags=submission.tags)
-    return ParsedSubmission(entry, [*submission.circuits.values(), *submission.plan_files.values()])
+    blobs = [*submission.circuits.values(), *submission.plan_files.values()]
+    return ParsedSubmission(entry, [memoryview(blob) for blob in blobs])
 
 
 def _upgrade_spec(spec: ConfigurationSpec) -> ConfigurationSpec:

@@ -7,7 +7,7 @@ import secrets
 from collections import defaultdict
 from collections.abc import AsyncIterator, Sequence
 from datetime import UTC
-from typing import Annotated, get_args
+from typing import Annotated, cast, get_args
 
 import msgspec
 from fastapi import APIRouter, Depends, HTTPException, Path, Query, Request, Response, status
@@ -162,7 +162,7 @@ async def _append_sweep(
     response: Response,
     entry: SubmitSweep,
     header_key: str,
-    blobs: Sequence[bytes] = (),
+    blobs: Sequence[memoryview] = (),
 ) -> models.SubmitReply:
     entry = replace(
         entry,
@@ -182,7 +182,8 @@ async def _append_sweep(
         except RejectionError as error:
             raise HTTPException(status.HTTP_409_CONFLICT, str(error)) from None
     timeout = _APPEND_TIMEOUT_S + sum(map(len, blobs)) / _APPEND_BYTES_PER_SECOND
-    outcome = require_valid_caller(await agent.host.append(entry, blobs, timeout=timeout))
+    buffers = cast(Sequence[bytes], blobs)  # The ledger only hashes and compresses them.
+    outcome = require_valid_caller(await agent.host.append(entry, buffers, timeout=timeout))
     if outcome.status == "rejected":
         agent.host.state.sweeps.require_not_deleted(entry.sweep_id)
         raise HTTPException(status.HTTP_409_CONFLICT, outcome.reason)

@@ -21,7 +21,7 @@ _WORD_BYTES = 4
 _SAMPLE_BYTES = 256 << 10
 
 
-def compute_digest(data: bytes) -> str:
+def compute_digest(data: bytes | memoryview) -> str:
     """Return the digest that names the blob `data`."""
     return hashlib.sha256(data).hexdigest()
 

@@ -21,7 +21,9 @@ def _list_cgroups(controller: str) -> list[Path]:
         _, controllers, name = line.split(":", 2)
         if not controllers or controller in controllers.split(","):
             path = Path(name.lstrip("/"))
-            directories += [_CGROUP_ROOT / controllers / part for part in (path, *path.parents)]
+            # The mount of `cpuacct,cpu` may be named `cpu,cpuacct`, with a link for each.
+            for mount_name in dict.fromkeys([controllers, controllers and controller]):
+                directories += [_CGROUP_ROOT / mount_name / part for part in (path, *path.parents)]
     return directories
 
 
@@ -73,11 +75,14 @@ def count_cores() -> int:
 
 
 def _read_memory_limits() -> dict[Path, int]:
-    texts = {
-        cgroup: _read_text(cgroup / "memory.max", cgroup / "memory.limit_in_bytes").strip()
-        for cgroup in _list_cgroups("memory")
-    }
-    return {cgroup: int(text) for cgroup, text in texts.items() if text.isdecimal()}
+    """Above `memory.high`, Linux throttles a cgroup almost to a stop."""
+    limits: dict[Path, int] = {}
+    for cgroup in _list_cgroups("memory"):
+        names = ("memory.max", "memory.high", "memory.limit_in_bytes")
+        texts = (_read_text(cgroup / name).strip() for name in names)
+        if values := [int(text) for text in texts if text.isdecimal()]:
+            limits[cgroup] = min(values)
+    return limits
 
 
 def get_memory_bytes() -> int:
