@@ -16,6 +16,7 @@ from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.quarantine import Quarantine
 from qpunet.control.ledger.records import Record
 from qpunet.control.ledger.replica import DATABASE_NAME, Replica
+from qpunet.control.ledger.tables import Checkpoint
 from qpunet.operations.hosts import create_local_hosts
 from qpunet.support.errors import QpunetError, StorageFullError, UnavailableError
 from tests.support.file_limits import limit_file_size
@@ -353,3 +354,10 @@ async def test_write_that_gets_no_thread_does_not_run_later(directory, monkeypat
         assert not replica.has_record(record.id)
         await replica.open()
         assert not replica.has_record(record.id)
+
+
+def test_a_checkpoint_encodes_large_rows_one_at_a_time(ledger):
+    for index in range(3):
+        ledger.state.entry_parts[str(index)] = random.Random(index).randbytes(1 << 20)
+    groups = Checkpoint([ledger.state.entry_parts]).encode_groups()
+    assert [list(rows) for _, rows in groups] == [["0"], ["1"], ["2"]]

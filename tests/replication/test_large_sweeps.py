@@ -9,7 +9,7 @@ from faults.simulation.disk import Batch, State
 from faults.simulation.scripts import _Stage
 from qpunet.control.ledger.entries import CancelSweep
 from qpunet.control.ledger.entry_parts import split_entry
-from tests.support.ledger_entries import create_sweep
+from tests.support.ledger_entries import create_plan, create_sweep, get_key
 from tests.support.ledger_state import ledger  # noqa: F401
 
 # ruff: noqa: F811
@@ -26,6 +26,8 @@ def test_only_an_entry_that_would_add_or_cancel_a_sweep_counts_its_size(ledger):
     assert list_sizes() == [size, size, 0]
     ledger.apply(sweep)
     assert list_sizes() == [0, 0, 2000 << 10]
+    ledger.apply(create_plan(get_key(sweep)))
+    assert list_sizes() == [0, 0, 2008 << 10]
     ledger.apply(entries[-1])
     assert list_sizes() == [0, 0, 0]
 

@@ -7,11 +7,12 @@
 **Cause.** One such submission took 0.25 s of CPU time to apply, a cancellation 0.5 s, and each of their checkpoints held the log for another 0.5 s.
 Cancellations counted as tiny, so all fitted one record. Hosts also apply all durable records in one step, and store them in one checkpoint.
 
-**Fix.** The leader admits the submissions and cancellations of over 64 KiB at 8 MiB a second, the smallest first. A cancelled configuration counts 1 KiB, and a repeated request nothing.
+**Fix.** The leader admits the submissions and cancellations of over 64 KiB at 8 MiB a second, the smallest first. A cancelled configuration counts 1 KiB, or 9 if it runs, and a repeated request nothing.
 Both entries also update their sweep's indices once instead of for each configuration.
 The same case then had no election, and its slowest reads took 2.0 and 1.3 s. Each side is one run, on 4 cores of a machine at twice its capacity.
 
 **Also.** After an exclusion, every read rebuilt the index of unconfirmed results whenever one repetition had ended, from all of that machine's records. It now reads each record once, in slices.
+A checkpoint encoded 64 rows in one step whatever their size, and now ends a step after 256 KiB.
 
 **Cost.** The last of the eight submissions waited over 10 s, got 503 and had to be repeated.
 

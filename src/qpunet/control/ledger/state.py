@@ -37,8 +37,8 @@ from qpunet.spec.batch_sums import BatchSums
 from qpunet.spec.estimates import RunResult
 from qpunet.support.network.members import Member
 
-_CONFIGURATION_BYTES = 1 << 10
-"""Cancelling a configuration takes about as long as submitting one of this size."""
+_CONFIGURATION_BYTES, _RUNNING_BYTES = 1 << 10, 8 << 10
+"""Cancelling a configuration costs as much as submitting the first, plus the second if it runs."""
 
 
 def format_row_key(key: ConfigurationKey, index: int | None = None) -> str:
@@ -200,7 +200,8 @@ class LedgerState:
     def estimate_sweep_bytes(self, entry: Entry, entry_bytes: int) -> int:
         """Return the size of the sweep that `entry` would add or cancel, or 0 if there is none."""
         if isinstance(entry, CancelSweep) and (sweep := self.sweeps.active.get(entry.sweep_id)):
-            return _CONFIGURATION_BYTES * sweep.configuration_count
+            running_bytes = _RUNNING_BYTES * sweep.state_counts.get("running", 0)
+            return _CONFIGURATION_BYTES * sweep.configuration_count + running_bytes
         if isinstance(entry, SubmitSweep | EntryPart) and entry.sweep_id:
             size_bytes = entry_bytes if isinstance(entry, SubmitSweep) else entry.entry_bytes
             return 0 if self.sweeps.has_row(entry.sweep_id) else size_bytes

@@ -3,7 +3,6 @@
 import sys
 import threading
 from collections.abc import Iterable, Iterator
-from itertools import islice
 from typing import Any, Generic, Protocol, TypeVar
 
 import msgspec
@@ -21,7 +20,7 @@ RowGroup = tuple[str, dict[str, bytes | None]]
 RowCache = BoundedCache[tuple[str, str], Any]
 """Decoded rows, by table name and key."""
 
-_GROUP_ROW_COUNT = 64
+_GROUP_ROW_COUNT, _GROUP_BYTES = 64, 256 << 10
 
 
 class _Contexts(threading.local):
@@ -52,11 +51,17 @@ class Checkpoint:
         self._changes = {table: dict(table.changes) for table in tables}
 
     def encode_groups(self) -> Iterator[RowGroup]:
-        """Yield the changes in their stored form."""
+        """Yield the changes in their stored form, in groups that take little time to encode."""
         for table, changes in self._changes.items():
-            items = iter(changes.items())
-            while group := list(islice(items, _GROUP_ROW_COUNT)):
-                yield table.name, {k: None if v is None else encode_value(v) for k, v in group}
+            rows, size_bytes = dict[str, bytes | None](), 0
+            for key, value in changes.items():
+                rows[key] = data = None if value is None else encode_value(value)
+                size_bytes += len(data or b"")
+                if len(rows) == _GROUP_ROW_COUNT or size_bytes > _GROUP_BYTES:
+                    yield table.name, rows
+                    rows, size_bytes = {}, 0
+            if rows:
+                yield table.name, rows
 
     def release_buffers(self) -> None:
         """Once the changes are stored, drop those from the tables that did not change again."""
