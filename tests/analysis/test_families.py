@@ -215,3 +215,23 @@ def test_files_with_their_own_noise_have_a_threshold(tmp_path, monkeypatch):
         Sweep(network={"qpu_count": 2}, circuit=circuits[0] | {"noise": 0.1})
     with pytest.raises(InvalidInputError, match="included_noise"):
         Sweep(network={"qpu_count": 2}, circuit=SURFACE_CODE | {"included_noise": 0.1})
+
+
+@pytest.mark.parametrize(("x_key", "expected"), [("link.fidelity", [7, 9]), ("qpu.t2", [3, 7, 9])])
+def test_distance_without_pairs_enters_no_curve_along_a_link_key(x_key, expected):
+    axes = {"circuit.distance": [3, 7, 9], x_key: [0.9, 0.95]}
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": "auto"}, sweep=axes)
+    outcomes = [(100, 8 * (c.network.qpu_count > 1)) for c in sweep.configurations]
+    document = build_results(sweep, outcomes).fit()
+    assert [fit["distances"] for fit in document["fits"]] == [expected]
+    reasons = [entry["reason"] for entry in document["left_out"]]
+    assert reasons == ["no pairs, so link.fidelity has no effect"] * (3 not in expected)
+
+
+def test_one_cut_distance_gives_no_link_threshold():
+    axes = {"circuit.distance": [3, 7], **FIDELITIES}
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": "auto"}, sweep=axes)
+    results = build_results(sweep, [(100, 0), (100, 0), (900, 8), (10, 8)])
+    with pytest.raises(InvalidInputError, match="no other distance uses pairs"):
+        results.fit()
+    assert "Threshold" not in str(results)

@@ -11,6 +11,7 @@ from tests.support.browser import (
     download_file,
     measure_overflow,
     open_page,
+    read_plan_changes,
     read_traces,
 )
 from tests.support.cluster import wait_until
@@ -139,7 +140,7 @@ def test_estimated_references_and_changes_of_plan_are_marked(page, open_report):
         if y
     ]
     assert symbols == ["circle", "circle-open", "triangle-down-open"]
-    assert read_traces(page, "curves")["other plan than at the lower value"] == ([3], [0.007])
+    assert read_plan_changes(page) == [([3], [0.007])]
     assert "open markers: estimated" in export_svg_text(page, "curves")
 
 

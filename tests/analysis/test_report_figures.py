@@ -15,7 +15,13 @@ from tests.analysis.test_report import (  # noqa: F401
     open_report,
     page,
 )
-from tests.support.browser import IN_EACH_BROWSER, download_file, measure_overflow, read_traces
+from tests.support.browser import (
+    IN_EACH_BROWSER,
+    download_file,
+    measure_overflow,
+    read_plan_changes,
+    read_traces,
+)
 from tests.support.commands import run_qpunet
 from tests.support.results import BASES, build_results
 
@@ -49,7 +55,7 @@ def test_infidelity_axis_marks_the_higher_infidelity_and_uncut_intervals(page, o
     results = build_results(sweep, [(90,), (50,), {"errors": 70, "routing_digest": "0b"}, (9,)])
     open_report(results)
     page.select_option("#x", "infidelity")
-    assert read_traces(page, "curves")["other plan than at the lower value"] == ([0.01], [0.005])
+    assert read_plan_changes(page) == [([0.01], [0.005])]
     (uncut,) = (trace for trace in read_plot(page, "curves", "data") if trace["name"] == "uncut")
     high = results.configurations[3]["confidence_interval"][1]
     assert uncut["y"][0] + uncut["error_y"]["array"][0] == pytest.approx(high)

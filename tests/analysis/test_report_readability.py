@@ -1,8 +1,8 @@
 """A reader keeps their row, and can read each figure."""
 
-import pytest
-
 from tests.analysis.test_report import build_sweep, open_report, page  # noqa: F401
+from tests.support.browser import read_plan_changes
+from tests.support.cluster import wait_until
 from tests.support.results import build_results
 
 # ruff: noqa: F811
@@ -50,7 +50,6 @@ def test_terminal_marks_fitted_values_that_rest_on_estimates():
     assert max(line.count("est. ") for line in text.splitlines()) == 4
 
 
-@pytest.mark.xfail(reason="one trace frames the changes of all series", raises=AssertionError)
 def test_hiding_one_series_keeps_the_plan_changes_of_the_others(page, open_report):
     sweep = build_sweep({"plan.remote_gate": ["gate", "state"], "qpu.t2": [1, 2]})
     open_report(
@@ -63,10 +62,28 @@ def test_hiding_one_series_keeps_the_plan_changes_of_the_others(page, open_repor
     assert any(trace.get("visible", True) is True for trace in frames)
 
 
-@pytest.mark.xfail(reason="the table of links omits switches", raises=AssertionError)
+def test_legend_hides_the_plan_changes_of_its_own_series(page, open_report):
+    sweep = build_sweep({"plan.remote_gate": ["gate", "state"], "qpu.t2": [1, 2]})
+    open_report(
+        build_results(sweep, [{"errors": 9 + i, "routing_digest": f"0{i}"} for i in range(4)])
+    )
+    assert read_plan_changes(page) == [([2], [0.001]), ([2], [0.0012])]
+    page.locator("#curves .legendtoggle").first.click()
+    wait_until(lambda: page.locator("#curves .plot").evaluate("plot => plot.data[0].visible"))
+    assert read_plan_changes(page) == [([2], [0.0012])]
+
+
 def test_switch_of_the_bottleneck_is_shown_with_its_links(page, open_report):
     sweep = build_sweep({"network.switch.analyzer_count": [1]})
     open_report(build_results(sweep, [{"bottleneck": "Switch 0"}]))
     page.locator("#ranking tr[tabindex]").click()
     shown = page.locator(".summary table").all_text_contents()
     assert "switch" in " ".join(shown).lower()
+
+
+def test_each_link_names_the_first_switch_with_both_of_its_qpus(page, open_report):
+    switches = [[{"qpus": [0, 2]}, {"qpus": [0, 1]}, {}]]
+    sweep = build_sweep({"network.switch": switches, "network.qpu_count": [3]})
+    open_report(build_results(sweep, [(9,)]))
+    page.locator("#ranking tr[tabindex]").click()
+    assert page.locator('td[abbr="Link between QPUs"]').text_content().endswith("switch 1")

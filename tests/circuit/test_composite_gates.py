@@ -9,10 +9,11 @@ import numpy as np
 import pytest
 import qiskit
 import stim
+from qiskit import qasm2, qasm3
 from qiskit.circuit import library
-from qiskit.quantum_info import Operator, SparsePauliOp
+from qiskit.quantum_info import Operator, Pauli, SparsePauliOp
 
-from qpunet.simulation.circuit.importers.conversion import convert_circuit_object
+from qpunet.simulation.circuit.importers.conversion import convert_circuit_object, convert_qasm
 from qpunet.support.errors import InvalidInputError
 from tests.circuit.test_importers import assert_same_unitary
 
@@ -208,3 +209,24 @@ def test_evolution_with_zero_coefficients_is_the_identity(terms):
     circuit = qiskit.QuantumCircuit(2)
     circuit.append(library.PauliEvolutionGate(SparsePauliOp(terms, [0] * len(terms)), 1.0), [0, 1])
     assert stim.Circuit(convert_circuit_object(circuit)).to_tableau() == stim.Tableau(2)
+
+
+@pytest.mark.parametrize(
+    "gate",
+    [
+        library.XGate().power(0.5, annotated=True).inverse(),
+        library.HGate().power(2, annotated=True).power(0.5),
+        library.PauliGate("YXY").power(0.5, annotated=True).power(3).inverse(),
+    ],
+)
+def test_modifiers_around_a_root_apply_in_their_order(gate):
+    circuit = qiskit.QuantumCircuit(gate.num_qubits)
+    circuit.append(gate, circuit.qubits)
+    assert_same_unitary(convert_circuit_object(circuit), Operator(circuit).data, "little")
+
+
+@pytest.mark.parametrize("exporter", [qasm2, qasm3])
+def test_exported_pauli_product_rotation_imports(exporter):
+    circuit = qiskit.QuantumCircuit(2)
+    circuit.append(library.PauliProductRotationGate(Pauli("XZ"), pi / 2), [0, 1])
+    assert_same_unitary(convert_qasm(exporter.dumps(circuit)), Operator(circuit).data, "little")

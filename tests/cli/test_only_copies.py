@@ -1,5 +1,6 @@
 """No command replaces the only copy of counts or of a valid token."""
 
+import contextlib
 import dataclasses
 import json
 
@@ -106,3 +107,24 @@ def test_results_of_a_later_release_are_copied(tmp_path, run_sweep):
     (tmp_path / "output" / "results.json").write_text('{"version": 99}')
     run_sweep("output", 100)
     assert list_copies(tmp_path / "output") == [{"version": 99}]
+
+
+@pytest.mark.parametrize("changes", [{"errors": 1}, {"decoder_version": "1.0"}])
+def test_run_copies_other_counts_under_the_same_sweep_id(tmp_path, run_sweep, changes):
+    """That happens if a local cluster is deleted, and the decoder is then updated."""
+    document = run_sweep("output", 5000)
+    document["configurations"][0] |= changes
+    Results(document).write_files(tmp_path / "output")
+    run_sweep("output", 5000)
+    assert list_copies(tmp_path / "output") == [document]
+
+
+def test_download_directory_does_not_hide_the_sweep_id(shared_cluster, tmp_path, run_sweep):
+    sweep_id = run_sweep("output", 100)["sweep_id"]
+    shared_cluster.client.download(sweep_id, tmp_path / sweep_id)
+    with contextlib.chdir(tmp_path):
+        for command in ("results", "estimate"):
+            document = read_json_output(
+                command, sweep_id, config=shared_cluster.directory.client_file
+            )
+            assert document["sweep_id"] == sweep_id

@@ -70,7 +70,7 @@ def test_boundary_of_both_bases_resumes_and_is_drawn(shared_cluster, tmp_path):
     document = read_json_output(*command, config=shared_cluster.directory.client_file)
     unreachable, short_t2, long_t2 = document["solutions"]
     assert unreachable["value"] is None
-    assert "cannot reach" in unreachable["reason"]
+    assert "measured values miss the target" in unreachable["reason"]
     assert short_t2["parameters"]["circuit"].endswith("x+z")
     assert 0.7 < long_t2["value"] < short_t2["value"] < 0.999
     # Equal sweep IDs show that nothing was submitted again.

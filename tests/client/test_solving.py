@@ -134,3 +134,59 @@ def test_key_that_cannot_change_the_experiment_is_invalid(key, ends):
     sweep = Sweep(circuit=circuit, rounds=1, network={"qpu_count": 1})
     with pytest.raises(InvalidInputError, match=key):
         Solver(sweep, key, ends, 0.01, 1.3)
+
+
+@pytest.mark.parametrize(
+    ("key", "ends", "settings"),
+    [
+        ("link.fidelity", (0.5, 0.9), {"link.override": [{"qpus": [0, 1], "fidelity": 0.99}]}),
+        ("link.deadline", (1, 9), {"network.switch": [{"deadline": 5}]}),
+        ("qpu.t2", (1, 9), {"qpu.override": [{"qpus": [0, 1], "t2": 5}]}),
+    ],
+)
+def test_key_that_is_replaced_everywhere_is_invalid(key, ends, settings):
+    settings = settings | {"circuit": SURFACE_CODE}
+    with pytest.raises(InvalidInputError, match=f"{key} has no effect"):
+        Solver(Sweep(settings, network={"qpu_count": 2}), key, ends, 0.01, 1.3)
+    if "network.switch" in settings:
+        settings["network.switch"] = [{"qpus": [0, 1], "deadline": 5}]
+    Solver(Sweep(settings, network={"qpu_count": 3}), key, ends, 0.01, 1.3)
+
+
+@pytest.mark.parametrize("key", ["qpu.protocol_error", "qpu.attempt_dephasing", "plan.effort"])
+def test_key_of_the_cut_is_invalid_on_one_qpu(key):
+    with pytest.raises(InvalidInputError, match=f"{key} has no effect"):
+        Solver(Sweep(circuit=SURFACE_CODE, network={"qpu_count": 1}), key, (0.1, 0.4), 0.01, 1.3)
+
+
+@pytest.mark.parametrize(
+    "axis",
+    [
+        {"seed": [0, 1]},
+        {"case": [{"label": "today", "qpu.t2": 1}, {"label": "later", "qpu.t2": 9}]},
+    ],
+)
+def test_labels_and_seeds_do_not_separate_the_bases(axis):
+    axes = {"circuit.basis": ["x", "z"], **axis}
+    sweep = Sweep(circuit=SURFACE_CODE | {"rounds": 1}, network={"qpu_count": 2}, sweep=axes)
+    runner = ClosedFormRunner(lambda c: build_outcome(0.1 / c.qpu.t2))
+    solver = Solver(sweep, "qpu.t2", (1.0, 100.0), 0.01, 1.3)
+    (solution,) = solver.solve(runner, show_progress=False)["solutions"]
+    assert solution["value"] == pytest.approx(20, rel=0.05)
+    assert (solution["indices"], solution["parameters"]["label"]) == ([0, 2], None)
+
+
+@pytest.mark.parametrize(("qpu_count", "has_gaps"), [(1, False), (2, True)])
+def test_side_is_qualified_unless_all_of_it_is_shown_to_suffice(qpu_count, has_gaps):
+    solution = solve_closed_form(
+        "qpu.t2", (1.0, 100.0), 0.01, lambda c: build_outcome(0.1 / c.qpu.t2), 1, qpu_count
+    )
+    assert ("higher values that were not measured" in (solution["reason"] or "")) == has_gaps
+
+
+def test_misses_are_claimed_only_for_the_measured_values():
+    def describe_outcome(configuration):
+        return build_outcome(1e-3 if 16 < configuration.qpu.t2 < 18 else 0.1)
+
+    solution = solve_closed_form("qpu.t2", (1.0, 100.0), 0.01, describe_outcome)
+    assert solution["reason"].startswith(f"all {len(solution['points'])} measured values miss")

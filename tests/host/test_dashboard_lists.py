@@ -73,7 +73,6 @@ def test_next_page_opens_at_its_top(shared_cluster, page, summary):
     assert page.locator("#history .scroll").evaluate("box => box.scrollTop") == 0
 
 
-@pytest.mark.xfail(reason="a new visit builds its lists anew", raises=AssertionError)
 def test_back_returns_to_the_position_in_the_list(shared_cluster, page, summary):
     open_long_lists(shared_cluster, page, summary)
     page.locator(f"#history-{summary['sweep_id']} a").click()
@@ -83,7 +82,6 @@ def test_back_returns_to_the_position_in_the_list(shared_cluster, page, summary)
     assert page.locator("#history .scroll").evaluate("box => box.scrollTop") > 0
 
 
-@pytest.mark.xfail(reason="the bar ignores max_errors", raises=AssertionError)
 def test_progress_bar_follows_the_expected_finish(shared_cluster, page, summary):
     counts = {"requested_shots": 10**8, "committed_shots": 10**6, "remaining_shots": 99 * 10**6}
     times = {"shots_per_second": 10**4, "seconds_until_start": 0, "remaining_seconds": 100}

@@ -1,12 +1,15 @@
 """The planner pursues the requested objective, or the result names the one that it applied."""
 
 import pytest
+import stim
 
+from qpunet import Sweep
 from qpunet.simulation.circuit.generators import generate_circuit_text
 from qpunet.simulation.pipeline.compilation import compile_configuration
 from qpunet.simulation.planner import planning_circuit, selection
 from qpunet.support.errors import RefusalError
 from tests.support.plans import sample_error_rate
+from tests.support.results import build_results
 from tests.support.simulation import compile_text
 
 SMALL = {"network": {"qpu_count": 2}, "plan": {"effort": 0.1}}
@@ -103,3 +106,18 @@ def test_budget_that_the_best_plan_meets_does_not_change_it():
     budget = {"budget": {"max_ebits": best["ebits_per_shot"]}}
     limited = compile_text(generate_memory(5, 5), SMALL, budget).summary
     assert limited["routing_digest"] == best["routing_digest"]
+
+
+@pytest.mark.parametrize(
+    ("generator", "has_other_basis"),
+    [("surface_code:rotated_memory_z", True), ("repetition_code:memory", False)],
+)
+def test_memory_without_a_declared_basis_has_no_winner(generator, has_other_basis):
+    text = generate_circuit_text(generator, 3, 3, 0.001)
+    objective = compile_text(text, SMALL).summary["objective"]
+    axes = {"plan.remote_gate": ["gate", "state"]}
+    sweep = Sweep(SMALL, circuit=stim.Circuit(text), sweep=axes)
+    results = build_results(sweep, [{"errors": n, "objective": objective} for n in (100, 10)])
+    (group,) = results.compare()["groups"]
+    assert group["winner"] == (None if has_other_basis else 1)
+    assert ("set circuit.basis" in group["verdict"]) == has_other_basis

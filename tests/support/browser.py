@@ -52,6 +52,13 @@ def read_traces(page, chart_id):
     return {t.get("name"): (t.get("x"), t["y"]) for t in traces if t.get("showlegend", True)}
 
 
+def read_plan_changes(page):
+    """Return the x and y values of the frames of each visible curve."""
+    traces = page.locator("#curves .plot").evaluate("plot => plot.data")
+    frames = (trace for trace in traces if trace["marker"]["symbol"] == "square-open")
+    return [(trace["x"], trace["y"]) for trace in frames if trace.get("visible", True) is True]
+
+
 def _take_complete_file(directory):
     """Until Firefox has written a file, it is empty and has a `.part` beside it."""
     with contextlib.suppress(FileNotFoundError, ValueError):

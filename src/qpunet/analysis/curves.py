@@ -15,6 +15,7 @@ from qpunet.analysis.keys import (
     BASIS_KEY,
     DISTANCE_KEY,
     ENGINE_KEY,
+    LINK_PREFIXES,
     SIZE_KEYS,
     USED_DECODER_KEY,
     VARIANT_KEY,
@@ -124,6 +125,23 @@ def _explain_single_distances(
         yield Omission(groups[index], reason)
 
 
+def _remove_uncut_rows(rows: list[Row], x_key: str, omissions: list[Omission]) -> list[Row]:
+    """A curve without pairs is flat along `x_key`, so its crossing with a cut is no threshold."""
+
+    def is_uncut(row: Row) -> bool:
+        plan = row.results[0]["plan"]
+        return bool(not plan["ebits_per_shot"] if plan else row.settings["network.qpu_count"] == 1)
+
+    cuts = [row for row in rows if not is_uncut(row)]
+    if len(cuts) in (0, len(rows)):
+        return rows
+    omissions.append(Omission([*filter(is_uncut, rows)], f"no pairs, so {x_key} has no effect"))
+    if len(group_rows(cuts, [DISTANCE_KEY])) > 1:
+        return cuts
+    omissions.append(Omission(cuts, "no other distance uses pairs"))
+    return []
+
+
 def _split_group(
     group: list[Row], x_key: str | None, size_keys: Sequence[str], omissions: list[Omission]
 ) -> Iterator[list[Row]]:
@@ -132,8 +150,12 @@ def _split_group(
     for series in split_by_size(group, DISTANCE_KEY, size_keys):
         points = group_rows(series, [DISTANCE_KEY, x_key or DISTANCE_KEY])
         rows = [point[0] for point in points if len(point) == 1]
-        if len(group_rows(rows, [DISTANCE_KEY])) > 1:
-            remaining.difference_update(rows)
+        if len(group_rows(rows, [DISTANCE_KEY])) < 2:
+            continue
+        remaining.difference_update(rows)
+        if x_key and x_key.startswith(LINK_PREFIXES):
+            rows = _remove_uncut_rows(rows, x_key, omissions)
+        if rows:
             yield sorted(rows, key=lambda r: (r.settings[DISTANCE_KEY], _get_x(r, x_key) or 0))
     if remaining:
         reason = "there are several different results at one point"

@@ -34,6 +34,12 @@ DIGEST_KEYS = {
 PLANNING_PREFIXES = ("plan.", "budget.", "link.purification_rounds", "seed")
 """These keys affect a result only through its plan."""
 
+LINK_PREFIXES = (
+    *("link.", "network.switch.", "network.comm_qubits", "qpu.protocol_error"),
+    *("qpu.attempt_dephasing", "budget.max_ebits", "budget.min_pair_fidelity"),
+)
+"""These keys affect only a plan that uses pairs."""
+
 INDEX_LIST_KEYS = ("network.topology", "postselected_detectors")
 """Where their value lists indices, the list is the setting with the suffix `_digest`."""
 

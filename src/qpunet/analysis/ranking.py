@@ -28,10 +28,6 @@ from qpunet.spec.states import ACTIVE_STATES
 
 _PREDICTION_RESOLUTION = 3
 """Two predictions within this ratio tie, since their cuts can be in the other order."""
-_UNPAIRED_VERDICT = (
-    "No overall winner: the other basis can have another order, so sweep "
-    '"circuit.basis" = ["x", "z"] and compare X plus Z.'
-)
 
 
 def _score_point(point: Point) -> float:
@@ -83,6 +79,23 @@ def _get_basis(row: Row) -> str:
 
 def _describe_basis(row: Row) -> str:
     return f" in the {basis} basis" if (basis := _get_basis(row)) else ""
+
+
+def _has_other_basis(row: Row) -> bool:
+    """The objective `accuracy` applies only where the circuit leaves a logical class unmeasured."""
+    plan = row.results[0]["plan"] or {}
+    has_other_classes = plan.get("objective") == "accuracy" and plan.get("observable_count")
+    return bool(_get_basis(row) or (has_other_classes and len(row.results) == 1))
+
+
+def _describe_unpaired_rows(best: Row) -> str:
+    remedy = "add its circuit, set circuit.basis of both"
+    if best.parameters["circuit.generator"] and _get_basis(best):
+        remedy = 'sweep "circuit.basis" = ["x", "z"]'
+    return (
+        f"No overall winner: the other basis can have another order, so {remedy} and compare "
+        "X plus Z."
+    )
 
 
 def _describe_measurements(ranked: Sequence[Row], tied: Sequence[Row], estimate_hint: str) -> str:
@@ -196,13 +209,13 @@ def rank_group(
             "Run the sweep to compare the cuts."
         )
     elif len(identical) < len(ranked):
-        is_unpaired = any(_get_basis(row) and row.index not in paired_indices for row in ranked)
+        is_unpaired = any(_has_other_basis(r) and r.index not in paired_indices for r in ranked)
         winner = None if tied or is_unpaired else ranked[0].index
         sentences += [
             _describe_measurements(ranked, tied, estimate_hint)
             if measured
             else _describe_predictions(ranked[0], tied),
-            _UNPAIRED_VERDICT if is_unpaired and not tied else "",
+            _describe_unpaired_rows(ranked[0]) if is_unpaired and not tied else "",
             _describe_second_rates(ranked),
             _describe_excluded_rows(ranked[0], excluded_rows),
         ]

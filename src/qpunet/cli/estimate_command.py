@@ -73,7 +73,7 @@ def estimate_sweep(
             results = client.get_results(sweep_id)
         if not wait and results.get("successor_ids"):
             print_message(f"Sweep {sweep_id} continues as {' and '.join(results['successor_ids'])}")
-        elif Path(source).is_dir():
+        elif Path(source, "results.json").exists():
             results = _update_directory(client, Path(source), sweep_id, results)
         elif source != sweep_id:
             print_message(f"{source} is unchanged: estimate updates only a directory")

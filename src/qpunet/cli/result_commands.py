@@ -36,9 +36,9 @@ def is_sweep_id(source: str) -> bool:
     """Return whether `source` names a sweep of the configured cluster, and not a file."""
     from qpunet.operations.client_file import find_client_file
 
-    if os.path.exists(source) or re.search(r"[./]", source):
-        return False
-    return bool(find_client_file() or re.fullmatch(r"[0-9a-f]{16}", source))
+    if re.fullmatch(r"[0-9a-f]{16}", source):  # `download` may have made a directory of that name.
+        return not (os.path.isfile(source) or os.path.exists(Path(source, "results.json")))
+    return not (os.path.exists(source) or re.search(r"[./]", source)) and bool(find_client_file())
 
 
 def _get_estimate_argument(source: str) -> str:

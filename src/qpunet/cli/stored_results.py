@@ -22,7 +22,11 @@ def _get_counts(result: Document) -> tuple[int, int]:
 
 
 def _has_counts_of(result: Document, former: Document) -> bool:
-    return all(
+    """A new cluster can give the same sweep ID to a run with another decoder or other counts."""
+    keys = ["decoder_version"]
+    if result["committed_shots"] == former["committed_shots"]:
+        keys += ["outcome_digest", "errors"]
+    return all(result.get(key) == former.get(key) for key in keys) and all(
         new >= old for new, old in zip(_get_counts(result), _get_counts(former), strict=True)
     )
 

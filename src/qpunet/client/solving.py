@@ -13,8 +13,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, NamedTuple, Protocol
 
+import numpy as np
+
 from qpunet.analysis.bases import combine_bases, combine_pair, find_obstacle
 from qpunet.analysis.formatting import format_parameter, format_rate
+from qpunet.analysis.keys import BASIS_KEY, LINK_PREFIXES
 from qpunet.analysis.naming import list_varying_keys
 from qpunet.analysis.plan_changes import list_plan_changes
 from qpunet.analysis.requirement_search import (
@@ -29,8 +32,9 @@ from qpunet.analysis.rows import Row, build_row, group_by
 from qpunet.analysis.saturation import get_displayed_points
 from qpunet.analysis.solutions import Solutions
 from qpunet.simulation.circuit.generators import list_distances
+from qpunet.simulation.compiler.hardware import Hardware
 from qpunet.spec.aliases import Document
-from qpunet.spec.configuration import Configuration, StoredCircuit
+from qpunet.spec.configuration import Configuration, LinkOverride, QpuOverride, StoredCircuit
 from qpunet.spec.parameters import get_parameters
 from qpunet.spec.results import build_configuration_result
 from qpunet.spec.sweep_keys import CONFIGURATION_KEYS, check_key, normalize_key
@@ -49,6 +53,10 @@ _AUTOMATIC_DECODERS = ("matching", "matching-correlated", "bp-ensemble")
 """What `auto` chooses from. Each suits the circuits of those before it."""
 _SAMPLING_KEYS = ("shots", "seed", "batch_size", "max_errors", "estimate.precision")
 _FILE_LABEL_KEYS = ("circuit.distance", "circuit.included_noise")
+_OVERRIDABLE_KEYS = {
+    *(f"{t}.{name}" for t in ("link", "network.switch") for name in LinkOverride.model_fields),
+    *(f"qpu.{name}" for name in QpuOverride.model_fields),
+}
 
 
 class SweepRunner(Protocol):
@@ -167,7 +175,7 @@ class _Problem:
         if sufficient is None:
             best = describe_point(min(self.rows, key=get_rate))
             if len(missed) == len(measurements):
-                return f"the range cannot reach the target: at best, {best}"
+                return f"all {len(missed):,} measured values miss the target: at best, {best}"
             return f"no value is shown to meet the target: at best, {best}"
         ends, reasons = (requirement.low, requirement.high), []
         if answer.insufficient is None:
@@ -244,22 +252,28 @@ class _Problem:
                     f"{count:,} values that may meet the target were not measured; "
                     f"give a range of at most {MAX_SCANNED_INTEGER_COUNT} values"
                 )
-                reason = f"of the measured values, {reason}; {note}" if reason else note
+                reason = f"{reason}; {note}" if reason else note
         low, high = answer.interval or (1, 0)
         rows = (row for value, row in self.rows.items() if low <= value <= high)
         decoder = " and ".join(sorted(set[str]().union(*self._list_used_decoders()))) or None
         decoder_note = f"every value uses the decoder {decoder}" if self.decoders else None
         ranges = self._list_sufficient_ranges(self._restrict_integers(requirement))
+        side, side_note = self._find_sufficient_side(requirement, answer), None
+        end = requirement.high if side == "higher" else requirement.low
+        values = [end, answer.sufficient or 0]
+        if side and not any(a <= min(values) and max(values) <= b for a, b in ranges):
+            side_note = f"{side} values that were not measured can have another cut and miss"
+        notes = self.basis_note, reason, side_note, decoder_note
         return {
             "indices": self.indices,
             "parameters": self._build_parameters(requirement.key, answer.sufficient),
             "value": answer.value,
             "confidence_interval": answer.interval and list(answer.interval),
             "sufficient_value": answer.sufficient,
-            "sufficient_side": self._find_sufficient_side(requirement, answer),
+            "sufficient_side": side,
             "sufficient_ranges": [] if self.failure else ranges,
             "decoder": decoder,
-            "reason": "; ".join(filter(None, [self.basis_note, reason, decoder_note])) or None,
+            "reason": "; ".join(filter(None, notes)) or None,
             "plan_changes": [*map(str, list_plan_changes(rows, requirement.key))],
             "points": [self.points[value] for value in sorted(self.points)],
         }
@@ -386,6 +400,19 @@ def _list_missed_values_beyond(
     return [value for value in missed if (value > answer.sufficient) == is_higher]
 
 
+def _have_equal_hardware(first: Configuration, last: Configuration) -> bool:
+    """Return whether the values that an override can set are equal for each link and each QPU."""
+
+    def encode_values(hardware: Hardware) -> tuple[bytes, bytes]:
+        used_classes = np.unique(hardware.link_classes[hardware.link_classes >= 0])
+        return hardware.link_table[used_classes].tobytes(), hardware.qpu_table.tobytes()
+
+    try:
+        return len({encode_values(Hardware.from_configuration(c)) for c in (first, last)}) == 1
+    except InvalidInputError:  # The cluster refuses that configuration, with the reason.
+        return False
+
+
 def _check_key_has_effect(
     key: str, first: Sequence[Configuration], last: Sequence[Configuration]
 ) -> None:
@@ -399,10 +426,14 @@ def _check_key_has_effect(
         raise InvalidInputError(
             f"{key} is only a label of a circuit file, so vary a circuit.generator instead"
         )
-    is_link_key = key.startswith(("link.", "network.switch.", "network.comm_qubits"))
-    if is_link_key and all(c.network.qpu_count == 1 for c in (*first, *last)):
+    needs_cut = key.startswith((*LINK_PREFIXES, "plan."))
+    if needs_cut and all(c.network.qpu_count == 1 for c in (*first, *last)):
         raise InvalidInputError(
             f"{key} has no effect with network.qpu_count = 1, so it cannot be varied"
+        )
+    if key in _OVERRIDABLE_KEYS and all(map(_have_equal_hardware, first, last)):
+        raise InvalidInputError(
+            f"{key} has no effect, since an override or a switch replaces it everywhere"
         )
 
 
@@ -418,15 +449,18 @@ def _wait_for_own_results(
 
 
 def _list_problems(configurations: Sequence[Configuration]) -> list[_Problem]:
-    """Configurations that differed only in the varied key are one problem, as are two bases."""
-    indices: dict[Configuration, int] = {}
-    for index, configuration in enumerate(configurations):
-        if configuration.round_count is None:
-            raise InvalidInputError(
-                "the target is a rate per round, so a circuit file needs rounds"
-            )
-        indices.setdefault(configuration.model_copy(update={"series": None}), index)
-    rows = [build_row(build_configuration_result(i, c, "queued")) for c, i in indices.items()]
+    """Configurations with equal settings, but for the varied key or the basis, are one problem."""
+    if any(configuration.round_count is None for configuration in configurations):
+        raise InvalidInputError("the target is a rate per round, so a circuit file needs rounds")
+    rows = [build_row(build_configuration_result(*x, "queued")) for x in enumerate(configurations)]
+    rows = [
+        replace(first, parameters={**first.parameters, "label": None})
+        if any(other.labels != first.labels for other in others)
+        else first
+        for first, *others in group_by(
+            rows, lambda row: (row.identify_settings(()), row.parameters[BASIS_KEY])
+        )
+    ]
     combination = combine_bases(rows)
     pairs = {result["index"]: row for row in combination.rows for result in row.results}
     notes = {

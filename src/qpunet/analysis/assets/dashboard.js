@@ -6,7 +6,7 @@ const STALE_AFTER_MS = 5000;
 const MIN_ERROR_DISPLAY_MS = 6000;
 const HOST_LIST_INTERVAL_MS = 10000;
 
-const dashboard = { visit: null, pendingActions: [], hostsRequestedAt: -Infinity, actionError: "", actionEndedAt: 0 };
+const dashboard = { visit: null, listPosition: null, pendingActions: [], hostsRequestedAt: -Infinity, actionError: "", actionEndedAt: 0 };
 let plotlyRequest = null;
 
 /**
@@ -16,6 +16,7 @@ let plotlyRequest = null;
 function getCurrentVisit() {
   const [token, sweepId] = [getToken(), getSetting("sweep")];
   if (dashboard.visit?.token !== token || dashboard.visit.sweepId !== sweepId) {
+    if (dashboard.visit?.history) dashboard.listPosition = readListPosition(dashboard.visit);
     const data = { cluster: null, queue: null, history: null, sweep: null, isDeleted: false };
     dashboard.visit = { token, sweepId, ...data, refreshedAt: null, staleReason: "", requestRefresh: null };
     dashboard.actionError = "";
@@ -182,6 +183,10 @@ async function refreshWhileCurrent(visit) {
         .finally(() => clearTimeout(timer))
         .then(renderPage, (error) => markStale(visit, describeFailure(error), error.cause?.status < 500))
         .catch(reportError);
+      if (visit === dashboard.visit && visit.history && dashboard.listPosition) {
+        restoreListPosition(visit, dashboard.listPosition);
+        dashboard.listPosition = null;
+      }
     }
     await Promise.race([requested, new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS))]);
   }

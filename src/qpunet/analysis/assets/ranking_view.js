@@ -38,9 +38,15 @@ function createLoadTable(nameTitle, valueTitle, entries) {
   return createTable(columns, sorted);
 }
 
-function createPlanSummary({ index, plan, links = [] }) {
+/** A link goes through the first of the `switches` that has both of its QPUs. */
+function describeLink({ qpus }, switches) {
+  const index = switches.findIndex((entry) => !entry.qpus || qpus.every((qpu) => entry.qpus.includes(qpu)));
+  return qpus.join(" \u2013 ") + (index < 0 ? "" : ` through switch ${index}`);
+}
+
+function createPlanSummary({ index, parameters, plan, links = [] }) {
   const faults = Object.entries(plan.expected_faults).map(([source, count]) => [source.replaceAll("_", " "), count]);
-  const loads = links.map((link) => [link.qpus.join(" \u2013 "), getLinkLoad(link)]);
+  const loads = links.map((link) => [describeLink(link, parameters["network.switch"] ?? []), getLinkLoad(link)]);
   return createBlock(
     "summary",
     createElement("p", {}, createElement("strong", {}, `Bottleneck of #${index}: `), plan.bottleneck),

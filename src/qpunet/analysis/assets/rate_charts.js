@@ -264,13 +264,13 @@ function addInfidelity(rows) {
   });
 }
 
-/** Returns a trace, if any, that frames each of `rows` whose plan differs from that of the row before it. */
-function buildPlanChangeTraces(changes, rows, getX, metric) {
-  const notes = new Map(changes.map((change) => [change.after, change.note]));
+/** Returns a trace, if any, that frames those `rows` of series `index` that have one of the `notes` on plan changes. */
+function buildPlanChangeTraces(notes, rows, index, getX, metric) {
   const changed = rows.filter((row) => notes.has(row.index) && row.points[metric]);
   const trace = {
-    name: "other plan than at the lower value",
-    meta: "summary",
+    uid: `series-${index}-changes`,
+    legendgroup: String(index),
+    showlegend: false,
     mode: "markers",
     x: changed.map(getX),
     y: changed.map((row) => getHeight(row, metric)),
@@ -297,17 +297,23 @@ function buildCurveFigure({ series: allSeries, getRow, keys, metric, key, planCh
   const sorted = series.map(([name, members]) => [name, sortRows(members)]);
   const byReferences = new Map(sorted.map(([, members]) => [String(members.map((row) => row.reference)), members]));
   const lines = [...byReferences.values()].map((members) => [members.map(getX), members.map((row) => getRow(row.reference))]);
-  const changes = key === INFIDELITY_KEY ? planChanges.map((change) => ({ ...change, after: change.before })) : planChanges;
+  const changeNotes = new Map(planChanges.map(({ before, after, note }) => [key === INFIDELITY_KEY ? before : after, note]));
+  const frames = sorted.flatMap(([, members], index) => buildPlanChangeTraces(changeNotes, members, index, getX, metric));
   const traces = [
     ...buildSeriesTraces(sorted, getX, metric, isOrdered ? "lines+markers" : "markers"),
     ...buildReferenceTraces(lines, metric, keys),
-    ...buildPlanChangeTraces(changes, rows, getX, metric),
+    ...frames,
   ];
   const drawnRows = listDistinct([...rows, ...lines.flatMap(([, references]) => references)]).filter(Boolean);
   const categories = { type: "category", categoryarray: listDistinct(sortRows(rows).map(getX)) };
   const axis = isNumeric ? chooseNumericAxis(new Map(rows.map((row) => [getX(row), row.values[key]])), key) : categories;
   const figure = buildMetricFigure(traces, drawnRows, metric, getKeyTitle(key), axis);
-  const notes = [figure.note, hasHiddenRows && "F = 1 is not drawn", isOrdered && !isNumeric && "the horizontal axis is not to scale"];
+  const notes = [
+    figure.note,
+    frames.length && "\u25a1 other plan than at the lower value",
+    hasHiddenRows && "F = 1 is not drawn",
+    isOrdered && !isNumeric && "the horizontal axis is not to scale",
+  ];
   return { ...figure, note: notes.filter(Boolean).join("; ") };
 }
 

@@ -49,6 +49,19 @@ async function refreshSweepLists(visit) {
   Object.assign(visit, { queue, history });
 }
 
+const listScrollBoxes = () => Object.keys(LIST_TITLES).map((list) => document.querySelector(`#${list} .scroll`));
+
+/** Returns the scroll offsets of the window and of both lists, with the `query` of each list. */
+function readListPosition({ queue, history }) {
+  return { query: `${queue.query} ${history.query}`, scrollY, offsets: listScrollBoxes().map((box) => box?.scrollTop ?? 0) };
+}
+
+function restoreListPosition(visit, position) {
+  if (position.query !== readListPosition(visit).query) return;
+  listScrollBoxes().forEach((box, index) => box?.scrollTo(0, position.offsets[index]));
+  scrollTo(0, position.scrollY);
+}
+
 /** `suggestions` are lists of values by filter. */
 function createSweepFilters(suggestions) {
   const createFilter = (name, title, type = "search") => {
@@ -73,11 +86,16 @@ function createSweepFilters(suggestions) {
   );
 }
 
+/** With `max_errors`, `remaining_shots` is only a limit, so the expected finish also bounds the shots to come. */
+function computeProgress({ committed_shots: committed, remaining_shots: limit, shots_per_second: rate, remaining_seconds: seconds }) {
+  return committed / (committed + Math.min(limit, rate * seconds || Infinity));
+}
+
 function createSweepList(list, content) {
   if (!content) return createCard(list, LIST_TITLES[list], createBlock("muted", "Not loaded yet."));
   const { summaries, hasPendingRows } = content;
   const describeProgress = (summary) => [
-    summary.remaining_shots > 0 && createElement("progress", { value: 1 - summary.remaining_shots / summary.requested_shots, ariaLabel: "Progress" }),
+    summary.remaining_shots > 0 && createElement("progress", { value: computeProgress(summary), ariaLabel: "Progress" }),
     summary.shots_per_second > 0 && createBlock("muted", `${formatShotRate(summary)} a second`),
   ];
   const describeConfigurations = ({ state_counts: counts, active_estimate_count: estimating }) =>

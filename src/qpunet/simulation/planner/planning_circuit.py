@@ -306,6 +306,7 @@ def _remove_basis(
     probes = opened.operations["argument"][opened.operations["kind"] == model.PROBE]
     # If no class reaches the probes, the circuit itself measures them, which destroys the others.
     has_all_classes = bool(np.isin(observables.records, probes).any())
+    has_all_classes &= len(observables) != len(circuit.observables)  # As in a repetition code.
     return opened, indices, window if _is_typical(opened, window) else None, has_all_classes
 
 

@@ -132,7 +132,9 @@ def convert_program(text: str, code: bytes, dt_s: float | None) -> str:
     Raises:
         InvalidInputError: `text` is malformed or not Clifford.
     """
-    program = _parse_program(text, code)
+    # Qiskit's exporters define this gate, but its circuits reserve the name for their own class.
+    name, alias = "pauli_product_rotation", "pauli_product_rotation_"
+    program = _parse_program(text.replace(name, alias), code.replace(name.encode(), alias.encode()))
     try:
         return convert_qiskit_circuit(program.circuit, dt_s, are_names_unique=True)
     except LocatedError as error:

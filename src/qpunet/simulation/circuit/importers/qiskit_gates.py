@@ -147,6 +147,13 @@ def _replace_trotterized_gate(operation: Any) -> Any:
 def _rename_custom_gates(operation: Any) -> Any:
     """The transpiler would take a user's gate named `x` for the library's."""
     if isinstance(operation, AnnotatedOperation):
+        # The transpiler multiplies powers and inverts first, which gives a root another branch.
+        if any(getattr(modifier, "power", 0) % 1 for modifier in operation.modifiers):
+            if operation.num_qubits > MAX_MATRIX_QUBIT_COUNT:
+                raise UnsupportedOperationError(
+                    f"has a fractional power and over {MAX_MATRIX_QUBIT_COUNT} qubits"
+                )
+            return UnitaryGate(Operator(operation))
         return AnnotatedOperation(_rename_custom_gates(operation.base_op), operation.modifiers)
     if _is_library_inverse(operation):
         return UnitaryGate(Operator(operation))
@@ -164,8 +171,8 @@ def _rename_custom_gates(operation: Any) -> Any:
 def _synthesize_gate(operation: Any) -> Any:
     """Return a gate with a definition, for an operation that Qiskit leaves to its transpiler."""
     circuit = QuantumCircuit(operation.num_qubits)
-    circuit.append(_rename_custom_gates(operation), circuit.qubits)
     try:
+        circuit.append(_rename_custom_gates(operation), circuit.qubits)
         return HighLevelSynthesis(qubits_initially_zero=False)(circuit).to_gate()
     except (QiskitError, TypeError) as error:
         raise UnsupportedOperationError(f"cannot be synthesized: {error!s:.200}") from None
