@@ -4,7 +4,7 @@ import pytest
 
 from qpunet.control.replication.protocol import messages
 from qpunet.operations.administration import change_member
-from qpunet.operations.backup import restore_backup
+from qpunet.operations.backup import back_up_cluster, restore_backup
 from qpunet.support.network.identity import read_known_membership
 from tests.support.ledger_cluster import LedgerCluster, run_async, wait_until
 from tests.support.ledger_entries import create_sweep
@@ -89,6 +89,28 @@ async def test_second_recovery_from_the_same_ledger_wins(tmp_path):
         cluster.start(0, 1, 2)
         assert [await list_sweep_names(cluster, index) for index in range(3)] == [{"second"}] * 3
     await assert_fork_has_sweep(cluster, 2, "first")
+
+
+@run_async
+async def test_second_recovery_wins_after_the_restore_of_a_recovered_cluster(tmp_path):
+    async with LedgerCluster(tmp_path / "former", 3) as cluster:
+        cluster.save_machine(1)
+        await recover_with_image(cluster, 1, 2)
+        await back_up_cluster(cluster.directory, tmp_path / "backup")
+    await restore_backup(tmp_path / "backup", tmp_path / "real")
+    async with LedgerCluster(tmp_path / "real", 3) as cluster:
+        cluster.save_machine(1)
+        await recover_with_image(cluster, 1, 2)
+        await restart_hosts(cluster, 1, 2)
+        cluster.kill(1, 2)
+        cluster.roll_back_machine(1)
+        cluster.reboot(1)  # Host 2 keeps its mark, so it needs only one other host later.
+        cluster.start(0, 1)
+        await wait_until(lambda: cluster.call(0, messages.RECOVER))
+        await submit_sweeps(cluster, 0, "second")
+        cluster.kill(0)
+        cluster.start(2)
+        assert await list_sweep_names(cluster, 2) == {"second"}
 
 
 @run_async

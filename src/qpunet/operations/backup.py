@@ -51,10 +51,6 @@ from qpunet.support.network.identity import (
 from qpunet.support.network.members import Member
 from qpunet.support.network.rpc import RpcEndpoint
 
-_RESTORED_EPOCH_GAP = 10**12
-"""Separates a restored cluster's positions from those that the lost one gave to its clients."""
-
-
 _CONCURRENT_DOWNLOAD_COUNT = 8
 _RETENTION_INTERVAL_S = 0.5
 _RETENTION_TIMEOUT_S = 5.0
@@ -227,7 +223,8 @@ async def _copy_backup(backup: Path, directory: Path) -> LedgerState:
         with closing(Database(_copy_database(backup, directory))) as database:
             state = read_final_state(database)
             epoch = max(state.position.epoch, database.metadata.promised_epoch)
-            database.update_metadata(promised_epoch=epoch + _RESTORED_EPOCH_GAP)
+            # A larger gap could pass the clock, which would then order no later recoveries.
+            database.update_metadata(promised_epoch=epoch + messages.RECOVERY_EPOCH_GAP)
             await _copy_blobs(backup, directory, state)
     except CorruptReplicaError as error:
         raise InvalidInputError(f"backup {backup} is corrupt: {error.__cause__}") from error

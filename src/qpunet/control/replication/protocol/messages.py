@@ -28,7 +28,7 @@ MIN_VOTER_COUNT = 2
 """No change of members starts or ends with fewer, so no disk image is a majority by itself."""
 
 RECOVERY_EPOCH_GAP = 10**6
-"""The least that `cluster recover` adds to the epoch. No absent host has counted that many."""
+"""The least that a recovery or a restore adds to the epoch. No absent host has counted so many."""
 
 MemberAction = Literal["join", "drain", "resume", "remove"]
 Admission = Literal["none", "pending", "admitted"]
