@@ -7,12 +7,15 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
+from qpunet.compute.worker import subprocess_operations
 from qpunet.control.ledger.entries import SubmitSweep
 from qpunet.host import replay
 from qpunet.host.server.request_tasks import RequestTasks
 from qpunet.host.server.stored_entries import is_stored
 from qpunet.host.server.submissions import parse_submission
 from qpunet.host.subprocess_tasks import ParseTask
+from qpunet.simulation.pipeline.compilation import compile_configuration
+from qpunet.spec.configuration import Configuration
 from tests.support.ledger_entries import create_plan, create_sweep, get_key
 from tests.support.ledger_state import ledger  # noqa: F401
 
@@ -57,3 +60,22 @@ def test_plan_is_read_with_the_tags_that_its_engine_knew(ledger, engine_version,
     agent = SimpleNamespace(host=host, subprocesses=SimpleNamespace(run=run_task))
     task = asyncio.run(replay.export_plan(agent, key, plan, resolve_policy=False))
     assert task.circuit == gate
+
+
+def test_earlier_plan_is_exported_although_the_current_engine_refuses_its_hardware(ledger):
+    async def run_task(task, *_):
+        return subprocess_operations.run_task(task)
+
+    [spec] = (entry := parse_sweep(None)).configurations
+    values = json.loads(spec.configuration_json)
+    compiled = compile_configuration(Configuration.model_validate(values), None)
+    # Engine 8 accepted these overrides, although T2 exceeds twice T1 once both apply.
+    values["qpu"] = {"t1": 9, "t2": 1, "override": [{"qpus": [0], "t1": 1}, {"qpus": [0], "t2": 9}]}
+    spec = replace(spec, configuration_json=json.dumps(values))
+    ledger.apply(entry := replace(entry, configurations=[spec]))
+    plan = create_plan(key := get_key(entry)).plan
+    plan = replace(plan, engine_version=8, serialized_plan=compiled.serialized_plan)
+    host = SimpleNamespace(state=ledger.state)
+    agent = SimpleNamespace(host=host, subprocesses=SimpleNamespace(run=run_task))
+    export = asyncio.run(replay.export_plan(agent, key, plan, resolve_policy=False))
+    assert bytes(export.content).decode() == compiled.export_plan()

@@ -149,6 +149,9 @@ async def export_plan(
     circuit = await agent.host.get_blob(spec.circuit_digest) if spec.circuit_digest else None
     if circuit and plan.engine_version < _FIRST_RAW_PAIR_ENGINE:
         circuit = (await asyncio.to_thread(remove_bell_pair_tags, circuit.decode())).encode()
-    task = PlanExportTask(spec.configuration_json, circuit, plan.serialized_plan, resolve_policy)
+    is_earlier = plan.engine_version < ENGINE_VERSION
+    task = PlanExportTask(
+        spec.configuration_json, circuit, plan.serialized_plan, resolve_policy, is_earlier
+    )
     with _convert_host_errors(agent):
         return await agent.subprocesses.run(task, PlanExport, CpuAccount(is_urgent=False))

@@ -49,6 +49,7 @@ from qpunet.simulation.kernels.jit import load_cached_kernels
 from qpunet.simulation.pipeline.compilation import (
     CompiledConfiguration,
     compile_configuration,
+    export_serialized_plan,
     write_decoder_file,
 )
 from qpunet.simulation.pipeline.estimation_file import write_estimation_file
@@ -78,13 +79,18 @@ def run_task(task: Task) -> Result:
     if isinstance(task, BatchTask):
         return _run_local_batch(task)
     if isinstance(task, PlanExportTask):
-        configuration = Configuration.model_validate_json(task.configuration_json)
-        compiled = compile_configuration(
-            configuration, task.circuit, serialized_plan=task.serialized_plan
-        )
-        text = compiled.export_plan(resolve_policy=task.resolve_policy)
-        return PlanExport(memoryview(text.encode()))
+        return PlanExport(memoryview(_export_plan(task).encode()))
     return _compile_programs(task) if isinstance(task, CompileTask) else _replay_batch(task)
+
+
+def _export_plan(task: PlanExportTask) -> str:
+    configuration = Configuration.model_validate_json(task.configuration_json)
+    if task.has_earlier_engine:
+        return export_serialized_plan(configuration, task.circuit, task.serialized_plan)
+    compiled = compile_configuration(
+        configuration, task.circuit, serialized_plan=task.serialized_plan
+    )
+    return compiled.export_plan(resolve_policy=task.resolve_policy)
 
 
 def load_kernels(cache_directory: Path) -> None:

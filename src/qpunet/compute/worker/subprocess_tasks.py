@@ -102,12 +102,17 @@ class EstimateRun(msgspec.Struct, frozen=True, tag=True):
 
 
 class PlanExportTask(msgspec.Struct, frozen=True, tag=True):
-    """Writes a committed plan's `serialized_plan` as a plan file."""
+    """Writes a committed plan's `serialized_plan` as a plan file.
+
+    Attributes:
+        has_earlier_engine: the current engine may refuse the plan, so it is not compiled.
+    """
 
     configuration_json: str
     circuit: bytes | None
     serialized_plan: bytes
     resolve_policy: bool = False
+    has_earlier_engine: bool = False
 
 
 class PlanExport(msgspec.Struct, frozen=True, tag=True):

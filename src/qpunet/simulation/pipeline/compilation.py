@@ -321,6 +321,15 @@ def get_circuit_text(configuration: Configuration, stored_text: str | bytes | No
     return stored_text
 
 
+def export_serialized_plan(
+    configuration: Configuration, circuit_text: str | bytes | None, serialized_plan: bytes
+) -> str:
+    """Return the plan file of `serialized_plan`, without checking it against the hardware."""
+    routing, options, _ = deserialize_plan(serialized_plan)
+    circuit = parse_circuit(get_circuit_text(configuration, circuit_text))
+    return write_plan_file(circuit, routing, options)
+
+
 def run_search(
     configuration: Configuration,
     circuit_text: str | bytes | None,
