@@ -40,6 +40,18 @@ def test_a_deleted_sweep_is_gone_from_every_host_and_its_copies_stay(shared_clus
     assert get_outcomes(client.run(sweep)) == get_outcomes(copy)
 
 
+def test_retry_of_a_rerun_gets_its_sweep_after_the_source_is_deleted(shared_cluster):
+    _, client = shared_cluster.add_user()
+    source_id, other_id = (client.run(create_sweep(seed=seed)).sweep_id for seed in (4471, 4472))
+    rerun_id = client.rerun(source_id, idempotency_key="key")
+    client.delete(source_id)
+    client.delete(other_id)
+    assert client.rerun(source_id, idempotency_key="key") == rerun_id
+    for sweep_id, key in [(other_id, "key"), (source_id, "other key")]:
+        with pytest.raises(SweepDeletedError, match=sweep_id):
+            client.rerun(sweep_id, idempotency_key=key)
+
+
 def test_only_the_owner_or_an_administrator_deletes_an_ended_sweep(shared_cluster):
     (_, owner), (_, other) = shared_cluster.add_user(), shared_cluster.add_user()
     sweep_id = owner.submit(create_sweep(shots=ENDLESS_SHOTS, batch_size=65_536))

@@ -60,6 +60,7 @@ class SubmitSweep(CallerEntry, frozen=True):
         max_queued_count: the sweep is rejected if its owner would have more queued configurations.
         requested_precisions: by configuration index, estimates as after a `RequestEstimates`.
         priority: the initial one. It is no part of the contents, since `SetPriority` changes it.
+        source_id: the sweep of which this is a rerun. It is no part of the contents either.
     """
 
     owner: str
@@ -73,6 +74,7 @@ class SubmitSweep(CallerEntry, frozen=True):
     requested_precisions: dict[int, float] | msgspec.UnsetType = msgspec.UNSET
     priority: int | msgspec.UnsetType = msgspec.UNSET
     tags: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    source_id: str | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def sweep_id(self) -> str:

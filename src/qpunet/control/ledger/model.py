@@ -98,6 +98,7 @@ class StoredSweep(msgspec.Struct, frozen=True):
         successor_ids: the sweeps that run its superseded work again, oldest first.
         predecessor_id: the sweep of which this one is a successor.
         priority: of its owner's sweeps, the highest runs first, and the oldest among equals.
+        source_id: the sweep of which this one is a rerun, to recognize a retry after its deletion.
     """
 
     sweep_id: str
@@ -122,6 +123,7 @@ class StoredSweep(msgspec.Struct, frozen=True):
     predecessor_id: str | None = None
     priority: int = 0
     tags: tuple[str, ...] = ()
+    source_id: str | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def is_sampling(self) -> bool:

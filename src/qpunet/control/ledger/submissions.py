@@ -74,6 +74,7 @@ def add_sweep(
         predecessor_id=predecessor_id,
         priority=entry.priority or 0,
         tags=entry.tags or (),
+        source_id=entry.source_id,
     )
     precisions = entry.requested_precisions or {}
     with state.sweeps.combine_updates(sweep_id):

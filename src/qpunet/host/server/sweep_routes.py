@@ -63,7 +63,7 @@ from qpunet.spec.states import ACTIVE_STATES
 from qpunet.spec.submission import MAX_SUBMISSION_BYTES, Submission, Tag
 from qpunet.spec.units import parse_past_time
 from qpunet.spec.validation import format_value, match_choice, parse_json
-from qpunet.support.errors import InvalidInputError
+from qpunet.support.errors import InvalidInputError, SweepDeletedError
 
 MAX_QUEUED_PER_USER = 50_000
 _BYTES_PER_OBJECT = 100
@@ -227,20 +227,26 @@ async def rerun_sweep(
     response: Response,
     agent: AgentDependency,
     user: CurrentUser,
-    sweep: SweepDependency,
+    sweep_id: str,
     header_key: IdempotencyHeader = "",
 ) -> models.SubmitReply:
     """Submit the stored configurations, files and estimates as a new sweep of the caller."""
     options = parse_json(models.RerunOptions, await read_body(request, _MAX_OPTIONS_BYTES) or b"{}")
-    key = options.idempotency_key or ""
-    async with _hold_submission_slot(request, user):
-        entry = await rebuild_entry(request.app.state.tasks, agent.host.state, sweep)
-        precisions = await _read_requested_precisions(agent.host.state, sweep)
-        agent.host.state.sweeps.require_not_deleted(sweep.sweep_id)
-        entry = replace(
-            entry, owner=user.name, idempotency_key=key, requested_precisions=precisions
-        )
-        return await _append_sweep(request, agent, user, response, entry, header_key)
+    key = options.idempotency_key or header_key
+    read_source = contextlib.asynccontextmanager(_read_sweep)(request, agent, sweep_id)
+    try:
+        async with read_source as sweep, _hold_submission_slot(request, user):
+            entry = await rebuild_entry(request.app.state.tasks, agent.host.state, sweep)
+            precisions = await _read_requested_precisions(agent.host.state, sweep)
+            agent.host.state.sweeps.require_not_deleted(sweep_id)
+            entry = replace(entry, requested_precisions=precisions, source_id=sweep_id)
+            entry = replace(entry, owner=user.name, idempotency_key=key)
+            return await _append_sweep(request, agent, user, response, entry, header_key)
+    except SweepDeletedError:
+        rerun = agent.host.state.get_sweep(SubmitSweep(user.name, key, "", []).sweep_id)
+        if rerun is None or rerun.source_id != sweep_id:
+            raise
+        return models.SubmitReply(sweep_id=rerun.sweep_id)  # An earlier attempt has created it.
 
 
 def _parse_states(spellings: Sequence[str] | None) -> list[str]:
