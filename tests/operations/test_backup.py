@@ -2,10 +2,13 @@ import asyncio
 import itertools
 import shutil
 import signal
+import subprocess
+import sys
 
 import pytest
 
 from qpunet.control.ledger.entries import EndConfiguration
+from qpunet.control.replication.replica_copy import create_directory_atomically
 from qpunet.operations import backup as backup_module
 from qpunet.operations.backup import back_up_cluster, restore_backup
 from qpunet.support.errors import InvalidInputError, QpunetError, UnavailableError
@@ -130,3 +133,22 @@ async def test_lost_circuit_blocks_no_backup_or_restore_of_the_other_sweeps(tmp_
         assert await restored.count_batches(2) == 2
         ending = EndConfiguration(get_key(sweep), "failed", "it has already failed")
         assert (await restored.append(0, ending)).status == "duplicate"
+
+
+@run_async
+async def test_backup_deletes_the_copy_of_a_killed_one_but_not_of_a_running_one(tmp_path):
+    program = (
+        "import os, pathlib, sys\n"
+        "from qpunet.control.replication.replica_copy import create_directory_atomically\n"
+        "with create_directory_atomically(pathlib.Path(sys.argv[1])):\n"
+        "    os._exit(0)"
+    )
+    backups = tmp_path / "backups"
+    async with LedgerCluster(tmp_path / "old", 1) as cluster:
+        with create_directory_atomically(backups / "running") as directory:
+            (directory / "file").touch()
+            subprocess.run([sys.executable, "-c", program, backups / "killed"], check=True)
+            assert len(list(backups.iterdir())) == 2
+            await back_up_cluster(cluster.directory, backups / "next")
+    assert sorted(path.name for path in backups.iterdir()) == ["next", "running"]
+    assert (backups / "running" / "file").exists()

@@ -3,7 +3,7 @@
 import shutil
 import tempfile
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from qpunet.control.ledger.blobs import BLOB_DIRECTORY_NAME, BlobStore
@@ -14,6 +14,16 @@ from qpunet.support.durable_files import (
     sync_path,
 )
 from qpunet.support.errors import InvalidInputError, QpunetError, StorageFullError
+from qpunet.support.file_locks import FileLock, FileLockError
+
+_PARTIAL_PREFIX, _PARTIAL_SUFFIX, _LOCK_FILE_NAME = "qpunet-", ".partial", "writer.lock"
+
+
+def _delete_abandoned_copies(directory: Path) -> None:
+    """Delete the partial directories in `directory` whose writers have been killed."""
+    for path in directory.glob(f"{_PARTIAL_PREFIX}*{_PARTIAL_SUFFIX}"):
+        with suppress(OSError), FileLock(path / _LOCK_FILE_NAME, is_blocking=False):
+            shutil.rmtree(path)
 
 
 @contextmanager
@@ -23,8 +33,14 @@ def create_directory_atomically(target: Path) -> Iterator[Path]:
         raise InvalidInputError(f"{target} already exists")
     try:
         create_private_directory(target.parent)
-        with tempfile.TemporaryDirectory(".partial", dir=target.parent) as parent:
-            directory = Path(parent, target.name)
+        _delete_abandoned_copies(target.parent)
+        with (
+            tempfile.TemporaryDirectory(_PARTIAL_SUFFIX, _PARTIAL_PREFIX, target.parent) as parent,
+            ExitStack() as cleanup,
+        ):
+            with suppress(FileLockError):  # Then no other process can lock and delete it either.
+                cleanup.enter_context(FileLock(Path(parent, _LOCK_FILE_NAME), create_mode=0o600))
+            directory = Path(parent, "copy")
             create_private_directory(directory)
             yield directory
             replace_durably(directory, target)
