@@ -199,3 +199,22 @@ def test_growth_does_not_carry_out_a_leave_that_sent_no_request(tmp_path):
     (directory / "identity/host-2/removal-requested").touch()
     run_cluster_command("up", directory, "--hosts=4", "--cores=0")
     assert sorted(path.name for path in directory.glob("host-*")) == [f"host-{i}" for i in range(4)]
+
+
+@pytest.mark.parametrize("kind", ["member", "local", "output"])
+def test_start_rewrites_damaged_identity_files_and_settings(tmp_path, kind):
+    directory = tmp_path / "data"
+    if kind == "output":
+        enable_temporary_keys(directory)
+    if kind == "member":
+        start_single_host(directory)
+    else:
+        run_cluster_command("up", directory, "--hosts=1", "--cores=0")
+    names = list_members(directory / "client.toml")
+    for pattern in ("*/*/key.pem", "*/*/ca.pem", "*/*/host.json", "machine.json"):
+        [path] = directory.glob(pattern)
+        run_cluster_command("down", directory)
+        path.write_bytes(bytes(100))
+        run_cluster_command("up", directory, "--cores=0")
+        assert list_members(directory / "client.toml") == names
+    assert not list(directory.glob("client.toml.former-*"))

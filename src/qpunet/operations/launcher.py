@@ -262,6 +262,7 @@ def _register_user(directory: DataDirectory) -> Iterator[None]:
 
 def _require_startable(directory: DataDirectory) -> None:
     """Finish an interrupted `leave`. Raise if a start would use a wrong or an empty ledger."""
+    provisioning.move_damaged_files_aside(directory)
     removal.finish_removals(directory)
     provisioning.upgrade_join_file(directory)
     provisioning.require_cluster_or_new_directory(directory)

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import msgspec
 from msgspec.structs import replace
 
 from qpunet.control.ledger.entries import AddUser
@@ -28,6 +29,7 @@ from qpunet.operations.hosts import (
     count_local_hosts,
     create_local_hosts,
     has_cluster_files,
+    is_host_running,
     replace_local_authority,
     require_unused_directory,
 )
@@ -57,6 +59,30 @@ def upgrade_join_file(directory: DataDirectory) -> None:
     """Rename the `join.json` of version 0.4 or earlier, which holds the authority's key."""
     if has_authority_key(path := directory.path / identity.JOIN_FILE_NAME):
         replace_durably(path, directory.path / identity.AUTHORITY_FILE_NAME)
+
+
+def _is_damaged(path: Path, document_type: type) -> bool:
+    try:
+        msgspec.json.decode(path.read_text("utf-8-sig"), type=document_type)
+    except (ValueError, msgspec.DecodeError):
+        return True
+    return False
+
+
+def move_damaged_files_aside(directory: DataDirectory) -> None:
+    """Make damaged settings and identities count as lost, so that the start writes them again."""
+    host_files = list(directory.path.glob("identity/*/host.json"))
+    path = directory.settings_file
+    if host_files and path.exists() and _is_damaged(path, MachineSettings):
+        directory.move_aside(path)
+    has_keys = has_cluster_files(directory.path)  # Temporary keys are absent at rest.
+    for path in host_files:
+        host = identity.HostIdentity(directory.path, path.parent.name, address="", port=0)
+        is_damaged = _is_damaged(path, identity.HostFile)
+        if (is_damaged or (has_keys and host.credentials.is_damaged())) and not is_host_running(
+            host
+        ):
+            directory.move_aside(path)
 
 
 def _add_administrator(directory: DataDirectory) -> list[AddUser]:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.types import CertificatePublicKeyTypes
@@ -21,6 +22,15 @@ from qpunet.support.durable_files import write_durably
 # Validity is unbounded in practice, so that a wrong clock cannot disconnect a host.
 _VALID_FROM = datetime(1970, 1, 2, tzinfo=UTC)
 _VALID_UNTIL = datetime(9999, 12, 31, tzinfo=UTC)
+
+_DAMAGE_ERRORS = (
+    FileNotFoundError,
+    ValueError,
+    ssl.SSLError,
+    InvalidSignature,
+    UnsupportedAlgorithm,
+    x509.InvalidVersion,
+)
 
 
 class KeyPair(msgspec.Struct, frozen=True):
@@ -50,6 +60,19 @@ class Credentials:
     key_path: Path
     revoked_serials_path: Path
     crl_path: Path
+
+    def is_damaged(self) -> bool:
+        """Return whether the key or a certificate is missing, or fails verification."""
+        try:
+            self.create_context(is_server=True)
+            authority = x509.load_pem_x509_certificate(self.ca_path.read_bytes())
+            certificate = x509.load_pem_x509_certificate(self.certificate_path.read_bytes())
+            authority.verify_directly_issued_by(authority)
+            certificate.verify_directly_issued_by(authority)
+            _load_key(self.key_path.read_bytes())
+        except _DAMAGE_ERRORS:
+            return True
+        return False
 
     def read_serial(self) -> str:
         """Return the serial number of this host's certificate."""
