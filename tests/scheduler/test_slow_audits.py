@@ -110,3 +110,13 @@ def test_a_family_does_not_wait_for_a_host_to_repeat_its_search(ledger):
     assert cluster.state.get_plan(key) is None  # No host has verified them.
     cluster.run_until_idle()
     assert cluster.list_counts(key) == [("completed", BATCH_SIZE, 0)] * 4
+
+
+@pytest.mark.parametrize("is_spinning", [False, True])
+def test_a_host_without_cores_repeats_the_stuck_audit_of_the_only_other_worker(ledger, is_spinning):
+    cluster, key, auditor = start_audit(ledger, "ab", "plan")
+    cluster.advance_time(15, lambda second: (is_spinning * second, 0))
+    assert find_auditors(cluster, "plan") == [auditor]
+    cluster.advance_time(30, lambda second: (is_spinning * (15 + second), 0))
+    cluster.run_until_idle([name for name in cluster.machines if name != auditor])
+    assert cluster.state.get_plan(key)

@@ -33,11 +33,15 @@ class Disk:
         self.full_count = 0
         self._indices = itertools.count()
 
-    async def open_programs(self, user, size_mib, handle_wait=lambda: None, **options):
+    async def open_programs(
+        self, user, size_mib, handle_wait=lambda: None, *, wait_s=0, cpu_seconds=0, **options
+    ):
         key = ConfigurationKey(user, next(self._indices))
 
         async def build():
-            await asyncio.sleep(0)
+            await asyncio.sleep(wait_s)
+            if cpu_seconds:
+                claim.account.seconds = cpu_seconds
             if size_mib << 20 > self.cache._get_free_bytes():
                 self.full_count += 1
                 raise OSError(errno.ENOSPC, "No space left on device")
@@ -71,8 +75,28 @@ async def test_the_user_who_holds_the_most_makes_room(disk):
 
 @run_async
 async def test_builds_of_an_unknown_size_that_fill_the_disk_run_again(disk):
-    keys = await asyncio.gather(*(disk.open_programs("ada", 30) for _ in range(8)))
+    keys = await asyncio.gather(*(disk.open_programs("ada", 30 + index) for index in range(8)))
     assert disk.full_count and disk.list_open(keys)
+
+
+@run_async
+async def test_builds_of_one_new_circuit_stay_within_the_disk(disk):
+    keys = await asyncio.gather(*(disk.open_programs("ada", 30) for _ in range(8)))
+    assert not disk.full_count and disk.list_open(keys)
+
+
+@run_async
+async def test_a_builds_wait_does_not_keep_its_programs_open(disk):
+    await disk.open_programs("ada", 50, wait_s=0.2)
+    await disk.open_programs("grace", 50, pytest.fail)
+
+
+@run_async
+async def test_a_slightly_larger_new_program_does_not_protect_older_ones(disk):
+    keys = [await disk.open_programs(user, 25) for user in ("ada", "bob")]
+    keys.append(await disk.open_programs("grace", 26, cpu_seconds=1e6))
+    keys.append(await disk.open_programs("hedy", 25, pytest.fail))
+    assert disk.list_open(keys) == keys[1:]
 
 
 @run_async

@@ -224,7 +224,7 @@ class LeaseRunner:
         source, lease = member.source, self.lease
         size_key = get_size_key(source.configuration_json, source.circuit_digest)
         user = lease.user.removesuffix("/urgent")
-        return DiskClaim(source.key, user, size_key, self._is_audit)
+        return DiskClaim(source.key, user, size_key, self._is_audit, member.account)
 
     @property
     def _is_audit(self) -> bool:

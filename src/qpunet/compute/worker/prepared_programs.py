@@ -20,6 +20,7 @@ from qpunet.compute.gangs.batch_program import BatchProgram
 from qpunet.compute.worker.program_cache import ProgramCache, ProgramDirectory, list_directory_names
 from qpunet.compute.worker.size_history import SizeHistory
 from qpunet.compute.worker.subprocess_tasks import MANIFEST_FILE_NAME, Manifest
+from qpunet.compute.worker.subprocesses import CpuAccount
 from qpunet.spec.plans import ConfigurationKey, Phase, Plan
 from qpunet.support.leases.orders import Programs
 from qpunet.support.processes.failure_causes import LOCAL_ERRORS
@@ -43,7 +44,7 @@ _LEASED_FRACTION = 3 / 4
 """The leader is offered this part of the budget. The rest is for audits and new users."""
 
 _MAX_UNKNOWN_BYTES = 160 << 20
-"""The size that is assumed for a new circuit, if that is small. The reference circuit's fits it."""
+"""The size that is assumed for a new circuit. The reference circuit's fits it."""
 
 _BUILD_ATTEMPT_COUNT, _RETRY_SIZE_FACTOR = 3, 4
 _POLL_INTERVAL_S = 0.2
@@ -56,6 +57,7 @@ class DiskClaim:
     Attributes:
         size_key: equal for programs of about equal size.
         is_for_audit: as in `Prepared`.
+        account: has the CPU time of their build, which excludes its wait for memory.
         closable_at: from then on they may be closed for others.
         use_count: the leases that run them. Released programs close after the last one.
     """
@@ -64,6 +66,7 @@ class DiskClaim:
     user: str
     size_key: Hashable
     is_for_audit: bool
+    account: CpuAccount = field(default_factory=CpuAccount)
     size_bytes: int = 0
     directory: ProgramDirectory | None = None
     opened_at: float = 0.0
@@ -155,17 +158,14 @@ class PreparedPrograms:
             handle_wait: called if there is no space at first.
             is_cached: the directory exists, as when another host of the machine has it open.
         """
-        unknown_bytes = min(int(_SMALL_FRACTION * self._compute_budget()), _MAX_UNKNOWN_BYTES)
         earlier, attempt_count = self._open_claims.get(claim.key), 0
         needs_space = not is_cached or claim.key in self._displaced_keys
         while claim.directory is None:
             attempt_count += 1
-            expected_bytes = self._sizes.get_size(claim.size_key, unknown_bytes)
-            claim.size_bytes = max(expected_bytes, _RETRY_SIZE_FACTOR * claim.size_bytes)
+            claim.size_bytes = max(self._predict_size(claim), _RETRY_SIZE_FACTOR * claim.size_bytes)
             try:
                 if needs_space or attempt_count > 1:
                     await self._wait_for_space(claim, handle_wait)
-                started_at = time.monotonic()
                 claim.directory = await build()
             except LOCAL_ERRORS as error:
                 is_full = getattr(error, "errno", None) in (errno.ENOSPC, errno.EDQUOT)
@@ -178,8 +178,11 @@ class PreparedPrograms:
         self.release(claim.key)
         claim.size_bytes = self._latest_bytes = claim.directory.size_bytes
         claim.opened_at = now = time.monotonic()
-        claim.closable_at = now + max(_MIN_OPEN_S, _OPEN_TIME_FACTOR * (now - started_at))
+        claim.closable_at = now + max(_MIN_OPEN_S, _OPEN_TIME_FACTOR * claim.account.seconds)
         claim.closable_at = max(claim.closable_at, earlier.closable_at if earlier else 0.0)
+        if not self._sizes.get_size(claim.size_key, 0):
+            for other in self._list_unbuilt_peers(claim):
+                other.size_bytes = claim.size_bytes
         self._sizes.record_size(claim.size_key, claim.size_bytes)
         self._open_claims[claim.key], self._admitted[claim] = claim, None
         return claim.directory
@@ -231,6 +234,17 @@ class PreparedPrograms:
         count = _LEASED_FRACTION * budget * len(sizes) / max(sum(sizes), 1)
         return max(int(min(count, self._max_count)), 1)
 
+    def _list_unbuilt_peers(self, claim: DiskClaim) -> list[DiskClaim]:
+        claims = (*self._admitted, *self._waiting)
+        return [x for x in claims if x.size_key == claim.size_key and x.directory is None]
+
+    def _predict_size(self, claim: DiskClaim) -> int:
+        """Only the first build of a new circuit counts as small, since all may be large."""
+        unknown_bytes = _MAX_UNKNOWN_BYTES
+        if not self._list_unbuilt_peers(claim):
+            unknown_bytes = min(int(_SMALL_FRACTION * self._compute_budget()), unknown_bytes)
+        return self._sizes.get_size(claim.size_key, unknown_bytes)
+
     def _close_if_unused(self, claim: DiskClaim) -> None:
         if claim.is_released and not claim.use_count and claim.directory:
             claim.directory.close()
@@ -273,7 +287,10 @@ class PreparedPrograms:
         return total_bytes <= budget and self._may_build(claim, budget)
 
     def _release_excess(self, budget: int, added_bytes: int) -> bool:
-        """Release one directory if `added_bytes` do not fit, and return whether that happened."""
+        """Release one directory if `added_bytes` do not fit, and return whether that happened.
+
+        Any user with over half of the largest sum may lose one, since the largest is often new.
+        """
         claims = [claim for claim in self._admitted if not claim.is_released]
         if added_bytes + sum(_get_charge(claim, budget) for claim in claims) <= budget:
             return False
@@ -285,9 +302,10 @@ class PreparedPrograms:
             claim
             for claim in self._open_claims.values()
             if (claim.is_for_audit and not claim.use_count)
-            or (user_bytes[claim.user] == max_bytes and now >= claim.closable_at)
+            or (2 * user_bytes[claim.user] > max_bytes and now >= claim.closable_at)
         ]
-        if victim := min(candidates, key=lambda x: (x.use_count, not x.is_for_audit), default=None):
+        candidates.sort(key=lambda x: (x.use_count, not x.is_for_audit, -user_bytes[x.user]))
+        if victim := next(iter(candidates), None):
             self.release(victim.key)
             if self._waiting:
                 self._displaced_keys.add(victim.key)

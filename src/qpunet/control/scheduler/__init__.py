@@ -14,7 +14,8 @@ other users do.
 First results. A budget may be overdrawn, since a lease's cost is unknown until it ends. It pays for
 at most one compilation more than its user's share of cores at once, and for a batch of over 2 CPU
 seconds only while it is half full. A user below the median virtual time keeps half of it, unless
-that user has later sweeps that would starve.
+that user has later sweeps that would starve. A machine on which one such compilation for each slot
+waits gets further ones only for sweeps with half of their shots. Batches use the cores meanwhile.
 
 A *family* is up to 12 configurations of a sweep that differ only in circuit file, basis, noise,
 fidelity, coherence times, built-in decoder or shots. A machine compiles a family's members, and

@@ -6,6 +6,7 @@ from qpunet.control.scheduler.auditors import Auditors, can_audit
 from qpunet.control.scheduler.grants import Granter
 from qpunet.control.scheduler.machines import Executor, Task
 from qpunet.control.scheduler.slow_audits import find_slow_audit, list_faster_auditors
+from qpunet.control.scheduler.stragglers import STALL_TIMEOUT_S
 from qpunet.control.scheduler.window_pairs import pair_window
 from qpunet.control.scheduler.windows import Window, WindowTable
 
@@ -43,11 +44,16 @@ class AuditLeases:
         return False
 
     def repeat_slow_audit(self, window: Window, now: float) -> None:
-        """Give the running audit of `window` to a second auditor, if that would be much faster."""
+        """Give the running audit of `window` to a second auditor, if that would be much faster.
+
+        A host that does not compute is the last resort, once the auditor has long been slow.
+        """
         if now < window.next_review_time or (lease := find_slow_audit(window, now)) is None:
             return
         window.next_review_time = now + _REVIEW_INTERVAL_S
         candidates = self._auditors.list_deciding_auditors(window, now)
+        is_slow = now < lease.executor.slow_until or now > lease.started_at + STALL_TIMEOUT_S
+        candidates = [x for x in candidates if x.accepts_runs] or (candidates if is_slow else [])
         candidates = list_faster_auditors(window, lease, candidates, now)
         if executor := self._auditors.choose_auditor(window, candidates, now):
             lease.executor.slow_until = now + _SLOW_PERIOD_S

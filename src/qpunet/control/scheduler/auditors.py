@@ -11,6 +11,7 @@ from qpunet.control.scheduler.failures import is_lasting_span
 from qpunet.control.scheduler.machines import ActiveLease, Executor, Machine, MachineTable
 from qpunet.control.scheduler.protocol import get_hostname, is_same_machine
 from qpunet.control.scheduler.trust import Trust
+from qpunet.control.scheduler.user_queue import SMALL_SWEEP_RATIO
 from qpunet.control.scheduler.window_pairs import find_dependents
 from qpunet.control.scheduler.windows import Window
 from qpunet.control.scheduler.work import Work
@@ -33,7 +34,7 @@ _MAX_EXTRA_AUDIT_COUNT = 8
 _MAX_DEFERRABLE_FRACTION = 0.2
 """Of a busy machine, for the windows of lost workers. A mass loss leaves minutes of such audits."""
 
-_SMALL_SWEEP_RATIO, _STALL_TIMEOUT_S = 2, 5.0
+_STALL_TIMEOUT_S = 5.0
 
 _HOST_AUDIT_INTERVAL_S = 60.0
 """A host takes an audit this often even if workers could, since they may all have one fault."""
@@ -82,7 +83,7 @@ def _can_overtake(window: Window, lease: ActiveLease, now: float) -> bool:
         window.is_urgent
         or lease.is_long
         or now > lease.progressed_at + _STALL_TIMEOUT_S
-        or _SMALL_SWEEP_RATIO * sweep.shot_count <= lease.sweep.shot_count
+        or SMALL_SWEEP_RATIO * sweep.shot_count <= lease.sweep.shot_count
     )
 
 
@@ -271,12 +272,12 @@ class Auditors:
         )
 
     def list_deciding_auditors(self, window: Window, now: float) -> list[Executor]:
-        """Return the computing candidates of other machines whose agreement ends the round."""
+        """Return the candidates of other machines whose agreement ends the round."""
         is_verified, capability = self._trust.is_verified, window.capability
         return [
             x
             for x in self.list_candidates(window, now) or ()
-            if x.accepts_runs and not is_same_machine(x.identity, window.worker_id)
+            if not is_same_machine(x.identity, window.worker_id)
             if window.is_from_host
             or not x.machine.is_worker
             or is_verified(window.worker_id, capability)

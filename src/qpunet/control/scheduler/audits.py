@@ -52,7 +52,8 @@ time on the windows of lost workers whose programs it lacks, unless they end a c
 
 Once an audit has taken 2 s longer than the worker's lease, a second machine runs it too, if that
 should need under half of the remaining time. Unless the first auditor still ends first, it is then
-the last choice for 60 s.
+the last choice for 60 s. If no other machine can, a host that does not compute is that second
+machine: after 30 s, or at once during those 60 s.
 
 An auditor is passed over if it lacks the decoder or the memory, fails, or has had transient
 failures for 15 s. So is one that *blocks*:

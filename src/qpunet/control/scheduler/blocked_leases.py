@@ -38,6 +38,14 @@ class BlockedLeases:
     def __init__(self) -> None:
         self._reasons: dict[ActiveLease, str] = {}
 
+    def review_compilation(self, lease: ActiveLease, now: float) -> None:
+        """While a compilation waits, it keeps its slot but leaves the cores to open programs.
+
+        A machine without any may be hung, so it must not count as idle.
+        """
+        is_yielding = lease.is_waiting(now) and lease.executor.machine.held
+        _change_member_load(lease, -lease.member_load if is_yielding else lease.blocked_load)
+
     def review_lease(self, lease: ActiveLease, now: float) -> None:
         """Apply the latest usage of a lease of batches or runs."""
         is_blocked = bool(lease.running_count) and _is_blocked(lease, now)

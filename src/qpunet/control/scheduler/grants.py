@@ -11,7 +11,7 @@ from qpunet.control.scheduler.machines import ActiveLease, Executor, Machine, Ma
 from qpunet.control.scheduler.placement import Placement
 from qpunet.control.scheduler.protocol import Assignment, Grant
 from qpunet.control.scheduler.searches import SearchTable
-from qpunet.control.scheduler.user_queue import SweepQueue, UserQueue
+from qpunet.control.scheduler.user_queue import SMALL_SWEEP_RATIO, SweepQueue, UserQueue
 from qpunet.control.scheduler.work_queue import WorkQueue
 
 _PRIORITY_INTERVAL_S = 0.5
@@ -44,6 +44,19 @@ def _rank_for_priority(machine: Machine) -> tuple[float, ...]:
     excess_load = (machine.load - 1) * machine.core_count
     urgent_load = machine.urgent_count / machine.core_count
     return machine.is_hung, urgent_load, excess_load, machine.compile_count
+
+
+def _has_compile_queue(machine: Machine, sweep: SweepQueue, now: float) -> bool:
+    """Return whether an urgent compilation of `sweep` would only lengthen a queue on `machine`.
+
+    A much smaller sweep may have a small circuit, which passes the others there.
+    """
+    return machine.slot_count <= sum(
+        lease.is_waiting(now) or not lease.cpu_seconds
+        for lease in machine.compilations
+        if lease.assignment.is_urgent and lease.running_count
+        if lease.sweep.shot_count < SMALL_SWEEP_RATIO * sweep.shot_count
+    )
 
 
 class Granter:
@@ -276,7 +289,9 @@ class Granter:
         machines.sort(key=_rank_for_priority)
         for machine in machines:
             has_capacity = machine.has_free_slot or machine.urgent_count < machine.slot_count
-            is_allowed = has_capacity or now >= machine.next_priority_time
+            is_allowed = has_capacity or (
+                now >= machine.next_priority_time and not _has_compile_queue(machine, sweep, now)
+            )
             is_usable = machine.slot_count and machine.accepts_leases(sweep.user)
             if is_allowed and is_usable and (task := placement.start_family(machine, sweep)):
                 if not has_capacity:

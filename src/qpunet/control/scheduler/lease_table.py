@@ -192,6 +192,8 @@ class LeaseTable:
             sweep.user.end_priority(sweep)
         if lease.assignment.kind == "run":
             self.blocked.review_lease(lease, now)
+        elif lease.is_compilation:
+            self.blocked.review_compilation(lease, now)
 
     def remove_lease(self, lease: ActiveLease) -> None:
         """Forget `lease`. What it has not committed becomes pending again."""

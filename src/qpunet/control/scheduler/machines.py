@@ -29,6 +29,9 @@ _UNCOMMITTED_LEASES_PER_CORE = 2
 _MAX_HELD_BATCH_COUNT = 256
 """Bounds the results that a host holds for one worker and configuration while audits are slow."""
 
+_WAITING_COMPILATION_S = 5.0
+"""A compilation without CPU time for this long waits for memory or disk space."""
+
 
 class Task(NamedTuple):
     """What a policy proposes to lease. `audited_plan` is the plan lease that an audit repeats."""
@@ -114,7 +117,7 @@ class ActiveLease:
     Attributes:
         works: those of its members that the queue had at the start.
         member_load, member_bytes: what each running member takes of the machine.
-        blocked_load: replaces `member_load` while its decoder is blocked.
+        blocked_load: replaces `member_load` while its decoder is blocked or its compilation waits.
         max_resident_count: at most this many members hold `member_bytes` at once.
         expected_seconds: its estimated CPU time.
         user_count: the number of users at the start.
@@ -172,6 +175,11 @@ class ActiveLease:
     def is_compilation(self) -> bool:
         return not self.assignment.indices
 
+    def is_waiting(self, now: float) -> bool:
+        """Return whether it is a compilation that waits, as for memory or disk space."""
+        is_idle = now > self.progressed_at + _WAITING_COMPILATION_S
+        return is_idle and self.is_compilation and self.running_count > 0
+
     @property
     def is_long(self) -> bool:
         if self.assignment.indices and self.works[0].is_long:
@@ -199,6 +207,7 @@ class Machine:
         has_window: whether this leader has seen any held batch or run of it.
         is_returning: its worker has had another session under this leader.
         is_hung: all of its leases have stalled, and none has made progress since.
+        progressed_at: when any of its leases last made progress.
         blocked_decoders: each `Work.user_decoder` whose blocked leases would fill it.
     """
 
@@ -226,6 +235,7 @@ class Machine:
     has_window: bool = False
     is_returning: bool = False
     is_hung: bool = False
+    progressed_at: float = -math.inf
     blocked_decoders: set[tuple[str, str | None]] = field(default_factory=set)
     next_priority_time: float = -math.inf
     next_overload_time: float = -math.inf

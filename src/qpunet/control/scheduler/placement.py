@@ -90,9 +90,6 @@ _LONG_COMPILE_SECONDS = 5.0
 _JOINABLE_AGE_S, _JOINABLE_AGE_S_PER_MACHINE = 0.5, 0.002
 """Listing a sweep's joinable families visits all its active ones, so the list is kept this long."""
 
-_WAITING_COMPILATION_S = 5.0
-"""A compilation without CPU time for this long waits for memory or disk space."""
-
 _START_RETRY_S = 0.1
 _OVERLOAD_AGE_S = 1.0
 
@@ -630,7 +627,7 @@ class Placement:
         if any(
             lease.is_claiming and lease.works[0].family is family and not lease.is_long
             for lease in machine.compilations
-            if not lease.running_count or self.now < lease.progressed_at + _WAITING_COMPILATION_S
+            if not lease.is_waiting(self.now)
         ):
             return None
         return self.choose_batches(machine, family.works, allows_long)

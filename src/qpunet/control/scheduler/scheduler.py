@@ -377,7 +377,7 @@ class Scheduler:
             if lease.running_count and is_straggler(lease, self._machines, now):
                 self._repeat_lease(lease, now)
             if lease.running_count and has_stalled(lease, now):
-                self._release_stalled_programs(lease.executor.machine, now)
+                self._release_stalled_programs(lease, now)
         elif isinstance(event, PlanStarted):
             if not (lease.works[0].has_ended or lease.works[0].batch_size):
                 self.audits.windows.open_plan_window(lease, now)
@@ -506,9 +506,15 @@ class Scheduler:
         if not work.batch_size and work.family is not family:
             work.former_family = family
 
-    def _release_stalled_programs(self, machine: Machine, now: float) -> None:
-        """If all leases of `machine` have stalled, let others run the works that it only holds."""
-        if all(has_stalled(lease, now) for lease in machine.list_leases()):
+    def _release_stalled_programs(self, lease: ActiveLease, now: float) -> None:
+        """If all leases of a machine have stalled, let others run the works that it only holds.
+
+        Those that have not begun count as stalled, if none has progressed since `lease` did.
+        """
+        machine = lease.executor.machine
+        has_stopped = machine.progressed_at <= lease.progressed_at
+        leases = (x for x in machine.list_leases() if x.cpu_seconds or not has_stopped)
+        if all(has_stalled(x, now) for x in leases):
             machine.is_hung = True
             for work in list(machine.held):
                 machine.forget_programs(work)

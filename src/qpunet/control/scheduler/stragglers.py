@@ -2,7 +2,7 @@
 
 from qpunet.control.scheduler.machines import ActiveLease, MachineTable
 
-_STALL_TIMEOUT_S = 30.0
+STALL_TIMEOUT_S = 30.0
 """A lease without progress for this long is repeated, even if no machine is idle."""
 
 _MIN_PROGRESS_CORES = 0.01
@@ -39,7 +39,7 @@ def record_progress(lease: ActiveLease, now: float) -> None:
     wait_s = now - lease.progressed_at
     if lease.cpu_seconds - lease.progressed_seconds > _MIN_PROGRESS_CORES * wait_s:
         lease.progressed_at, lease.progressed_seconds = now, lease.cpu_seconds
-        lease.executor.machine.is_hung = False
+        lease.executor.machine.is_hung, lease.executor.machine.progressed_at = False, now
         if lease.works[0].traits.decoder:
             lease.sweep.plugin_wait_s = max(lease.sweep.plugin_wait_s, wait_s)
         for other in () if lease.is_compilation else reversed(lease.executor.leases.values()):
@@ -50,9 +50,16 @@ def record_progress(lease: ActiveLease, now: float) -> None:
 
 
 def has_stalled(lease: ActiveLease, now: float) -> bool:
-    """Return whether `lease` has made no progress for too long."""
-    timeout_s = _HUNG_STALL_TIMEOUT_S if lease.executor.machine.is_hung else _STALL_TIMEOUT_S
-    return now > lease.progressed_at + max(timeout_s, 2 * lease.sweep.plugin_wait_s)
+    """Return whether `lease` has made no progress for too long.
+
+    A compilation that has not begun is queued behind its machine's other leases, so their progress
+    counts for it, up to `_RESULT_TIMEOUT_S`.
+    """
+    machine, progressed_at = lease.executor.machine, lease.progressed_at
+    if lease.is_compilation and not lease.cpu_seconds:
+        progressed_at += min(max(machine.progressed_at - progressed_at, 0.0), _RESULT_TIMEOUT_S)
+    timeout_s = _HUNG_STALL_TIMEOUT_S if machine.is_hung else STALL_TIMEOUT_S
+    return now > progressed_at + max(timeout_s, 2 * lease.sweep.plugin_wait_s)
 
 
 def get_undecoded_s(lease: ActiveLease, now: float) -> float:
@@ -66,7 +73,7 @@ def is_spinning(lease: ActiveLease, now: float) -> bool:
     if lease.works[0].is_measured:
         timeout_s += _OVERRUN_FACTOR * lease.expected_seconds
         if lease.assignment.phase == "sample" and _has_overrun(lease):
-            timeout_s = _STALL_TIMEOUT_S
+            timeout_s = STALL_TIMEOUT_S
     return lease.assignment.kind == "run" and get_undecoded_s(lease, now) > timeout_s
 
 

@@ -25,6 +25,9 @@ MAX_PRIORITY_SWEEPS = 8
 MAX_SIZE_RATIO = 0.02
 """Below this ratio, a sweep runs beside its user's first, which it thus hardly delays."""
 
+SMALL_SWEEP_RATIO = 2
+"""A sweep does not wait for the audits or first compilations of one with this multiple of shots."""
+
 _UNMEASURED_COMPILE_SECONDS = 2.0
 MAX_FAMILY_SIZE = 12
 """With this many on one timeline, a further configuration would save under 1% of a shot's time."""
