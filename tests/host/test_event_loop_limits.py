@@ -18,7 +18,7 @@ from qpunet.control.ledger.entries import CancelSweep, DeleteSweep
 from qpunet.control.scheduler.status import SchedulerStatus
 from qpunet.control.scheduler.traits import derive_traits
 from qpunet.host import subprocess_main
-from qpunet.host.server import stored_entries, submissions, sweep_routes, views
+from qpunet.host.server import result_sources, stored_entries, submissions, sweep_routes, views
 from qpunet.host.server.request_tasks import RequestTasks
 from qpunet.host.subprocess_tasks import ArchiveTask, ParseTask, ReplyBody
 from qpunet.spec.batches import Tally
@@ -100,6 +100,22 @@ def test_reading_outcome_counts_does_not_hold_the_event_loop(ledger, outcome_cou
     results = json.loads(document)["configurations"]
     assert [result["index"] for result in results] == [0, 1, 2, 3, 4]
     assert all(list(result["outcome_counts"].items()) == expected for result in results)
+
+
+def test_simultaneous_readers_encode_each_large_result_once(ledger, monkeypatch):
+    sweep_views, sweep_id = store_outcomes(ledger, dict.fromkeys(range(1 << 15), 1), 2)
+    encode_result = Mock(side_effect=result_sources.encode_result)
+    monkeypatch.setattr(result_sources, "encode_result", encode_result)
+
+    async def read_document():
+        [pieces] = await sweep_views.read_results([sweep_id], False)
+        return b"".join([piece async for piece in pieces])
+
+    async def read_documents():
+        return await asyncio.gather(*(read_document() for _ in range(5)))
+
+    assert len(set(asyncio.run(read_documents()))) == 1
+    assert encode_result.call_count == 2
 
 
 def test_a_deletion_ends_a_read_instead_of_emptying_its_results(ledger):

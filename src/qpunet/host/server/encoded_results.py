@@ -2,9 +2,11 @@
 
 import asyncio
 import time
+import weakref
 from collections import deque
 from collections.abc import AsyncIterator, Sequence
 from contextlib import suppress
+from typing import TypeGuard
 
 import msgspec
 import zstandard
@@ -39,6 +41,10 @@ _Entries = BoundedCache[ConfigurationKey, tuple[int, bytes]]
 """The revision of each result, and its compressed JSON."""
 
 
+def _is_large(source: bytes | ResultSource) -> TypeGuard[ResultSource]:
+    return isinstance(source, ResultSource) and source.size_bytes > MAX_INLINE_BYTES
+
+
 class ResultCache:
     """Results without `reason`, which changes while a configuration is queued.
 
@@ -54,6 +60,8 @@ class ResultCache:
         self._completed_keys = {
             x: deque[ConfigurationKey](maxlen=_MAX_PREFETCH_COUNT) for x in self._entries
         }
+        self.sweep_locks = weakref.WeakValueDictionary[str, asyncio.Lock]()
+        """Held while a sweep's large results are encoded, so that other readers find them."""
         self._prefetch_task: asyncio.Task[None] | None = None
         host.subscribe(self._handle_ledger_change)
 
@@ -90,7 +98,7 @@ class ResultCache:
                 with suppress(UnavailableError, SweepDeletedError):
                     row = read_row(state, self._completed_keys[is_detailed].popleft())
                     source = read_source(state, row, None, is_detailed)
-                    if source.size_bytes <= MAX_INLINE_BYTES:
+                    if not _is_large(source):
                         result = compress_result(encode_result(source, is_detailed))
                         self.put_result(row.status, is_detailed, result)
                 await asyncio.sleep((time.thread_time() - started_at) / _PREFETCH_DUTY_CYCLE)
@@ -128,15 +136,12 @@ class ResultReader:
         cached = self._cache.get_result(row.status, self._is_detailed)
         return cached or read_source(self._state, row, retained, self._is_detailed)
 
-    async def _encode_large_results(
-        self, first_source: ResultSource, next_rows: Sequence[ConfigurationRow]
-    ) -> bytes:
-        """Return the compressed result of `first_source`, and retain those of large `next_rows`."""
-        statuses, size_bytes = [first_source.row.status], first_source.size_bytes
-        sources = [msgspec.json.encode(first_source)]
-        async for row in iterate_cooperatively(next_rows):
+    async def _encode_large_results(self, rows: Sequence[ConfigurationRow]) -> None:
+        """Retain the results of the first `rows`, as far as they are large and not cached."""
+        statuses, sources, size_bytes = [], [], 0
+        async for row in iterate_cooperatively(rows):
             source = self._read_row(row) if size_bytes < _TASK_BYTES else b""
-            if isinstance(source, bytes) or source.size_bytes <= MAX_INLINE_BYTES:
+            if not _is_large(source):
                 break
             statuses.append(row.status)
             sources.append(msgspec.json.encode(source))
@@ -147,16 +152,17 @@ class ResultReader:
         for status, result in zip(statuses, encoded.results, strict=True):
             self._retained[status.key] = result
             self._cache.put_result(status, self._is_detailed, result)
-        return encoded.results[0]
 
     async def iterate_results(
         self, rows: Sequence[ConfigurationRow], explanations: Sequence[Document]
     ) -> AsyncIterator[bytes]:
         """Yield the JSON of the result of each of `rows`, with the fields of its explanation."""
         async for index, row in iterate_cooperatively(enumerate(rows)):
-            source = self._read_row(row)
-            if isinstance(source, ResultSource) and source.size_bytes > MAX_INLINE_BYTES:
-                source = await self._encode_large_results(source, rows[index + 1 :])
+            while _is_large(source := self._read_row(row)):
+                async with self._cache.sweep_locks.setdefault(
+                    row.status.key.sweep_id, asyncio.Lock()
+                ):
+                    await self._encode_large_results(rows[index:])
             if isinstance(source, bytes):
                 result = _DECOMPRESSOR.decompress(source)
             else:
