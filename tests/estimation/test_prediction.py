@@ -11,6 +11,7 @@ from benchmarks.estimation.exact_rates import build_repetition_codes
 from qpunet.simulation.circuit.generators import generate_circuit_text
 from qpunet.simulation.circuit.parser import parse_circuit
 from qpunet.simulation.error_model.graphs import find_logical_graph
+from qpunet.simulation.estimation.model_file import write_uncut_model
 from qpunet.simulation.estimation.prediction import (
     DetectorGraph,
     measure_distances,
@@ -18,6 +19,7 @@ from qpunet.simulation.estimation.prediction import (
     predict_errors,
 )
 from qpunet.simulation.estimation.prediction_walks import build_logical_class
+from qpunet.simulation.estimation.runs import Estimator
 from tests.analysis.test_comparison import compare_partitions
 from tests.support.estimates import create_estimator
 from tests.support.plans import sample_error_rate
@@ -243,7 +245,6 @@ def test_rare_shortcut_does_not_lower_the_prediction():
     assert prediction.error_rate is None
 
 
-@pytest.mark.xfail(reason="the fit is too steep near threshold", raises=AssertionError)
 def test_prediction_of_a_large_code_near_threshold_is_within_a_factor_of_ten():
     memory = stim.Circuit.generated(
         "surface_code:rotated_memory_x",
@@ -261,6 +262,38 @@ def test_prediction_of_a_large_code_near_threshold_is_within_a_factor_of_ten():
         parse_circuit(str(memory)),
     )
     assert expected / 10 < predict_error_rate(circuit, circuit)
+
+
+def test_prediction_of_a_large_cut_with_noisy_seams_is_within_a_factor_of_ten():
+    text = generate_circuit_text("surface_code:rotated_memory_x", 31, 20, 0.001)
+    plan = {"partition": "graph", "remote_gate": "gate", "effort": 0.1}
+    sections = {"network": {"qpu_count": 52}, "link": {"fidelity": 0.93}, "qpu": {"t2": 60}}
+    compiled = compile_text(text, sections, {"plan": plan})
+    expected = sample_error_rate(compiled, 5000)
+    assert expected / 10 < compiled.summary["predicted_error_rate"] < 10 * expected
+
+
+@pytest.mark.parametrize(
+    ("generator", "distance", "qpu_count", "fidelity"),
+    [("surface_code:rotated_memory_x", 9, 4, 0.97), ("repetition_code:memory", 7, 4, 0.95)],
+)
+def test_prediction_of_noisy_pairs_beside_clean_gates_is_within_a_factor_of_ten(
+    generator, distance, qpu_count, fidelity, tmp_path
+):
+    text = generate_circuit_text(generator, distance, distance, 1e-9)
+    plan = {"partition": "graph", "remote_gate": "state", "effort": 0.1}
+    sections = {"network": {"qpu_count": qpu_count}, "link": {"fidelity": fidelity}, "plan": plan}
+    compiled = compile_text(text, sections, {"qpu": {"t2": "inf", "protocol_error": 1e-9}})
+    expected = estimate_rate(compiled, tmp_path)
+    assert expected / 10 < compiled.summary["predicted_error_rate"] < 10 * expected
+
+
+@pytest.mark.xfail(reason="the fit assumes a surface code's entropy", raises=AssertionError)
+def test_prediction_of_a_noisy_repetition_memory_is_within_a_factor_of_ten(tmp_path):
+    circuit = parse_circuit(generate_circuit_text("repetition_code:memory", 21, 21, 0.02))
+    write_uncut_model(circuit, "matching", tmp_path)
+    expected = np.mean([Estimator(tmp_path).execute_run(0, index).rate for index in range(3)])
+    assert predict_error_rate(circuit, circuit) < 10 * expected
 
 
 @pytest.mark.parametrize("basis", "xz")

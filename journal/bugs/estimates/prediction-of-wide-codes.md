@@ -43,7 +43,42 @@ Wrong guess: that the likeliest walk's length would be the robust choice. Noisy 
 
 **Cost.** Two distance-31 memories took 135 to 143 and 104 to 137 ms for the prediction, against 93 to 100 and 73 to 91 ms, in three alternating runs. That is under 1% of a plan. About one circuit in ten of this sample, which favours wide codes, has no figure.
 
+## That fit was too low for the main job
+
+**Found** by a developer (a model), on about 880 new circuits with sampled or estimated rates. The reference circuit at fidelities 0.93 and 0.95 was predicted 30 to 150 times too low, which no test or release showed.
+Large phenomenological codes were up to 450 times too low, and cuts with nearly clean gates 10,000 times too low to 190 times too high.
+
+**Causes.**
+
+1. The fit's circuits were the quick ones. Its law near threshold fell too steeply with the distance, and ignored that a graph's threshold depends on its degree.
+2. With uneven noise no power of a walk sum holds: a noisy edge is nearly free, and a rare one counts linearly.
+3. The union bound had walks of up to twice the distance. A longer chain of noisy pairs put that "bound" 10,000 times below the rate.
+
+**Fix.** The law near threshold has exponents that depend on the edges for each node, and a term for the distance. If an edge is 1,000 times likelier than the median one, a small graph instead gets its union bound,
+times a fitted factor for the walks that one error defeats. That bound has walks of three times the distance. The law at low noise and the rule for `null` are unchanged.
+
+| Circuits with a figure | Count | Over 10 times off, before | After | Root mean square of ln, before | After |
+|---|---|---|---|---|---|
+| Uncut, circuit noise | 143 | 1 | 2 | 0.67 | 0.75 |
+| Uncut, phenomenological | 162 | 23 | 1 | 1.68 | 0.64 |
+| Cuts up to distance 17 | 211 | 1 | 0 | 0.74 | 0.56 |
+| Cuts with local noise of 1e-9 to 1e-4 | 253 | 40 | 6 | 1.94 | 0.91 |
+| Cuts of distances 13 to 31, few rounds | 69 | 6 | 0 | 1.25 | 0.67 |
+| The reference circuit and others of its size | 23 | 9 | 0 | 2.88 | 0.91 |
+| Drawn after the fit, like the first four rows | 251 | 22 | 5 | 1.39 | 0.84 |
+
+Rates without 10 sampled errors are the mean of 1 to 4 estimation runs.
+
+**Tried.** One linear law in up to nine moments of the walks left 24 of 290 circuits over 10 times off. The union bound's law on all small graphs helped uneven noise as much, but was worse on uncut codes.
+Refitting the law at low noise without the bound's gradient still left 24 uneven cuts off. Walks of five times the distance made the bound too loose.
+
+**Test.** `test_prediction_of_a_large_cut_with_noisy_seams_is_within_a_factor_of_ten`, `test_prediction_of_noisy_pairs_beside_clean_gates_is_within_a_factor_of_ten`
+and `test_prediction_of_a_large_code_near_threshold_is_within_a_factor_of_ten`.
+
+**Cost.** The reference circuit's sums take 0.21 to 0.26 s instead of 0.18 to 0.21 s. Two noisy repetition memories of distances 17 and 21 went from 5 and 8 times too high to about 25.
+
 ## Still open
 
-A fit has no guarantee. A phenomenological code of distance 21 near threshold is about 20 times too low (`test_prediction_of_a_large_code_near_threshold_is_within_a_factor_of_ten`), and one cut with local noise of 1e-9 is 31 times too high.
+A fit has no guarantee. The law at low noise assumes a rotated surface code's number of walks. It is too high for those repetition memories (`test_prediction_of_a_noisy_repetition_memory_is_within_a_factor_of_ten`),
+and large unrotated codes with phenomenological noise are up to 60 times too low.
 Only an upper and a lower bound within 100 times of each other could guarantee the factor of 10. The union bound is 1e5 to 1e16 times the rate from distance 21 on, so that rule would leave no figure for the circuits that need one.

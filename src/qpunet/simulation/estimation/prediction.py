@@ -28,7 +28,11 @@ from qpunet.simulation.estimation.prediction_walks import (
     compute_weight,
     raise_to_exponent,
 )
-from qpunet.simulation.estimation.rate_bounds import compute_cut_bound, compute_union_bound
+from qpunet.simulation.estimation.rate_bounds import (
+    WalkShares,
+    compute_cut_bound,
+    compute_union_bound,
+)
 from qpunet.simulation.kernels.set_pool import EMPTY_SET
 from qpunet.spec.plan_summary import LoweredDistance
 from qpunet.support.arrays import Array
@@ -46,6 +50,8 @@ _MAX_FITTED_DISTANCE, _MAX_THIN_DISTANCE, _THIN_NODE_SHARE = 45, 22, 0.1
 than this share of its distance cubed, as a surface code with a fifth as many rounds does."""
 _MAX_UNFITTED_RATIO = 10
 """There a prediction counts only if an upper bound on the rate is within this factor of it."""
+_UNEVEN_RATIO = 1000
+"""With an edge this many times likelier than the median one, no power law of walk sums holds."""
 
 
 def is_graphlike(detector_counts: Array, max_share: float = MAX_HYPEREDGE_SHARE) -> bool:
@@ -106,10 +112,25 @@ def _fit_class_errors(item: LogicalClass, probabilities: Array, cut_distance: in
     log_count = (7 * log_sum + math.log(item.state_count / 2)) / 8
     log_count += 0.598 * distance - math.log(distance) - 2.14
     if linear_sum:  # It underflows only far below threshold.
-        log_fault_count = math.log(probabilities.sum())
-        terms = 0.311 * log_sum + 0.162 * math.log(linear_sum) + 0.527 * log_fault_count
-        log_count = min(log_count, terms - 1.79)
+        log_node_count = math.log(item.state_count / 2)
+        log_degree = math.log(len(probabilities)) - log_node_count
+        terms = (
+            (0.761 - 0.322 * log_degree) * (log_sum - log_node_count),
+            (0.283 * log_degree - 0.342) * (math.log(linear_sum) - log_node_count),
+            0.812 * (math.log(probabilities.sum()) - log_node_count),
+            (0.139 * distance - 2.375) * log_degree - 2.303 * math.log(distance),
+        )
+        log_count = min(log_count, sum(terms) + log_node_count + 3.437)
     return math.exp(log_count)
+
+
+def _fit_overlap_factor(shares: WalkShares) -> float:
+    """Return the rate over its union bound, which counts an error once for each walk it defeats.
+
+    Such walks are many if they differ in likely edges, or if a rare fault leaves a wide margin.
+    """
+    slope = 0.09 - 0.694 * shares.mean_linear_weight + 0.072 * math.log(shares.integral)
+    return float(f"{math.exp(min(shares.entropy * slope - 1.042, 0)):.3g}")
 
 
 def _predict_class_errors(item: LogicalClass, probabilities: Array, cut_distance: int) -> float:
@@ -117,9 +138,14 @@ def _predict_class_errors(item: LogicalClass, probabilities: Array, cut_distance
 
     The fit exceeds the bounds on long codes and with uneven noise.
     """
-    bound = compute_union_bound(item, probabilities)
+    bound, shares = compute_union_bound(item._replace(length_factor=3), probabilities)
     has_one_walk = len(item.edges) <= item.state_count / 2  # The union then counts no error twice.
-    count = bound if has_one_walk else _fit_class_errors(item, probabilities, cut_distance)
+    if has_one_walk:
+        count = bound
+    elif shares and probabilities.max() > _UNEVEN_RATIO * np.median(probabilities):
+        count = bound * _fit_overlap_factor(shares)
+    else:
+        count = _fit_class_errors(item, probabilities, cut_distance)
     if count > probabilities.min(initial=1, where=probabilities > 0):
         bound = min(bound, compute_cut_bound(item, probabilities))
     is_thin = item.state_count / 2 < _THIN_NODE_SHARE * item.distance**3

@@ -11,6 +11,7 @@ The integrand is a product over edges, so one walk sum gives it for all walks to
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -28,14 +29,33 @@ _SIGNIFICANT_DIGITS = 3
 """Rounding hides the last bits of `log` and `cos`, which differ between processors."""
 
 
-def compute_union_bound(item: LogicalClass, probabilities: Array) -> float:
-    """Return the bound for independent edges with `probabilities` of at most 1/2."""
+class WalkShares(NamedTuple):
+    """How the integrand at t = 0 is shared among the walks.
+
+    Attributes:
+        entropy: that of the walks, less that of one of their edges. Rounds do not change it.
+        mean_linear_weight: the mean of `4 p (1 - p)` over the walks' edges.
+        integral: the bound, divided by that integrand.
+    """
+
+    entropy: float
+    mean_linear_weight: float
+    integral: float
+
+
+def compute_union_bound(
+    item: LogicalClass, probabilities: Array
+) -> tuple[float, WalkShares | None]:
+    """Return the bound for independent edges with `probabilities` of at most 1/2.
+
+    A class that is too large for the integral has no shares.
+    """
     weights = 2 * np.sqrt(probabilities * (1 - probabilities))
     is_small = len(item.edges) * item.distance * len(item.sources) <= _MAX_WORK
     gradient = np.zeros(len(weights))
     walk_sum = item.sum_walks(weights, gradient if is_small else None)
     if not is_small or not 0 < walk_sum < _MAX_WALK_SUM:
-        return walk_sum / 2
+        return walk_sum / 2, None
     log_odds = np.log1p(-probabilities) - np.log(np.where(probabilities > 0, probabilities, 1))
     # The trapezoid rule adds positive aliases at multiples of 2 pi / step in ln(a / b).
     deviation = math.sqrt(math.fsum(gradient * weights * log_odds**2) / walk_sum)
@@ -47,7 +67,13 @@ def compute_union_bound(item: LogicalClass, probabilities: Array) -> float:
         tail = 2 / math.pi * math.exp(-math.pi * frequency)
         if tail < _TAIL_SHARE * integral:
             break
-    return walk_sum * float(f"{max(integral, 0) + tail:.{_SIGNIFICANT_DIGITS}g}")
+    integral = float(f"{max(integral, 0) + tail:.{_SIGNIFICANT_DIGITS}g}")
+    visits = gradient * weights / walk_sum  # The mean number of times that a walk has each edge.
+    weights, visits = weights[visits > 0], visits[visits > 0]
+    length = math.fsum(visits)
+    entropy = math.log(walk_sum) + math.fsum(visits * (np.log(visits) / length - np.log(weights)))
+    shares = WalkShares(entropy, math.fsum(visits * weights * weights) / length, integral)
+    return walk_sum * integral, shares
 
 
 @leaf_kernel
