@@ -124,6 +124,13 @@ def test_policy_of_very_slow_links_fits_a_plan_file(attempt_time):
     assert saved.program_digest == planned.program_digest
 
 
+@pytest.mark.parametrize("attempt_time", [1e7, 1e9])
+def test_attempt_time_may_exceed_63_bits_of_picoseconds(attempt_time):
+    link = {"success_probability": 1, "attempt_time": attempt_time}
+    batch = simulate_cut("CX 0 1\nH 0 1\nCX 0 1", [0, 1], 64, link=link, network={"comm_qubits": 1})
+    assert get_mean_duration(batch) == pytest.approx(2 * attempt_time)
+
+
 @pytest.mark.parametrize(
     ("hop_count", "round_count", "parallel_count"), [(1, 2, 1), (1, 1, 4), (2, 0, 1), (3, 1, 1)]
 )

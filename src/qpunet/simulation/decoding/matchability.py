@@ -34,6 +34,7 @@ from qpunet.simulation.error_model.detector_model import ErrorModel, build_error
 from qpunet.simulation.error_model.graphs import (
     find_logical_graphs,
     label_components,
+    label_nodes,
     list_edge_ends,
 )
 from qpunet.simulation.kernels.set_table import SetTable
@@ -49,40 +50,60 @@ _MAX_AMBIGUITY_RATIO = 2
 """How much more often than whole faults their parts may be ambiguous, as under pure Y noise."""
 
 _MAX_Y_SHARE = 0.4
-"""Of a circuit's one-qubit Pauli errors. Depolarizing noise has 1/3."""
+"""Of the one-qubit Pauli errors of the qubits that gates join. Depolarizing noise has 1/3."""
 
 _MAX_JOINT_SHARE = 2 * _MAX_Y_SHARE / (1 + _MAX_Y_SHARE)
 """The same limit for the share of an edge's flips that flip a given other. An erasure has 1/2."""
 
 _MAX_PAIRED_HYPEREDGE_COUNT = 128
+"""This many of the largest hyperedges of a component are paired, and as many of the likeliest."""
 _MAX_PART_COUNT = 4
 """A two-qubit Pauli error has an X and a Z part on each qubit."""
 _TRIAL_CHANNEL = (0, 1e-3, 1e-3, 1e-3)
 
 
 def is_y_biased(circuit: Circuit) -> bool:
-    """Return whether the noise is biased to Y errors, and they flip detectors of both bases.
+    """Return whether a part's noise is biased to Y errors, and they flip detectors of both bases.
 
     A matcher then ignores half of each fault's syndrome, which lowers the distance.
     """
-    operations = circuit.operations
-    kinds, arguments = (np.ascontiguousarray(operations[key]) for key in ("kind", "argument"))
-    rates, pair_rates = (
-        np.bincount(arguments[kinds == kind], minlength=len(channels)) @ channels
-        for kind, channels in ((model.NOISE1, circuit.channels1), (model.NOISE2, circuit.channels2))
-    )
-    rates += pair_rates.reshape(4, 4).sum(axis=0) + pair_rates.reshape(4, 4).sum(axis=1)
-    targets = operations[kinds == model.CORRELATED_TARGET]
-    rates += np.bincount(targets["code"], circuit.correlated_probabilities[targets["argument"]], 4)
-    # The tolerance keeps a share of exactly the limit from depending on rounding.
-    if rates[model.PAULI_Y] <= (_MAX_Y_SHARE + 1e-9) * rates[1:].sum():
+    operations, pair_channels = circuit.operations, circuit.channels2.reshape(-1, 4, 4)
+    single_excesses = _compute_y_excesses(circuit.channels1)
+    pair_excesses = _compute_y_excesses(pair_channels.sum(axis=1) + pair_channels.sum(axis=2))
+    if not (
+        np.hstack((single_excesses, pair_excesses, circuit.correlated_probabilities)) > 0
+    ).any():
         return False
-    circuit, _ = remove_redundant_detectors(clear_detectors(circuit, find_heralds(circuit)))
+    kinds, arguments = operations["kind"], operations["argument"]
+    excesses = np.zeros(len(operations))
+    for kind, values in (
+        (model.NOISE1, single_excesses),
+        (model.NOISE2, pair_excesses),
+        (model.CORRELATED_TARGET, circuit.correlated_probabilities),
+    ):
+        excesses[kinds == kind] = values[arguments[kinds == kind]]
+    is_target, gates = kinds == model.CORRELATED_TARGET, operations[kinds == model.GATE2]
+    excesses[is_target] *= _compute_y_excesses(np.eye(4))[operations["code"][is_target]]
+    labels = label_nodes(np.stack((gates["a"], gates["b"])), circuit.qubit_count)[operations["a"]]
+    if not (is_biased := (np.bincount(labels, excesses) > 0)[labels]).any():
+        return False
+    offsets, records = dataclasses.astuple(circuit.detectors)
+    is_read = np.isin(records, arguments[is_biased & (kinds == model.MEASURE)])
+    is_cleared = SetTable(offsets, records).count_marked(is_read) == 0
+    circuit, _ = remove_redundant_detectors(
+        clear_detectors(circuit, is_cleared | find_heralds(circuit))
+    )
     return build_error_model(circuit, should_decompose=False).has_hyperedges()
 
 
+def _compute_y_excesses(rates: Array) -> Array:
+    """Return by how much Y exceeds `_MAX_Y_SHARE` in each row of `rates`, which is by Pauli."""
+    # The tolerance keeps a share of exactly the limit from depending on rounding.
+    return np.asarray(rates[:, model.PAULI_Y] - (_MAX_Y_SHARE + 1e-9) * rates[:, 1:].sum(axis=1))
+
+
 def has_dependent_heralded_edges(circuit: Circuit) -> bool:
-    """Return whether most of the uncertain flips that heralds announce come in pairs of edges.
+    """Return whether most uncertain flips that the heralds of a part announce come in pairs.
 
     A matcher takes a herald's edges for independent, as they are after an erasure. A flip is
     uncertain if it differs from the herald's likeliest case, so "X or Z" counts as "I or Y".
@@ -92,7 +113,7 @@ def has_dependent_heralded_edges(circuit: Circuit) -> bool:
     circuit, _ = remove_redundant_detectors(circuit)
     is_herald = find_heralds(circuit)
     faults = list_fault_edges(circuit, is_herald, is_strict=False)
-    _, _, incidence, herald_incidence = list_distinct_edges(faults, is_herald)
+    ends, _, incidence, herald_incidence = list_distinct_edges(faults, is_herald)
     cases, heralds = herald_incidence.nonzero()
     probabilities = faults.probabilities[cases]
     order = np.lexsort((-probabilities, heralds))
@@ -102,24 +123,28 @@ def has_dependent_heralded_edges(circuit: Circuit) -> bool:
         return False
     # Each herald has its own column for each of its edges.
     keys = heralds[rows].astype(np.int64) * incidence.shape[1] + edges
-    columns = np.unique(keys, return_inverse=True)[1]
+    _, first_rows, columns = np.unique(keys, return_index=True, return_inverse=True)
     flips = scipy.sparse.csr_matrix((np.sqrt(probabilities[rows]), (rows, columns)))
     joints, totals = (flips.T @ flips).tocoo(), np.bincount(columns, probabilities[rows])
     limits = _MAX_JOINT_SHARE * np.maximum(totals[joints.row], totals[joints.col])
     paired = np.unique(joints.row[(joints.row != joints.col) & (joints.data > limits)])
-    return bool(totals[paired].sum() > totals.sum() / 2)
+    links = np.hstack((ends.T, np.stack((heralds[rows], ends[edges, 0]))))
+    labels = label_nodes(links[:, links[1] >= 0], len(is_herald))[heralds[rows[first_rows]]]
+    totals[paired] *= -1
+    return bool((np.bincount(labels, totals) < 0).any())
 
 
 def is_matchable(circuit: Circuit) -> bool:
     """Return whether matching corrects single faults about as well as any decoder.
 
-    A circuit without Pauli channels gets its errors from the network, and is judged with trial
-    noise instead.
+    The hardware adds faults that the circuit's own noise may lack, so trial noise is judged too.
     """
-    if _needs_other_basis(circuit):
-        return False
-    if not _has_pauli_noise(circuit):
-        circuit = _add_trial_noise(circuit)
+    return not _needs_other_basis(circuit) and all(
+        map(_suits_matching, (circuit, _replace_with_trial_noise(circuit)))
+    )
+
+
+def _suits_matching(circuit: Circuit) -> bool:
     circuit, parts = remove_redundant_detectors(circuit)
     if (is_herald := find_heralds(circuit)).any():
         circuit, parts = remove_redundant_detectors(clear_detectors(circuit, is_herald))
@@ -219,11 +244,18 @@ def _pair_hyperedges(parts: ErrorModel) -> ErrorModel:
 
     A matcher counts each as three or more edges, so two of them can outweigh half of the distance.
     """
-    sizes = parts.list_detectors().sizes
-    largest = np.argsort(-sizes, stable=True)[:_MAX_PAIRED_HYPEREDGE_COUNT]
-    hyperedges = [set(parts.faults.get_set(fault)) for fault in largest[sizes[largest] > 4]]
-    sums = [sorted(left ^ right) for left, right in itertools.combinations(hyperedges, 2)]
-    sums = [targets for targets in sums if targets and targets[0] < parts.detector_count]
+    detectors = parts.list_detectors()
+    sizes, pairs = detectors.sizes, set[tuple[int, int]]()
+    hyperedges = np.flatnonzero(sizes > 4)
+    first_detectors = detectors.elements[detectors.offsets[hyperedges]]
+    labels = label_components(detectors, parts.detector_count)[first_detectors]
+    for priorities in (sizes, parts.probabilities):
+        order = np.lexsort((-priorities[hyperedges], labels))
+        for group in np.split(hyperedges[order], np.flatnonzero(np.diff(labels[order])) + 1):
+            pairs.update(itertools.combinations(sorted(group[:_MAX_PAIRED_HYPEREDGE_COUNT]), 2))
+    targets = {fault: set(parts.faults.get_set(fault)) for fault in set().union(*pairs)}
+    sums = [sorted(targets[left] ^ targets[right]) for left, right in sorted(pairs)]
+    sums = [elements for elements in sums if elements and elements[0] < parts.detector_count]
     probabilities = np.append(np.zeros(len(sizes)), np.ones(len(sums)))
     return parts._replace(faults=parts.faults.append(sums), probabilities=probabilities)
 
@@ -249,17 +281,10 @@ def _weigh_ambiguous_faults(faults: ErrorModel) -> Array:
     return weights
 
 
-def _has_pauli_noise(circuit: Circuit) -> bool:
-    kinds, arguments = circuit.operations["kind"], circuit.operations["argument"]
-    return bool(
-        circuit.channels1[arguments[kinds == model.NOISE1]].any()
-        or circuit.channels2[arguments[kinds == model.NOISE2]].any()
-    )
-
-
-def _add_trial_noise(circuit: Circuit) -> Circuit:
-    """Depolarize each qubit after its resets, and before each measurement or product on it."""
-    operations = circuit.operations
+def _replace_with_trial_noise(circuit: Circuit) -> Circuit:
+    """Depolarize each qubit only after its resets, and before each measurement or product on it."""
+    is_noise = np.isin(circuit.operations["kind"], (model.NOISE1, model.NOISE2))
+    operations = circuit.operations[~is_noise]
     is_group_start = operations["flags"] & model.CONTINUES == 0
     starts = np.flatnonzero(is_group_start)[np.cumsum(is_group_start) - 1]
     is_reset = operations["kind"] == model.RESET

@@ -12,7 +12,7 @@ from qpunet.simulation.compiler.schedule.durations import (
     get_operation_times,
     get_protocol_time,
 )
-from qpunet.simulation.compiler.schedule.policy import create_timers
+from qpunet.simulation.compiler.schedule.policy import MAX_POLICY_TIME_S, create_timers
 from qpunet.simulation.compiler.schedule.tasks import TaskGraph
 from qpunet.support.arrays import Array
 
@@ -76,7 +76,8 @@ def _bound_demands(
     keys, key_indices = np.unique(keys, return_inverse=True)
     gap = max(get_operation_times(hardware)[model.TWO_QUBIT_GATE_TIME], notice)
     min_pair_time = min(hardware.link_table[name].min() for name in ("attempt_time", "deadline"))
-    period = gap + int(min_pair_time * PICOSECONDS)
+    # A shorter period only raises the bound, and picoseconds must fit 63 bits.
+    period = gap + int(min(min_pair_time, MAX_POLICY_TIME_S) * PICOSECONDS)
     overlaps = -((gap - list_hold_times(graph.requests, routes)) // max(period, 1))
     overlaps = 1 + overlaps.clip(0, len(routes.qpus))
     demands = np.zeros((2, qpu_count), np.int64)

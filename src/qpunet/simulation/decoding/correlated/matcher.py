@@ -48,13 +48,13 @@ class CorrelatedMatcher:
         self.fallback_count = 0
 
     def predict(self, syndromes: Array) -> Array:
-        """Implement `bundles.Predict`. A shot with few faults gets its likeliest error."""
+        """Implement `bundles.Predict`. A component with few faults gets its likeliest error."""
         if self._search is None:
             return self._match_with_flips(syndromes)
         flips = np.zeros((len(syndromes), self._search.observables.shape[1]), np.uint64)
+        search_shots(self._search, syndromes := syndromes.copy(), flips)
         is_pending = np.bitwise_or.reduce(syndromes, axis=1) != 0
-        search_shots(self._search, syndromes, is_pending, flips)
-        flips[is_pending] = self._match_with_flips(syndromes[is_pending])
+        flips[is_pending] ^= self._match_with_flips(syndromes[is_pending])
         return flips
 
     def _match_with_flips(self, syndromes: Array) -> Array:

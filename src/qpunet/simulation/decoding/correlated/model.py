@@ -16,7 +16,7 @@ the *conditions*, share faults with matched edges. Weights are integer multiples
     flip_offsets, flip_bits: a `SetTable` of what each node more likely flips than not, if it is a
         herald that fires. The bits are those of a syndrome, followed by those of a prediction.
 
-A small model of a short code also has the arrays of `ensemble.search`.
+A model with a small and short code also has the arrays of `ensemble.search`.
 """
 
 from typing import Any, NamedTuple
@@ -47,7 +47,7 @@ _MAX_DROP_NATS = 5
 """One condition lowers several edges, although only one of them can share its fault. Without a
 bound, two of them could cost less than one other edge at low noise, and shorten the code."""
 _MAX_SEARCHED_FAULT_COUNT, _MAX_SEARCHED_DISTANCE = 1 << 17, 8
-"""Shots with two or three faults decide the error rate of no larger model or longer code."""
+"""Shots with two or three faults decide the error rate of no larger component or longer code."""
 
 
 class _Pairs(NamedTuple):
@@ -131,7 +131,10 @@ def build_weighted_model(
         "edge_observables": observables[layout.kept_edges[: layout.matched_edge_count]],
         **_build_weights(graph, layout),
     }
-    if len(faults.probabilities) <= _MAX_SEARCHED_FAULT_COUNT and _is_short_code(graph):
+    labels = components[list_edge_ends(faults.edges.list_detectors())[0] - 1]
+    fault_counts = np.bincount(labels[faults.faults.elements], minlength=len(components))
+    is_small = fault_counts[components[ends[:, 0]]] <= _MAX_SEARCHED_FAULT_COUNT
+    if _has_short_code(ends[is_small], observables[is_small]):
         arrays |= _build_searched_faults(circuit, is_herald, arrays)
     return arrays
 
@@ -220,8 +223,8 @@ def _build_herald_tables(graph: _Graph, layout: _Layout, scale: float) -> dict[s
     }
 
 
-def _is_short_code(graph: _Graph) -> bool:
-    logical_graphs = find_logical_graphs(graph.ends.T + 1, graph.observables).values()
+def _has_short_code(ends: Array, observables: Array) -> bool:
+    logical_graphs = find_logical_graphs(ends.T + 1, observables).values()
     distances = filter(None, (part.measure_distance(part.cut_nodes) for part in logical_graphs))
     return any(distance <= _MAX_SEARCHED_DISTANCE for distance in distances)
 
@@ -235,9 +238,9 @@ def _build_searched_faults(
     is_kept = np.arange(len(flips)) >= faults.detector_count
     is_kept[arrays["node_detectors"]] = True
     faults, _ = project_faults(faults, is_kept, faults.probabilities)
-    if not faults.faults.set_count or (flips != arrays["target_flips"]).any():
+    if (flips != arrays["target_flips"]).any():
         return {}
-    return build_search_arrays(faults, arrays["node_detectors"])
+    return build_search_arrays(faults, arrays["node_detectors"], _MAX_SEARCHED_FAULT_COUNT)
 
 
 def list_distinct_edges(faults: FaultEdges, is_herald: Array) -> tuple[Array, Array, Any, Any]:

@@ -70,11 +70,9 @@ class BpEnsemble:
     def _decode_syndromes(self, syndromes: Array) -> Array:
         column_count, word_count = self._observables.shape
         flips = np.zeros((len(syndromes), word_count), np.uint64)
-        is_pending = np.bitwise_or.reduce(syndromes, axis=1) != 0
         if self._search:
-            search_shots(self._search, syndromes, is_pending, flips)
-        pending_shots = np.flatnonzero(is_pending)
-        flips[pending_shots] = 0
+            search_shots(self._search, syndromes := syndromes.copy(), flips)
+        pending_shots = np.flatnonzero(np.bitwise_or.reduce(syndromes, axis=1))
         for start in range(0, len(pending_shots), _CHUNK_SHOTS):
             shots = pending_shots[start : start + _CHUNK_SHOTS]
             solutions = np.zeros((len(shots), -(-column_count // 64)), np.uint64)

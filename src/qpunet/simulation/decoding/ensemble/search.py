@@ -1,7 +1,8 @@
 """Finds the likeliest error of a shot with few faults, by branch and bound on the whole model.
 
 At low noise such shots decide the error rate. Belief propagation can settle on a heavier error,
-and sectors only approximate the weights, so either would lower the code's distance.
+and sectors only approximate the weights, so either would lower the code's distance. Each connected
+component of the model is searched alone, so that the faults of one code do not count in another.
 """
 
 from typing import NamedTuple
@@ -26,22 +27,32 @@ _FRAME = np.dtype([("hash", "u8"), *((name, "i8") for name in ("weight", "entry"
 """One level of the search: the hash of its defects, the weight of the faults above it, and the
 range of `SearchModel.rows` whose faults it has yet to try."""
 
+_COMPONENT = np.dtype(
+    [(name, "i8") for name in ("start", "stop", "min_weight", "max_size", "max_fault_count")]
+)
+"""A component's range of words in `SearchModel.defects`, the least weight and the most nodes of its
+faults, and the number of faults above which it is not searched."""
+
 
 class SearchModel(NamedTuple):
-    """The faults of `sectors.build_sectors`, lightest first, and the memory of one search.
+    """The faults of `sectors.build_search_arrays`, lightest first, and the memory of one search.
 
     Attributes:
+        syndrome_bits, bit_nodes: the bit of each node in a syndrome, and its inverse with -1 for
+            the bits that are not searched. The nodes of each component start with a new word.
         columns, rows: the nodes of each fault, and the ascending faults of each node.
         node_hashes, hashes: uint64: random by node, and their sum by fault.
         slots: int32: a hash table of faults with linear probing. An empty slot is -1.
         hash_bits: uint64: a bit set of the faults' hashes modulo its size, to skip most probes.
         shares: by node: the least weight per node of its faults. Their sum over the defects is a
             lower bound on the weight of a correction.
-        max_size: the most nodes of a fault.
-        max_fault_count: a shot that needs more faults is not searched.
-        defects: the syndrome that the faults of `frames` leave.
+        shot_defects, defects: the nodes of the shot, and those that the faults of `frames` leave.
+        flips: the observables of the best error so far.
     """
 
+    syndrome_bits: Array
+    bit_nodes: Array
+    components: Array
     columns: SetTable
     rows: SetTable
     weights: Array
@@ -51,9 +62,9 @@ class SearchModel(NamedTuple):
     slots: Array
     hash_bits: Array
     shares: Array
-    max_size: int
-    max_fault_count: int
+    shot_defects: Array
     defects: Array
+    flips: Array
     frames: Array
 
 
@@ -63,11 +74,22 @@ def load_search_model(model: ArrayBundle) -> SearchModel:
         SetTable(model["fault_offsets"], model["fault_nodes"]),
         model["fault_weights"],
     )
-    node_count = len(model["node_detectors"])
+    syndrome_bits, offsets = model["search_bits"], model["search_word_offsets"]
+    node_count, bit_nodes = len(syndrome_bits), np.full(len(model["node_detectors"]), -1, np.int32)
+    bit_nodes[syndrome_bits[syndrome_bits >= 0]] = np.flatnonzero(syndrome_bits >= 0)
+    components = np.zeros(len(offsets) - 1, _COMPONENT)
+    components["start"], components["stop"] = offsets[:-1], offsets[1:]
+    components["min_weight"], components["max_fault_count"] = _NO_WEIGHT, model["max_fault_counts"]
+    labels = np.searchsorted(offsets[1:], columns.elements[columns.offsets[:-1]] >> 6, "right")
+    np.minimum.at(components["min_weight"], labels, weights)
+    np.maximum.at(components["max_size"], labels, columns.sizes)
     node_hashes = np.random.PCG64(0).random_raw(node_count)
     shares = np.full(node_count, _NO_WEIGHT, np.int32)
     np.minimum.at(shares, columns.elements, np.repeat(weights // columns.sizes, columns.sizes))
     search = SearchModel(
+        syndrome_bits=syndrome_bits,
+        bit_nodes=bit_nodes,
+        components=components,
         columns=columns,
         rows=columns.transpose(node_count),
         weights=weights,
@@ -77,9 +99,9 @@ def load_search_model(model: ArrayBundle) -> SearchModel:
         slots=np.full(2 << len(weights).bit_length(), -1, np.int32),
         hash_bits=np.zeros(1 << len(weights).bit_length(), np.uint64),
         shares=shares,
-        max_size=int(columns.sizes.max()),
-        max_fault_count=int(model["max_fault_count"][0]),
-        defects=np.zeros(-(-node_count // 64), np.uint64),
+        shot_defects=np.zeros(node_count // 64, np.uint64),
+        defects=np.zeros(node_count // 64, np.uint64),
+        flips=np.zeros(model["fault_observables"].shape[1], np.uint64),
         frames=np.zeros(_MAX_DEPTH, _FRAME),
     )
     _fill_slots(search)
@@ -108,28 +130,54 @@ def _find_fault(search: SearchModel, key: np.int64) -> int:
 
 
 @leaf_kernel
-def search_shots(search: SearchModel, syndromes: Array, is_pending: Array, flips: Array) -> None:
-    """Set `flips` and clear `is_pending` of each shot that the search decodes."""
-    for shot in range(len(syndromes)):
-        best_weight, step_count = _NO_WEIGHT, 0
-        for depth in range(1, _MAX_DEPTH + 1):
-            if not is_pending[shot] or step_count > _MAX_STEP_COUNT:
-                break
-            if best_weight < _NO_WEIGHT or depth <= search.max_fault_count:
-                for word in range(len(search.defects)):
-                    search.defects[word] = syndromes[shot, word]
-                best_weight, cutoff_weight, step_count = _search_to_depth(
-                    search, depth, best_weight, step_count, flips[shot]
-                )
-                max_weight = cutoff_weight * (_MAX_BOUND_RATIO if depth >= 3 else 1)
-                is_pending[shot] = best_weight > max_weight or best_weight == _NO_WEIGHT
+def search_shots(search: SearchModel, syndromes: Array, flips: Array) -> None:
+    """For each component that the search decodes, clear its defects and add its `flips`."""
+    for shot, syndrome in enumerate(syndromes):
+        for word, bits in enumerate(syndrome):
+            while bits:
+                node = search.bit_nodes[64 * word + count_trailing_zeros(bits)]
+                bits &= bits - np.uint64(1)
+                if node >= 0:
+                    search.shot_defects[node >> 6] |= np.uint64(1 << (node & 63))
+        for component in search.components:
+            is_decoded = _search_component(search, component)
+            for word in range(len(search.flips) * is_decoded):
+                flips[shot, word] ^= search.flips[word]
+            for word in range(component.start, component.stop):
+                bits, search.shot_defects[word] = search.shot_defects[word], 0
+                while is_decoded and bits:
+                    bit = search.syndrome_bits[64 * word + count_trailing_zeros(bits)]
+                    bits &= bits - np.uint64(1)
+                    syndrome[bit >> 6] ^= np.uint64(1 << (bit & 63))
+
+
+@inline_int64_kernel
+def _search_component(search: SearchModel, component: Row) -> bool:
+    """Return whether `component` has defects, and `search.flips` is their prediction."""
+    best_weight, step_count = _NO_WEIGHT, 0
+    for depth in range(1, _MAX_DEPTH + 1):
+        bits = np.uint64(0)
+        for word in range(component.start, component.stop):
+            search.defects[word] = search.shot_defects[word]
+            bits |= search.defects[word]
+        if not bits or step_count > _MAX_STEP_COUNT:
+            break
+        best_weight, cutoff_weight, step_count = _search_to_depth(
+            search, component, depth, best_weight, step_count
+        )
+        if best_weight < _NO_WEIGHT:
+            if best_weight <= cutoff_weight * (_MAX_BOUND_RATIO if depth >= 3 else 1):
+                return True
+        elif depth == component.max_fault_count:
+            break
+    return False
 
 
 @int64_kernel
 def _search_to_depth(
-    search: SearchModel, depth: int, best_weight: int, step_count: int, flips: Array
+    search: SearchModel, component: Row, depth: int, best_weight: int, step_count: int
 ) -> tuple[int, int, int]:
-    """Set `flips` to those of the lightest error of at most `depth` faults below `best_weight`.
+    """Set `search.flips` for the lightest error of at most `depth` faults below `best_weight`.
 
     A level tries each fault of one of its defects, and looks up the fault that would end the error.
 
@@ -137,26 +185,26 @@ def _search_to_depth(
         The new `best_weight`, a lower bound on the errors not searched, and the new `step_count`.
     """
     frames, weights, (offsets, faults) = search.frames, search.weights, search.rows
-    level, cutoff_weight, is_new = 0, _NO_WEIGHT, True
+    level, cutoff_weight, is_new, min_weight = 0, _NO_WEIGHT, True, component.min_weight
     frames[0]["weight"] = 0
     while level >= 0:
         frame = frames[level]
         if is_new:
-            frame["hash"], defect_count, bound, node = _summarize_defects(search)
+            frame["hash"], defect_count, bound, node = _summarize_defects(search, component)
             frame["entry"], frame["end"], is_new = offsets[node], offsets[node + 1], False
             step_count += defect_count
             last = _find_fault(search, frame["hash"])
             if last >= 0 and frame["weight"] + weights[last] < best_weight:
                 best_weight = frame["weight"] + weights[last]
-                _sum_observables(search, level, last, flips)
-            bound = frame["weight"] + max(bound, 2 * weights[0])
-            if level + 1 == depth or defect_count > (depth - level) * search.max_size:
+                _sum_observables(search, level, last)
+            bound = frame["weight"] + max(bound, 2 * min_weight)
+            if level + 1 == depth or defect_count > (depth - level) * component.max_size:
                 cutoff_weight, frame["end"] = min(cutoff_weight, bound), 0
             elif bound >= best_weight or not defect_count:
                 frame["end"] = 0
         if level + 2 == depth and frame["entry"] < frame["end"]:
-            first, other_weight = frame["entry"], frame["weight"] + weights[0]
-            cutoff_weight = min(cutoff_weight, other_weight + weights[faults[first]] + weights[0])
+            first, other_weight = frame["entry"], frame["weight"] + min_weight
+            cutoff_weight = min(cutoff_weight, other_weight + weights[faults[first]] + min_weight)
             frame["entry"] = _find_pair_entry(search, frame, best_weight - other_weight)
             step_count += (frame["entry"] - first) // _PROBES_PER_STEP
         if frame["entry"] >= frame["end"]:
@@ -170,7 +218,7 @@ def _search_to_depth(
         weight = frame["weight"] + weights[fault]
         frame["entry"] += 1
         step_count += 1
-        if weight + weights[0] >= best_weight:
+        if weight + min_weight >= best_weight:
             frame["end"] = 0
         else:
             _toggle_defects(search, fault)
@@ -200,11 +248,12 @@ def _toggle_defects(search: SearchModel, fault: int) -> None:
 
 
 @inline_int64_kernel
-def _summarize_defects(search: SearchModel) -> tuple[np.uint64, int, int, int]:
+def _summarize_defects(search: SearchModel, component: Row) -> tuple[np.uint64, int, int, int]:
     """Return the defects' hash, count and summed shares, and the one with the fewest faults."""
     offsets, key = search.rows.offsets, np.uint64(0)
     defect_count, bound, branch_node, min_degree = 0, 0, 0, _NO_WEIGHT
-    for word, bits in enumerate(search.defects):
+    for word in range(component.start, component.stop):
+        bits = search.defects[word]
         while bits:
             node = 64 * word + count_trailing_zeros(bits)
             bits &= bits - np.uint64(1)
@@ -216,8 +265,9 @@ def _summarize_defects(search: SearchModel) -> tuple[np.uint64, int, int, int]:
 
 
 @inline_int64_kernel
-def _sum_observables(search: SearchModel, level: int, last: int, flips: Array) -> None:
-    """Set `flips` to the observables of fault `last` and of the faults above `level`."""
+def _sum_observables(search: SearchModel, level: int, last: int) -> None:
+    """Set `search.flips` to the observables of fault `last` and of the faults above `level`."""
+    flips = search.flips
     for word in range(len(flips)):
         flips[word] = search.observables[last, word]
         for frame in search.frames[:level]:

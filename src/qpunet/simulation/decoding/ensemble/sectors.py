@@ -13,6 +13,7 @@ from qpunet.simulation.decoding.ensemble.state import MIN_WEIGHT
 from qpunet.simulation.decoding.graph import MAX_WEIGHT, WEIGHT_SCALE
 from qpunet.simulation.decoding.heralded_faults import remove_announced_flips
 from qpunet.simulation.error_model.detector_model import ErrorModel
+from qpunet.simulation.error_model.graphs import label_components
 from qpunet.simulation.kernels.set_table import SetTable
 from qpunet.support.arrays import Array
 
@@ -120,8 +121,7 @@ def build_sectors(model: ErrorModel, groups: list[Array], is_herald: Array) -> d
         sector<i>_implication_offsets, sector<i>_implied_columns: a `SetTable` with a set for each
             column of each sector: the columns of this sector that it makes likelier.
         sector<i>_implied_weights: int16: their weights in that case.
-        fault_offsets, fault_nodes, fault_weights, fault_observables, max_fault_count: the whole
-            model for `search.SearchModel`, unless it is too large.
+        The arrays of `build_search_arrays`.
     """
     node_detectors = np.unique(model.list_detectors().elements)
     model, flips = remove_announced_flips(model, is_herald)
@@ -148,21 +148,43 @@ def build_sectors(model: ErrorModel, groups: list[Array], is_herald: Array) -> d
     for index in range(len(projections)):
         sector = _build_sector(projections, index, model.probabilities)
         arrays |= {f"sector{index}_{key}": array for key, array in sector.items()}
-    if 0 < len(model.faults.elements) <= _MAX_SEARCH_ENTRY_COUNT:
-        arrays |= build_search_arrays(model, arrays["node_detectors"])
-    return arrays
+    return arrays | build_search_arrays(model, node_detectors)
 
 
-def build_search_arrays(model: ErrorModel, node_detectors: Array) -> dict[str, Array]:
-    """Return the arrays of `search.load_search_model`. Faults flip only `node_detectors`."""
-    model = model.select(np.argsort(-model.probabilities, stable=True))
-    detectors, nodes = model.list_detectors(), np.zeros(model.detector_count, np.int32)
-    nodes[node_detectors] = np.arange(len(node_detectors))
+def build_search_arrays(
+    model: ErrorModel, node_detectors: Array, max_component_size: int = _MAX_SEARCH_ENTRY_COUNT
+) -> dict[str, Array]:
+    """Return the arrays of `search.load_search_model`, or none if every component is too large.
+
+    Faults flip only `node_detectors`. The search has the smallest components that fit its memory,
+    each with at most `max_component_size` faults.
+    """
+    detectors = model.list_detectors()
+    labels = label_components(detectors, model.detector_count)
+    fault_labels = labels[detectors.elements[detectors.offsets[:-1]]]
+    entry_counts = np.bincount(fault_labels, model.faults.sizes)
+    entry_counts[np.bincount(fault_labels) > max_component_size] = 0
+    kept = np.argsort(entry_counts, stable=True)[np.count_nonzero(entry_counts == 0) :]
+    if not len(kept := kept[np.cumsum(entry_counts[kept]) <= _MAX_SEARCH_ENTRY_COUNT]):
+        return {}
+    members = SetTable.from_sizes(np.ones_like(node_detectors), labels[node_detectors])
+    members = members.transpose(model.detector_count).select(kept)
+    word_offsets = np.append(0, np.cumsum(-(-members.sizes // 64)))
+    shifts = (64 * word_offsets - members.offsets)[members.list_rows()]
+    bits, nodes = np.full(64 * word_offsets[-1], -1, np.int32), np.zeros_like(labels)
+    nodes[node_detectors[members.elements]] = shifts + np.arange(len(shifts))
+    bits[nodes[node_detectors[members.elements]]] = members.elements
+    fault_counts = np.bincount(fault_labels, model.probabilities)[kept]
+    order = np.argsort(-model.probabilities, stable=True)
+    model = model.select(order[np.isin(fault_labels[order], kept)])
+    detectors = model.list_detectors()
     return {
+        "search_bits": bits,
+        "search_word_offsets": word_offsets,
         "fault_offsets": detectors.offsets,
         "fault_nodes": nodes[detectors.elements],
         "fault_weights": _compute_weights(model.probabilities),
         "fault_observables": model.pack_observables(),
         # A failed search for three faults costs as much as decoding, so it must be rare.
-        "max_fault_count": np.array([3 if model.probabilities.sum() < 1 else 2]),
+        "max_fault_counts": np.where(fault_counts < 1, 3, 2),
     }
