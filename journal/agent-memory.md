@@ -1,5 +1,7 @@
 # One budget for an agent's caches
 
+The budget is now 128 MiB: see [a later bug](bugs/ledger/agent-memory-grows.md).
+
 In an earlier one-hour soak, an agent still grew by 0.3 MiB a minute. It had nine caches with separate limits, and those of
 the tables counted JSON bytes, although a list of integers takes five times more in memory. They were probably still filling.
 

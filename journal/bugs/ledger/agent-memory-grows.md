@@ -24,6 +24,19 @@
 
 An idle agent takes 136 MiB. About 90 MiB stay after the deletion, mostly in Python's arenas of 1 MiB, which a single surviving object keeps. The next queue uses them again.
 
+**A backlog.** `many_workers --workers 40 --cores 4 --users 48` has simulated workers, whose hosts run no real audit. One run on an overloaded machine had no election:
+
+| Minute | 5 | 10 | 15 | 20 | 25 | 30 |
+|---|--:|--:|--:|--:|--:|--:|
+| The leader, MiB | 252 | 272 | 285 | 294 | 303 | 308 |
+| The follower that got the reads, MiB | 240 | 274 | 291 | 313 | 335 | 346 |
+
+That is not flat yet. A census of objects in a second run found only the caches growing, which each finished configuration fills by 9 KB, and the search results.
+On the virtual clock, no table of the scheduler grew but one with a limit.
+
+**A long history.** One host with 500,000 finished and 12,000 queued reference configurations, in 4.8 GiB, started in 21 s with 47 s of CPU time and 248 MiB.
+Lists took at most 0.11 s. It had 343 MiB after reading 180 sweeps, and deleting 100 sweeps delayed no read by over 0.1 s.
+
 **Rejected.** A limit on all users' queued configurations would let a few users refuse everybody else's sweeps. Loading only a part of each sweep into the scheduler would split its families,
 and would not help with many sweeps of 300. So memory is still linear in the queue, and the manual gives the rate.
 
