@@ -17,7 +17,8 @@ def read_backlogs(simulation):
         for sweep in user.list_first():
             jobs.append(job := simulation.jobs[sweep.sweep_id, 0])
             seconds = (job.batch_count - len(job.committed)) * job.batch_seconds
-            rows.append((sweep.priority, sweep.size_seconds, False, seconds, 0.0))
+            size = sweep.estimate_size_seconds(user.list_first(1)[0])
+            rows.append((sweep.priority, size, False, seconds, 0.0))
         columns = map(np.array, zip(*rows, strict=True))
         backlogs.append(UserBacklog(queue.get_virtual_time(user), *columns))
     return backlogs, jobs

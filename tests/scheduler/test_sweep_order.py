@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.support.known_issues import parametrize_trigger
 from tests.support.scheduling import Simulation
 
 CLUSTER_SHAPES = [(1, 8), (4, 2), (4, 8)]
@@ -46,7 +45,7 @@ def test_a_small_sweep_of_lower_priority_gets_only_its_first_result():
     assert len(job.committed) < 20
 
 
-@parametrize_trigger("has_costly_shots", "`size_seconds` counts at most 1 ms for a shot")
+@pytest.mark.parametrize("has_costly_shots", [False, True])
 def test_a_sweep_with_a_hundredth_of_the_first_ones_work_runs_beside_it(has_costly_shots):
     simulation, batch_seconds = Simulation(), 20 if has_costly_shots else 1
     simulation.submit("ada", 1, 20_000 // batch_seconds, batch_seconds, 1)
@@ -54,3 +53,13 @@ def test_a_sweep_with_a_hundredth_of_the_first_ones_work_runs_beside_it(has_cost
     [job] = simulation.submit("ada", 1, 200, 1, 1)
     simulation.run(200)
     assert job.finished_at
+
+
+def test_equal_sweeps_with_costly_shots_run_one_after_another():
+    simulation = Simulation(2, 1, 4)
+    jobs = [simulation.submit("ada", 1, 40, 60, 1)[0] for _ in range(12)]
+    simulation.run(200)
+    for _ in range(20):
+        simulation.run(10)
+        assert len(simulation.scheduler.queue.users["ada"].list_main_sweeps()) == 1
+    assert all(not job.finished_at for job in jobs[1:])

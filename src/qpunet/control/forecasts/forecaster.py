@@ -28,11 +28,9 @@ from qpunet.control.scheduler.lease_table import PRIORITY_SECONDS, SMALL_SWEEP_S
 from qpunet.control.scheduler.scheduler import Scheduler
 from qpunet.control.scheduler.serial_families import MIN_SERIAL_SECONDS
 from qpunet.control.scheduler.user_queue import (
-    MAX_SIZE_RATIO,
     SweepQueue,
     get_order_key,
 )
-from qpunet.control.scheduler.work import UNMEASURED_SHOT_SECONDS
 from qpunet.support.errors import UnavailableError
 from qpunet.support.network.methods import Method
 
@@ -147,7 +145,7 @@ def _get_efficiency(scheduler: Scheduler) -> float:
 
 def _is_urgent(sweep: SweepQueue, cost: Cost, first_sweep: SweepQueue) -> bool:
     """Return whether a new sweep ends before it loses its priority."""
-    is_main = sweep is first_sweep or sweep.size_seconds < MAX_SIZE_RATIO * first_sweep.size_seconds
+    is_main = sweep is first_sweep or sweep.is_far_smaller(first_sweep)
     later_seconds = cost.cpu_seconds - cost.first_result_seconds
     return sweep.priority_budget.get_free_fraction(sweep.cpu_seconds) >= 0 and (
         cost.cpu_seconds < PRIORITY_SECONDS
@@ -308,7 +306,7 @@ class Forecaster:
             new_sweeps = set(user.priority_sweeps)
             if dry_run and dry_run.owner == user.name:
                 sweep = SweepQueue("", user, sys.maxsize, dry_run.priority)
-                sweep.size_seconds = dry_run.shot_count * UNMEASURED_SHOT_SECONDS
+                sweep.shot_count = dry_run.shot_count
                 index = bisect.bisect(sweeps, get_order_key(sweep), key=get_order_key)
                 sweeps.insert(index, sweep)
                 cost = self._predict_dry_run_cost(dry_run, scheduler.has_auditor)
@@ -328,7 +326,7 @@ class Forecaster:
                 rows = (
                     (
                         s.priority,
-                        s.size_seconds,
+                        s.estimate_size_seconds(sweeps[0]),
                         s in new_sweeps and _is_urgent(s, x, sweeps[0]),
                         *x[:2],
                     )

@@ -20,7 +20,7 @@ class UserBacklog(NamedTuple):
 
     Attributes:
         virtual_time: the user's, in CPU seconds.
-        sizes: the `SweepQueue.size_seconds`, by which a far smaller sweep runs beside an earlier.
+        sizes: of `SweepQueue.estimate_size_seconds`. A far smaller sweep runs beside an earlier.
         is_urgent: whether a sweep ends while it has the priority of a new one.
         cpu_seconds, latency_seconds: the remaining `Cost`.
     """

@@ -11,6 +11,7 @@ import math
 from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import islice
 from operator import attrgetter
 
 from sortedcontainers import SortedKeyList
@@ -46,7 +47,8 @@ class SweepQueue:
         waiting: the families without a machine, in the order of their turns. One that waits for
             another's search is absent until that ends.
         active: the families with a machine.
-        size_seconds: the estimated CPU time of `shot_count`, as of `UserQueue.update_indices`.
+        size_key: as of `UserQueue.update_indices`, whether a shot's cost is measured, and the CPU
+            time of `shot_count` if it is, or else `shot_count`.
         lease_count: its leases, including those that await their commits, but no stragglers.
         run_count: those whose batches use cores.
         cpu_seconds: the total that hosts have reported.
@@ -70,7 +72,7 @@ class SweepQueue:
     work_count: int = 0
     shot_count: int = 0
     unplanned_count: int = 0
-    size_seconds: float = 0.0
+    size_key: tuple[bool, float] = (False, 0.0)
     has_plan: bool = False
     has_result: bool = False
     lease_count: int = 0
@@ -93,6 +95,19 @@ class SweepQueue:
         if self.has_plan or self in self.user.priority_sweeps:
             return self.shot_seconds or self.predicted_shot_seconds
         return self.user.shot_seconds
+
+    def estimate_size_seconds(self, first: SweepQueue) -> float:
+        """Return the CPU time of `shot_count`, for a comparison with its user's `first` sweep.
+
+        An unmeasured shot counts at least as one of `first`, so that no equal sweep seems smaller.
+        """
+        first_seconds = first.shot_seconds or first.predicted_shot_seconds
+        return self.shot_count * (self.shot_seconds or max(first_seconds, UNMEASURED_SHOT_SECONDS))
+
+    def is_far_smaller(self, first: SweepQueue) -> bool:
+        """Return whether it is small enough to run beside its user's `first` sweep."""
+        max_seconds = MAX_SIZE_RATIO * first.estimate_size_seconds(first)
+        return self.estimate_size_seconds(first) < max_seconds
 
     def estimate_compile_seconds(self, has_search: bool = False) -> float:
         """Return the CPU time of a compilation. A search is about two thirds of one."""
@@ -150,8 +165,8 @@ def get_order_key(sweep: SweepQueue) -> tuple[int, int, str]:
     return -sweep.priority, sweep.sequence_number, sweep.sweep_id
 
 
-def _get_size_key(sweep: SweepQueue) -> tuple[int, float, int, str]:
-    return -sweep.priority, sweep.size_seconds, sweep.sequence_number, sweep.sweep_id
+def _get_size_key(sweep: SweepQueue) -> tuple[int, bool, float, int, str]:
+    return -sweep.priority, *sweep.size_key, sweep.sequence_number, sweep.sweep_id
 
 
 class UserQueue:
@@ -234,8 +249,7 @@ class UserQueue:
             sweep = self._stale_sweeps.pop()
             self._by_size.discard(sweep)
             self._waiting_in_order.discard(sweep)
-            shot_seconds = min(sweep.shot_seconds or 1.0, UNMEASURED_SHOT_SECONDS)
-            sweep.size_seconds = sweep.shot_count * shot_seconds
+            sweep.size_key = bool(sweep.shot_seconds), sweep.shot_count * (sweep.shot_seconds or 1)
             if sweep.work_count:
                 self._by_size.add(sweep)
             if sweep.waiting:
@@ -246,10 +260,7 @@ class UserQueue:
             self.priority_sweeps[half:], key=attrgetter("sequence_number"), reverse=True
         )
         self.priority_sweeps[half:] = others[:half]
-        self._main_sweeps = self._in_order[:1]
-        for smallest in self._by_size[:1]:
-            if smallest.size_seconds < MAX_SIZE_RATIO * self._in_order[0].size_seconds:
-                self._main_sweeps.append(smallest)
+        self._main_sweeps = self._select_main_sweeps()
         foreground = dict.fromkeys([*self.priority_sweeps, *self._main_sweeps])
         small_shot_count = MAX_SIZE_RATIO * max((x.shot_count for x in foreground), default=0)
         for sweep in self.priority_sweeps:
@@ -261,6 +272,18 @@ class UserQueue:
         for sweep in self._foreground.keys() - foreground.keys():
             self._shares.remove_member(sweep)
         self._foreground, self._is_foreground_stale = foreground, False
+
+    def _select_main_sweeps(self) -> list[SweepQueue]:
+        """Return the first sweep, and the smallest of its priority if that is far smaller."""
+        if not self._by_size:
+            return self._in_order[:1]
+        first, priority = self._in_order[0], self._by_size[0].priority
+        measured = self._by_size.irange_key(
+            (-priority, True, 0, 0, ""), (-priority, True, math.inf, 0, "")
+        )
+        candidates = self._by_size[0], *islice(measured, 1)
+        smallest = min(candidates, key=lambda sweep: sweep.estimate_size_seconds(first))
+        return [first, smallest] if smallest.is_far_smaller(first) else [first]
 
     def list_foreground(self) -> list[SweepQueue]:
         """Return the foreground sweeps, the most due first."""
