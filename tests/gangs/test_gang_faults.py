@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from qpunet.compute.gangs.batch_program import BatchFailedError
+from qpunet.compute.gangs.node_options import NodeCounts
 from qpunet.compute.nodes.messages import (
     CONTROL_LABEL,
     CORRECTION_FRAME,
@@ -418,12 +419,14 @@ def test_a_fast_decoder_that_starts_to_hang_leaves_a_node_to_others(
     assert remove_costs(asyncio.run(run())) == compute_expected_result(program, 0, 4096)
 
 
-@pytest.mark.xfail(raises=TimeoutError, reason="an only decoder node cannot be reserved")
-def test_a_hanging_decoder_leaves_an_only_node_to_others(program, build_plugin_program, tmp_path):
+def test_a_hanging_decoder_leaves_a_machine_of_one_core_to_others(
+    program, build_plugin_program, tmp_path
+):
     hanging_program = build_plugin_program("hanging")
+    counts = NodeCounts.from_core_count(1).to_dict().values()
 
     async def run():
-        async with start_pool(tmp_path / "sockets", counts=(4, 1, 1)) as pool:
+        async with start_pool(tmp_path / "sockets", counts=counts) as pool:
             pool.start_batches(0, [(hanging_program, 4096)], user="a")
             await wait_until(lambda: pool._get_cost_model(hanging_program).has_blocked_node)
             await asyncio.wait_for(pool.run_batch(program, 0, 4096, user="b"), 30)

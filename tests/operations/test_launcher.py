@@ -164,20 +164,22 @@ def test_down_refuses_a_directory_without_a_cluster(tmp_path):
 
 @contextlib.contextmanager
 def pause_leased_decoder(client, sweep, other_directory):
-    """Submit `sweep`, and yield its ID once a machine whose only decoder is paused has a batch."""
+    """Submit `sweep`, and yield its ID once a machine whose decoders are paused has a batch."""
     run_qpunet("cluster", "drain", "--data-dir", other_directory)
     status = client.get_cluster_status()
     [host_name] = (host["host"] for host in status["hosts"] if host["state"] != "draining")
     rows = (row for row in status["processes"] if row["host"] == host_name)
-    [decoder] = (psutil.Process(row["pid"]) for row in rows if row["role"] == "decoder")
-    decoder.suspend()
+    decoders = [psutil.Process(row["pid"]) for row in rows if row["role"] == "decoder"]
+    for decoder in decoders:
+        decoder.suspend()
     try:
         sweep_id = client.submit(sweep)
         wait_until(lambda: any(u["running_batches"] for u in client.get_cluster_status()["users"]))
         run_qpunet("cluster", "drain", "--undo", "--data-dir", other_directory)
         yield sweep_id
     finally:
-        decoder.resume()
+        for decoder in decoders:
+            decoder.resume()
 
 
 @pytest.mark.xdist_group("shared_cluster")

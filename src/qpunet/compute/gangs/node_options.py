@@ -20,11 +20,14 @@ class NodeCounts(msgspec.Struct, frozen=True):
     def from_core_count(
         cls, core_count: int | None = None, qpu_node_count: int | None = None
     ) -> "NodeCounts":
-        """Return the counts for a whole machine. Link and decoder nodes can each fill it."""
+        """Return the counts for a whole machine. Link and decoder nodes can each fill it.
+
+        There are at least two decoder nodes, since a plug-in can block one for good.
+        """
         core_count = core_count or count_cores()
         if qpu_node_count is None:
             qpu_node_count = min(_QPU_NODES_PER_CORE * core_count, _MAX_DEFAULT_QPU_NODES)
-        return cls(qpu_node_count, core_count, core_count)
+        return cls(qpu_node_count, core_count, max(core_count, 2))
 
     def get_share(self, host_index: int, host_count: int) -> "NodeCounts":
         """Return one host's part of a machine's nodes.

@@ -117,7 +117,7 @@ class NodePool:
     @property
     def core_count(self) -> int:
         """The number of cores that the machine's nodes can keep busy."""
-        return max(min(self._directory.count_local_nodes("decoder"), self._machine_core_count), 1)
+        return max(min(self._directory.count_local_nodes("link"), self._machine_core_count), 1)
 
     @property
     def can_run_batches(self) -> bool:

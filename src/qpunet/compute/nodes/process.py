@@ -49,8 +49,8 @@ class ForkServerSettings(msgspec.Struct, frozen=True):
         return range(node_count, 2 * node_count + _EXTRA_SLOT_COUNT)
 
     def open_arbiter(self, descriptor: int) -> CoreArbiter:
-        """Return the arbiter of the host's share of the cores, which is one for each decoder."""
-        core_count = min(self.node_counts["decoder"] or count_cores(), count_cores())
+        """Return the arbiter of the host's share of the cores, which is one for each link node."""
+        core_count = min(self.node_counts["link"] or count_cores(), count_cores())
         return CoreArbiter(descriptor, self.subprocess_slots.stop, core_count)
 
 
