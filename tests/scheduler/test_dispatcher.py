@@ -1,5 +1,6 @@
 """The leader's handling of the hosts' updates, on a real host."""
 
+import asyncio
 import contextlib
 import time
 from unittest.mock import Mock
@@ -11,9 +12,11 @@ from qpunet.control.replication.etcd.binary import find_etcd
 from qpunet.control.replication.host import LedgerHost
 from qpunet.control.scheduler.dispatcher import Dispatcher
 from qpunet.control.scheduler.estimate_publisher import build_publication
+from qpunet.control.scheduler.gateway import Gateway
 from qpunet.control.scheduler.protocol import (
     UPDATE,
     Empty,
+    Grant,
     HostUpdate,
     SessionClosed,
     SessionOpened,
@@ -114,6 +117,40 @@ async def test_a_host_that_answers_no_heartbeat_loses_its_leases_sooner(tmp_path
         assert "other" in term.streams
         dispatcher._review_term(term, time.monotonic())
         assert ("other" in term.streams) != is_silent
+
+
+@run_async
+async def test_a_host_with_many_workers_keeps_its_leases_through_a_pause_of_3_seconds(tmp_path):
+    async with start_leader(tmp_path) as (host, dispatcher):
+        infos = (ExecutorInfo(f"node{i}:1", f"node{i}:1", 8, 8, 1 << 30) for i in range(500))
+        events = list(enumerate(SessionOpened(info, is_worker=True) for info in infos))
+        await host.call_leader(UPDATE, HostUpdate("other", 0, 0, events), 30)
+        host.list_silent_hosts = lambda: ["other"]
+        term = dispatcher._get_term()
+        updated_at = term.streams["other"].updated_at
+        dispatcher._review_term(term, updated_at + 3)
+        assert "other" in term.streams
+        dispatcher._review_term(term, updated_at + 5)
+        assert "other" not in term.streams
+
+
+@run_async
+async def test_a_host_repeats_its_state_only_for_another_leader(tmp_path):
+    async def send_update(leader_name, method, update, timeout):
+        positions.append((leader_name, update.sequence_number))
+        host.leader_name = "b" if len(positions) >= 4 else None
+        await asyncio.sleep(0.2)
+        host.leader_name = host.leader_name or "a"
+        return Grant()
+
+    async with start_leader(tmp_path) as (leader, _):
+        host, positions = Mock(state=leader.state, leader_name="a", is_disk_hung=False), []
+        host.call = send_update
+        task = asyncio.create_task(Gateway(host).serve())
+        await wait_until(lambda: len(positions) >= 5)
+        task.cancel()
+        await asyncio.wait([task])
+    assert positions[:5] == [("a", 0), ("a", 1), ("a", 2), ("a", 3), ("b", 0)]
 
 
 @run_async

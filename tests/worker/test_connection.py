@@ -6,6 +6,7 @@ import socket
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 
 from qpunet.compute.worker import connection, protocol
 from qpunet.compute.worker.connection import HostConnector, RemoteChannel
@@ -21,11 +22,11 @@ REPORTS = msgspec.msgpack.Decoder(list[Report])
 
 
 @contextlib.asynccontextmanager
-async def open_channel():
+async def open_channel(has_host_failed=False):
     """Yield a channel, and the host's end of its messages."""
     sockets = *socket.socketpair(), *socket.socketpair()
     streams = [MessageStream(*await asyncio.open_connection(sock=x)) for x in sockets]
-    channel = RemoteChannel(streams[0], streams[2], lambda: asyncio.sleep(0, False))
+    channel = RemoteChannel(streams[0], streams[2], lambda: asyncio.sleep(0, has_host_failed))
     try:
         yield channel, streams[1]
     finally:
@@ -78,3 +79,15 @@ async def test_reports_that_exceed_a_message_together_are_split(monkeypatch):
             assert len(message) <= 2
             received += message
     assert received == reports
+
+
+@pytest.mark.parametrize("interval_s", [0.0, 1000.0])
+@run_async
+async def test_a_worker_tolerates_more_silence_of_a_host_with_many_workers(monkeypatch, interval_s):
+    monkeypatch.setattr(connection, "_MAX_SILENCE_S", 0.5)
+    async with open_channel(has_host_failed=True) as (channel, host):
+        host.send(interval_s)
+        receiver = asyncio.create_task(channel.receive_orders())
+        await asyncio.wait([receiver], timeout=2 if interval_s else 60)
+        has_left = not receiver.cancel() and isinstance(receiver.exception(), UnavailableError)
+    assert has_left == (interval_s == 0)

@@ -62,6 +62,7 @@ class RemoteChannel:
         confirm_failure: Callable[[], Awaitable[bool]],
     ) -> None:
         self._messages = messages
+        self._min_timeout_s = messages.timeout_s
         self._files = files
         self._file_replies: deque[asyncio.Future[bytes | str]] = deque()
         self._cache = cachetools.LRUCache[str, bytes](_FILE_CACHE_BYTES, getsizeof=len)
@@ -110,6 +111,8 @@ class RemoteChannel:
     async def receive_orders(self) -> list[Order]:
         while isinstance(message := await self._messages.receive(_ORDERS), float):
             self._progress_interval_s = message
+            if self._min_timeout_s:
+                self._messages.timeout_s = self._min_timeout_s + 2 * message
         return message
 
     async def fetch_file(self, digest: str) -> bytes:
@@ -129,11 +132,15 @@ class RemoteChannel:
         self._files.close()
 
     async def _monitor_host(self, confirm_failure: Callable[[], Awaitable[bool]]) -> None:
-        """Silence alone may be due to this machine or its network, so it needs a second opinion."""
+        """Silence alone may be due to this machine or its network, so it needs a second opinion.
+
+        A host with many workers gets longer. Their move would overload the other hosts too.
+        """
         checked_at = 0.0
         while True:
             received_at = self._messages.received_at
-            await asyncio.sleep(max(received_at, checked_at) + _MAX_SILENCE_S - time.monotonic())
+            silence_s = max(_MAX_SILENCE_S, self._progress_interval_s)
+            await asyncio.sleep(max(received_at, checked_at) + silence_s - time.monotonic())
             if self._messages.received_at == received_at:
                 if await confirm_failure() and self._messages.received_at == received_at:
                     _logger.warning("no other host gets an answer from this worker's host either")

@@ -3,8 +3,8 @@
 A worker upgrades two HTTP connections of the host's client port to `MessageStream`s. On one it
 sends `OpenSession`, gets a `SessionReply`, and then lists of reports and orders flow. The worker's
 heartbeat is an empty list. The host's is a number: the seconds for which the worker may withhold
-`Progress`. On the other it sends `AttachFiles` and then file requests, which the host answers in
-order. A large file thus delays no order and no heartbeat.
+`Progress`, which also lengthen its timeouts. On the other it sends `AttachFiles` and then file
+requests, which the host answers in order. A large file thus delays no order and no heartbeat.
 """
 
 from importlib.metadata import version

@@ -46,12 +46,15 @@ _TICK_S, _IDLE_TICK_S = 0.05, 0.5
 _OFFER_DUTY_CYCLE = 0.2
 """The largest fraction of the leader's time for the offers that no update has asked for."""
 
-_STATE_SLICE_S = 0.01
+_STATE_SLICE_S = 0.025
 """For the first events of a stream, which every lease waits for."""
 
 _REVIEW_INTERVAL_S = 0.5
 _ADOPTION_TIMEOUT_S = 0.3
 """How long a new leader waits for the other hosts' leases before it grants any."""
+
+_TIMEOUT_S_PER_SESSION = 0.005
+"""A host with many workers pauses for longer, and a new stream would overload it further."""
 
 _SILENT_HOST_TIMEOUT_S = 1.5
 """Replaces `HOST_TIMEOUT_S` for a host that answers no heartbeat either."""
@@ -159,6 +162,7 @@ class Dispatcher:
         silent_names = self._host.list_silent_hosts()
         for name, stream in list(term.streams.items()):
             timeout_s = _SILENT_HOST_TIMEOUT_S if name in silent_names else HOST_TIMEOUT_S
+            timeout_s += _TIMEOUT_S_PER_SESSION * term.scheduler.count_sessions(name)
             if waited_at > stream.updated_at + timeout_s and not stream.is_applying:
                 del term.streams[name]
                 term.scheduler.remove_host(name)

@@ -31,7 +31,7 @@ from qpunet.spec.plans import ConfigurationKey
 from qpunet.support.errors import UnavailableError
 from qpunet.support.leases.channel import REPORT_INTERVAL_S, SESSION_TIMEOUT_S
 from qpunet.support.leases.reports import ExecutorInfo
-from qpunet.support.network.concurrency import TaskSet
+from qpunet.support.network.concurrency import TaskSet, run_first
 
 _logger = logging.getLogger(__name__)
 
@@ -94,9 +94,9 @@ class Gateway(SessionServices):
                 tasks.create_task(self._expire_sessions())
                 self._handle_ledger_change(None)
                 while True:
-                    if self.host.leader_name:  # Listing the state would slow down an election.
+                    if name := self.host.leader_name:  # Listing the state would slow an election.
                         with contextlib.suppress(UnavailableError):
-                            await self._serve_stream()
+                            await run_first(self._serve_stream(name), self._await_successor(name))
                     self._events.clear()
                     await asyncio.sleep(_RETRY_DELAY_S)
         finally:
@@ -118,7 +118,12 @@ class Gateway(SessionServices):
         )
         self._state_parts = deque(events[x:y] for x, y in itertools.pairwise([0, *ends, None]))
 
-    async def _serve_stream(self) -> None:
+    async def _await_successor(self, leader_name: str) -> None:
+        """A leader that is only late keeps its stream, since a new one would delay it further."""
+        while self.host.leader_name in (leader_name, None):
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+    async def _serve_stream(self, leader_name: str) -> None:
         self._queue_state()
         stream_id = next(self._stream_ids)
         for sequence_number in itertools.count():
@@ -126,7 +131,7 @@ class Gateway(SessionServices):
             if self.host.is_disk_hung or not (self.host.is_disk_writable or self.host.is_leader):
                 return
             update, sent_at = self._take_update(stream_id, sequence_number), time.monotonic()
-            self._handle_grant(await self.host.call_leader(UPDATE, update, _UPDATE_TIMEOUT_S))
+            self._handle_grant(await self.host.call(leader_name, UPDATE, update, _UPDATE_TIMEOUT_S))
             interval_s = min(_INTERVAL_S_PER_SESSION * len(self._sessions), _MAX_INTERVAL_S)
             await asyncio.sleep(sent_at + interval_s - time.monotonic())
             with contextlib.suppress(TimeoutError):
@@ -195,7 +200,8 @@ class Gateway(SessionServices):
     async def _expire_sessions(self) -> None:
         while True:
             # Only silence before the sleep counts, so a pause of this host expires no session.
-            deadline = time.monotonic() + REPORT_INTERVAL_S / 2 - SESSION_TIMEOUT_S
+            timeout_s = SESSION_TIMEOUT_S + self.usage_interval_s  # Reports wait on a busy host.
+            deadline = time.monotonic() + REPORT_INTERVAL_S / 2 - timeout_s
             await asyncio.sleep(REPORT_INTERVAL_S / 2)
             for session in [x for x in self._sessions.values() if x.reported_at < deadline]:
                 session.close()
