@@ -12,6 +12,8 @@ import contextlib
 import itertools
 import json
 import multiprocessing
+import subprocess
+import sys
 import tempfile
 import time
 from collections import Counter
@@ -99,6 +101,10 @@ class Cluster:
 
     def _send_request(self, case: Case, token: str) -> tuple[int, int]:
         """Return the status and the size of the reply. The status of an incomplete one is 0."""
+        if not case.path:
+            path = self._directory / f"{time.monotonic_ns()}.backup"
+            command = ["cluster", "backup", "--data-dir", self._directory, "--output", path]
+            return subprocess.run([sys.executable, "-m", "qpunet", *command]).returncode, 0
         options: dict[str, Any] = {"headers": {"Authorization": f"Bearer {token}"}}
         if case.body is not None:  # httpcore copies the rest of one buffer after each write.
             starts = range(0, len(case.body), 1 << 18)
@@ -163,6 +169,7 @@ def iterate_input_cases(cluster: Cluster, match: str) -> Iterator[Case]:
             path = f"/v1/sweeps/{cluster.store_sweep(body, is_run=False)}"
             yield Case(f"rerun, {label}", f"{path}/rerun", b"")
             yield from (Case(f"GET {x or '/'}, {label}", path + x) for x in _READ_PATHS)
+            yield Case(f"backup, {label}", "")
     if match in "other routes":
         keys = b",".join(b'"%x":0' % index for index in range(2_000_000))
         yield Case("unknown keys", "/v1/sweeps", b"{%s}" % keys)

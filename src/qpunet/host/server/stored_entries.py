@@ -24,7 +24,7 @@ async def read_stored_entry(state: LedgerState, sweep: StoredSweep, key: str = "
     )
 
 
-def _count_json_bytes(entry: SubmitSweep) -> int:
+def count_json_bytes(entry: SubmitSweep) -> int:
     """Return the size of the configurations, each with all of its shared values."""
     values, texts = entry.shared_values or {}, [x.configuration_json for x in entry.configurations]
     digests = (digest for text in texts for digest in list_shared_digests(text))
@@ -34,7 +34,7 @@ def _count_json_bytes(entry: SubmitSweep) -> int:
 async def rebuild_entry(tasks: RequestTasks, state: LedgerState, sweep: StoredSweep) -> SubmitSweep:
     """Return the entry that the original body of `sweep` gives in this release, without a key."""
     task = RebuildTask(await read_stored_entry(state, sweep))
-    size_bytes = _count_json_bytes(task.entry)
+    size_bytes = count_json_bytes(task.entry)
     return (await tasks.run_task(rebuild_submission, task, ParsedSubmission, size_bytes)).entry
 
 
@@ -46,5 +46,5 @@ async def is_stored(tasks: RequestTasks, state: LedgerState, entry: SubmitSweep)
     if sweep.fingerprint == entry.fingerprint:
         return True
     task = ComparisonTask(await read_stored_entry(state, sweep, entry.idempotency_key), entry)
-    size_bytes = _count_json_bytes(task.stored_entry) + _count_json_bytes(entry)
+    size_bytes = count_json_bytes(task.stored_entry) + count_json_bytes(entry)
     return (await tasks.run_task(compare_submissions, task, Comparison, size_bytes)).is_equal
