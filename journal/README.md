@@ -106,6 +106,7 @@ its own day, and may name modules that have since moved. [docs/](../docs) descri
 - [Leases for shared timelines, long units and workers](leases.md). **Partly superseded** by [leases-at-scale.md](leases-at-scale.md).
 - [Leases for 1,000 workers of 8 cores](leases-at-scale.md)
 - [What blocks an agent's event loop](agent-event-loop.md)
+- [How requests share an agent](request-scheduling.md)
 - [Preemption for first results](preemption.md). Its budget is **superseded** by [bounded-bypasses.md](bounded-bypasses.md).
 - [Charging what bypasses a share](bounded-bypasses.md)
 - [Audits before the commit](final-results-audits.md). **Partly superseded** by [audit-cost.md](audit-cost.md).

@@ -1,6 +1,7 @@
 """Reads configurations' results as JSON, and caches them compressed."""
 
 import asyncio
+import itertools
 import time
 import weakref
 from collections import deque
@@ -80,10 +81,10 @@ class ResultCache:
             for is_detailed, entries in self._entries.items():
                 entries.clear()
                 self._completed_keys[is_detailed].clear()
-        for key in keys or ():
+        for key in itertools.filterfalse(self._state.get_phase, keys or ()):
             for entries in self._entries.values():
                 entries.discard(key)
-            status = None if self._state.get_phase(key) else self._state.get_status(key)
+            status = self._state.get_status(key)
             if status and status.state == "completed":
                 for queue in self._completed_keys.values():
                     queue.append(key)
