@@ -21,6 +21,7 @@
 | Before | 432, 443, 468 | 439, 446, 469 |
 | Trimming, the specs' partition and the purge's notice | 319, 329, 374 | 256, 266 |
 | All | 261, 264, 276 | 225, 236, 241 |
+| The same, once large replies were streamed too | 237, 244, 251 | 224, 228, 234 |
 
 An idle agent takes 136 MiB. About 90 MiB stay after the deletion, mostly in Python's arenas of 1 MiB, which a single surviving object keeps. The next queue uses them again.
 

@@ -17,6 +17,9 @@ An entry of release 0.5.0 has no limit, and replays as it did.
 | A holder of 5 batches | 203 | 0.15 | 0.09 |
 | A holder of all | 181 | 0.06 | 0.04 |
 
+On three real hosts, the case had 2 elections and a pause of 4.8 s before, and none and 0.3 s after, in one run each.
+Steps without a limit gave the same rows as the former code in 8 random histories of 1,000 entries.
+
 **Cost.** Such a deletion takes at least 6 to 10 s to free its space, since steps are 50 ms apart.
 
 **Tests.** `test_one_step_deletes_a_bounded_number_of_unaudited_results`, `test_every_batch_that_is_copied_during_a_purge_keeps_a_record` and

@@ -9,6 +9,8 @@
 **Fix.** Each second probes 1,000 files, and lists the directory only if one is gone. The loops are set operations, and sizes are read at the start.
 The checks now take 0.19 s, which is still linear, and the report 0.15 s. These are single timings of the functions, on an overloaded machine.
 
+Deleting a sweep of 10,000 files on three hosts then caused no election, and the slowest read took 0.28 s.
+
 **Cost.** A single deleted file among 100,000 is noticed within 100 s instead of 1 s, or when it is read. A start takes 0.3 s longer.
 
 **Tests.** `test_a_deleted_file_is_found_without_listing_the_directory_before` and `test_retention_starts_when_the_last_reference_ends`.
