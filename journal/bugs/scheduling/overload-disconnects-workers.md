@@ -20,12 +20,15 @@ A stream's first events are applied in slices of 25 ms instead of 10.
 | Reads in the third period, median and p99 | 4.4 and 19.1 s | 0.9 and 2.7 s |
 | After the leader is killed: failed requests, and the commit pause | 125, 10.7 s | 133, 17.1 s |
 
+With 1,000 workers, the use was 43, 33 and 50% before and 42, 36 and 59% after. Killing the leader failed 33 and 3 requests, and paused commits for 8.3 and 6.6 s.
+Both runs then had a second election, the later one after a collection of 1.9 s.
+
 **Tests.** `test_a_host_repeats_its_state_only_for_another_leader`, `test_a_host_with_many_workers_keeps_its_leases_through_a_pause_of_3_seconds` and `test_a_worker_tolerates_more_silence_of_a_host_with_many_workers`
 
 **Cost.** With 1,000 workers on three hosts, a worker that loses power is noticed after about 13 s instead of 6, and workers leave a paused host after about 3.4 s instead of 1.2.
 
 ## Open
 
-- **A new leader grants only audits until it has every host's state.** That took 30 s with 2,000 workers. With 1,000, applying the events had under a fifth of the leader's profile, mostly for loading their configurations. Reads had as much.
+- **A new leader grants only audits until it has every host's state.** That took 30 s with 2,000 workers, and 28 s with 1,000. There, applying the events had under a fifth of the leader's profile, mostly for loading their configurations. Reads had as much.
 - **A full garbage collection of over about 1.75 s deposes the leader.** One of 2.8 s did so after the failover above. CPython 3.11 cannot divide it, so the agent needs fewer tracked objects, or its workers need another process.
 - **Throughput falls with twice the workers.** All three agents are saturated in both cases. From second 100 to 150, 2,000 workers sampled a third of what 1,000 did, since all of them plan first.

@@ -31,3 +31,5 @@ and 0.77 to 2.08 instead of 0.61 to 2.07.
 **Tests.** `test_survivors_keep_sampling_while_they_audit_the_windows_of_lost_workers` and `test_survivors_of_a_mass_loss_open_few_families_and_finish_the_started_ones_first`
 
 **Cost.** The lost workers' results are held for 400 to 700 s instead of about 300, and a restart of their host in that time discards them. A large family's lost batches wait for its user's turn.
+
+On real processes, 8 of 10 workers of one core were killed under ten users' distance-15 sweeps. The next 14 small jobs took 2.5 to 7.7 s, and commits went on. That is one run, with no run before the fix.
