@@ -2,6 +2,7 @@
 
 import functools
 import math
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -15,8 +16,10 @@ from benchmarks.estimation.exact_rates import (
     build_waiting_code,
 )
 from qpunet.simulation.circuit.parser import parse_circuit
+from qpunet.simulation.estimation.late_timelines import _draw_first_survivors
 from qpunet.simulation.estimation.model_file import write_uncut_model
 from qpunet.simulation.estimation.runs import Estimator
+from qpunet.simulation.estimation.timelines import Timelines
 from qpunet.spec.estimates import MIN_RUN_COUNT, EstimateInputs, decide_estimate
 from qpunet.support.errors import RefusalError
 from tests.support.estimates import create_estimator, finish_estimate
@@ -185,10 +188,24 @@ def test_postselected_code_with_a_rare_hyperedge_has_a_useful_interval(tmp_path,
         assert high < 2 * low and low / 1.02 < expected_rate < 1.02 * high
 
 
-@pytest.mark.xfail(reason="five late pairs at once are sampled too rarely", raises=RefusalError)
-def test_toric_code_with_ageing_pairs_is_not_refused(tmp_path, monkeypatch):
-    """Only some pilots are refused, so one alone would pass or fail with the random bits."""
+@pytest.mark.parametrize("key", range(1, 17))
+def test_toric_code_with_ageing_pairs_is_not_refused(tmp_path, monkeypatch, key):
+    """Only some pilots were refused, so one alone would pass or fail with the random bits."""
+    monkeypatch.setattr("qpunet.simulation.estimation.strata._PILOT_KEY", key)
     compiled = draw_sampled_case(4243, 35)[2](0.3)
-    for key in range(1, 17):
-        monkeypatch.setattr("qpunet.simulation.estimation.strata._PILOT_KEY", key)
-        assert create_estimator(compiled, tmp_path).settings.path_rate > 0
+    assert create_estimator(compiled, tmp_path).settings.path_rate > 0
+
+
+@pytest.mark.parametrize("probability", [0.002, 0.03, 0.13])
+def test_share_of_a_rare_first_level_is_unbiased(probability):
+    def draw_timelines(generator, count):
+        rows = (generator.random((count, 1)) < probability).astype(np.int64)
+        return Timelines(rows, rows, rows)
+
+    sampler = SimpleNamespace(generator=np.random.default_rng(0))
+    sampler.timeline_sampler, shares = SimpleNamespace(draw_timelines=draw_timelines), []
+    for _ in range(3000):
+        first = draw_timelines(sampler.generator, 64)
+        count = first.level_counts.sum()
+        shares.append(count / 64 if count > 8 else _draw_first_survivors(sampler, 0, first)[1])
+    assert np.mean(shares) == pytest.approx(probability, rel=0.04)

@@ -19,3 +19,15 @@ pairs than *any* sampled timeline has skipped from two to four, and so missed th
 `test_unfinished_search_for_late_pairs_is_refused`.
 
 **Cost.** Each number of late pairs adds a stratum, and seconds to each run. A stratum with under 2% of the rate uses only 64 timelines.
+
+## A small code with fast-ageing pairs was refused
+
+**Found** among the cases of the estimator's benchmark: release 0.4 completed a toric code of distance 5 that later pilots refused.
+
+**Cause.** Five late pairs at once had a probability of 1e-3 at the first level already, so most populations of 1,024 timelines had no survivor.
+
+**Fix.** The first level is an independent sample, so a large population goes on drawing until 8 timelines pass, or 32 times. It stops before the ninth survivor, which keeps the share unbiased.
+
+**Test.** `test_toric_code_with_ageing_pairs_is_not_refused` with 16 pilots, and `test_share_of_a_rare_first_level_is_unbiased`.
+
+**Cost.** Those pilots take 2 to 92 CPU seconds. A level that nothing can pass takes 32 times the draws, once a population has died out.

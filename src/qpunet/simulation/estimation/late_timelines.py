@@ -57,6 +57,8 @@ _FINAL_SEARCH_STEP_COUNT, _MEDIAN_DRAW = 3, 0.7
 _PARTICLE_WORK, _MAX_PARTICLE_COUNT = 1 << 20, 1024
 _MOVE_COUNT, _RETRY_MOVE_COUNT = 8, 24
 _LARGE_POPULATION_FACTOR, _NEGLIGIBLE_PILOT_COUNT = 16, 3
+_FIRST_SURVIVOR_COUNT, _MAX_FIRST_DRAW_COUNT = 8, 32
+"""A large population is drawn up to the latter number of times, until the former pass a level."""
 _RESAMPLING_SHARE, _STEEP_SHARE = 0.6, 0.02
 _LEVEL_RATIO = 0.4
 """The probability falls by at least this factor between the levels that runs use."""
@@ -482,6 +484,27 @@ def _get_particle_count(sampler: Sampler, is_large: bool = False) -> int:
     return min(max(work // sampler.timeline_sampler.size, LANE_COUNT), _MAX_PARTICLE_COUNT)
 
 
+def _draw_first_survivors(
+    sampler: Sampler, test_index: int, timelines: Timelines
+) -> tuple[Timelines, float]:
+    """Continue the independent `timelines`, and return those that pass a level and their share.
+
+    It samples up to, and without, one survivor more than needed. That keeps the share unbiased.
+    """
+    parts, count, missing_count = [], len(timelines.draws), _FIRST_SURVIVOR_COUNT
+    for index in range(_MAX_FIRST_DRAW_COUNT):
+        if index:
+            timelines = sampler.timeline_sampler.draw_timelines(sampler.generator, count)
+        rows = np.flatnonzero(timelines.level_counts[:, test_index])
+        parts.append(timelines.select(rows[:missing_count]))
+        if len(rows) > missing_count:
+            drawn_count = index * count + int(rows[missing_count])
+            break
+        missing_count, drawn_count = missing_count - len(rows), (index + 1) * count
+    survivors = Timelines.from_parts(parts)
+    return survivors, len(survivors.draws) / drawn_count
+
+
 def _iterate_levels(
     sampler: Sampler, test_index: int, count: int
 ) -> Iterator[tuple[Timelines, float]]:
@@ -501,7 +524,11 @@ def _iterate_levels(
     proposals *= _RETRY_MOVE_COUNT if timeline_sampler.has_retries else _MOVE_COUNT
     for index in range(level_count):
         is_passing = timelines.level_counts[:, test_index] > index
-        if not (share := int(is_passing.sum()) / count):
+        share = int(is_passing.sum()) / count
+        if not index and test.needs_large_population and is_passing.sum() <= _FIRST_SURVIVOR_COUNT:
+            timelines, share = _draw_first_survivors(sampler, test_index, timelines)
+            is_passing = np.ones(len(timelines.draws), bool)
+        if not share:
             return
         if share < _RESAMPLING_SHARE or index + 1 == level_count:
             probability, share = probability * share, 1.0
