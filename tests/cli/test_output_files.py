@@ -53,7 +53,8 @@ def test_a_full_disk_leaves_the_files_of_one_sweep(tmp_path):
         env=os.environ | {"PYTHONDONTWRITEBYTECODE": "1"},
         preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (limit, limit)),
     )
-    assert read_files(tmp_path / "old") == expected
+    (copy,) = (tmp_path / "old").glob("results-*.json")  # The new results lack the former count.
+    assert read_files(tmp_path / "old") == expected | {copy.name: expected["results.json"]}
     assert process.returncode == 1
     assert b"report.html" in process.stderr
 
