@@ -109,7 +109,7 @@ def test_results_of_a_later_release_are_copied(tmp_path, run_sweep):
     assert list_copies(tmp_path / "output") == [{"version": 99}]
 
 
-@pytest.mark.parametrize("changes", [{"errors": 1}, {"decoder_version": "1.0"}])
+@pytest.mark.parametrize("changes", [{"outcome_digest": "0" * 32}, {"decoder_version": "1.0"}])
 def test_run_copies_other_counts_under_the_same_sweep_id(tmp_path, run_sweep, changes):
     """That happens if a local cluster is deleted, and the decoder is then updated."""
     document = run_sweep("output", 5000)
