@@ -109,13 +109,20 @@ def _plant_stale_read() -> None:
 
     previous_replies: dict[str, Any] = {}
 
-    async def build_results(original: Any, views: Any, sweep_id: str, *args: Any) -> Any:
-        current = await original(views, sweep_id, *args)
-        previous = previous_replies.get(sweep_id, current)
-        previous_replies[sweep_id] = current
-        return previous
+    async def iterate_pieces(pieces: list[bytes]) -> Any:
+        for piece in pieces:
+            yield piece
 
-    _wrap_function(SweepViews, "build_results", build_results)
+    async def read_results(original: Any, views: Any, sweep_ids: Any, *args: Any) -> Any:
+        replies = []
+        documents = await original(views, sweep_ids, *args)
+        for sweep_id, document in zip(sweep_ids, documents, strict=True):
+            pieces = [piece async for piece in document]
+            replies.append(iterate_pieces(previous_replies.get(sweep_id, pieces)))
+            previous_replies[sweep_id] = pieces
+        return replies
+
+    _wrap_function(SweepViews, "read_results", read_results)
 
 
 def _plant_missing_read_barrier() -> None:
