@@ -10,6 +10,7 @@ import pytest
 from qpunet.control.ledger.entries import RegisterCertificate, RequestEstimates
 from qpunet.control.replication.etcd.binary import find_etcd
 from qpunet.control.replication.host import LedgerHost
+from qpunet.control.scheduler import gateway
 from qpunet.control.scheduler.dispatcher import Dispatcher
 from qpunet.control.scheduler.estimate_publisher import build_publication
 from qpunet.control.scheduler.gateway import Gateway
@@ -151,6 +152,39 @@ async def test_a_host_repeats_its_state_only_for_another_leader(tmp_path):
         task.cancel()
         await asyncio.wait([task])
     assert positions[:5] == [("a", 0), ("a", 1), ("a", 2), ("a", 3), ("b", 0)]
+
+
+@run_async
+async def test_a_host_that_its_leader_cannot_call_ends_its_stream(tmp_path, monkeypatch):
+    async def send_update(*_):
+        host.leader_name = None
+        try:
+            await asyncio.Event().wait()
+        finally:
+            has_ended.set()
+
+    monkeypatch.setattr(gateway, "_MAX_LEADERLESS_S", 0.2)
+    async with start_leader(tmp_path) as (leader, _):
+        host = Mock(state=leader.state, leader_name="a", is_disk_hung=False, call=send_update)
+        has_ended, task = asyncio.Event(), asyncio.create_task(Gateway(host).serve())
+        try:
+            await wait_until(has_ended.is_set)
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="all leases but audits wait for every host")
+@run_async
+async def test_a_new_sweep_starts_while_another_host_sends_its_state(tmp_path):
+    async with start_leader(tmp_path) as (host, dispatcher):
+        await host.call_leader(UPDATE, HostUpdate("other", 1, 0, [], is_partial=True))
+        await host.append(sweep := create_sweep("a"))  # The other host can have no lease of it.
+        term, info = dispatcher._get_term(), ExecutorInfo("executor", "machine", 8, 8, 1 << 30)
+        term.feed.update_key(get_key(sweep))
+        events = [(0, SessionOpened(info, False)), (0, Availability(True, True))]
+        grant = await host.call_leader(UPDATE, HostUpdate(host.name, 1, 0, events))
+        assert grant.assignments
 
 
 @run_async

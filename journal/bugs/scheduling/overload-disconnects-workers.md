@@ -27,8 +27,18 @@ Both runs then had a second election, the later one after a collection of 1.9 s.
 
 **Cost.** With 1,000 workers on three hosts, a worker that loses power is noticed after about 13 s instead of 6, and workers leave a paused host after about 3.4 s instead of 1.2.
 
+## A follower that kept its leases without a leader
+
+**Found by** a model that reviewed this fix. A firewall dropped the connections to one follower, which could still call the leader. The running sweep had not ended after 150 s, and 0.5.0 ends it in 4 s.
+
+**Cause.** That follower had no leader, so it committed nothing. But none of its calls failed and no other host led, so it kept its stream and its leases.
+
+**Fix.** A host also ends its stream after 5 s without a leader, which is when it sends its workers away. The sweep then ended after 8 s.
+
+**Test.** `test_a_host_that_its_leader_cannot_call_ends_its_stream`
+
 ## Open
 
-- **A new leader grants only audits until it has every host's state.** That took 30 s with 2,000 workers, and 28 s with 1,000. There, applying the events had under a fifth of the leader's profile, mostly for loading their configurations. Reads had as much.
+- **A new leader grants only audits until it has every host's state.** That took 30 s with 2,000 workers, and 28 s with 1,000. There, applying the events had under a fifth of the leader's profile, mostly for loading their configurations. Reads had as much. A timeout would be safe for counts, but would lease running work again to the hosts that are already saturated, so it was not tried. `test_a_new_sweep_starts_while_another_host_sends_its_state` is expected to fail.
 - **A full garbage collection of over about 1.75 s deposes the leader.** One of 2.8 s did so after the failover above. CPython 3.11 cannot divide it, so the agent needs fewer tracked objects, or its workers need another process.
 - **Throughput falls with twice the workers.** All three agents are saturated in both cases. From second 100 to 150, 2,000 workers sampled a third of what 1,000 did, since all of them plan first.

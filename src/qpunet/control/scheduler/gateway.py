@@ -37,6 +37,7 @@ _logger = logging.getLogger(__name__)
 
 _RETRY_DELAY_S = 0.05
 _UPDATE_TIMEOUT_S = 10.0
+_MAX_LEADERLESS_S = 5.0
 _INTERVAL_S_PER_SESSION, _MAX_INTERVAL_S = 0.001, 0.04
 """The least time between two updates grows with the sessions, whose events then share a call."""
 
@@ -119,9 +120,14 @@ class Gateway(SessionServices):
         self._state_parts = deque(events[x:y] for x, y in itertools.pairwise([0, *ends, None]))
 
     async def _await_successor(self, leader_name: str) -> None:
-        """A leader that is only late keeps its stream, since a new one would delay it further."""
-        while self.host.leader_name in (leader_name, None):
+        """A leader that is only late keeps its stream, since a new one would delay it further.
+
+        One that cannot call this host loses it, since this host can commit no result of a lease.
+        """
+        leaderless_s = 0.0
+        while self.host.leader_name in (leader_name, None) and leaderless_s < _MAX_LEADERLESS_S:
             await asyncio.sleep(_RETRY_DELAY_S)
+            leaderless_s = 0.0 if self.host.leader_name else leaderless_s + _RETRY_DELAY_S
 
     async def _serve_stream(self, leader_name: str) -> None:
         self._queue_state()
