@@ -30,7 +30,8 @@ from qpunet.simulation.decoding.plugin_tracing import add_plugin_inputs
 from qpunet.spec.plugin_inputs import PluginInputs
 from qpunet.support.arrays import unpack_arrays
 
-model = {"decoder": encode_text("plugin:mine"), "error_model": encode_text("error(0.1) D0 L0")}
+error_model = "\\n".join(f"error(0.1) D{index} L0" for index in range(64))
+model = {"decoder": encode_text("plugin:mine"), "error_model": encode_text(error_model)}
 content = add_plugin_inputs(model)
 print(*PluginInputs.from_model(unpack_arrays(bytearray(content)) if content else model).files)
 """
@@ -56,6 +57,11 @@ def is_file_recorded(tmp_path, monkeypatch, method, statement):
         (DECODE, "(x := threading.Thread(target=lambda: open(PATH))).start(); x.join()"),
         (DECODE, "open(PATH); time.sleep(1000)"),
         (DECODE, "subprocess.run(['cat', PATH])"),
+        (DECODE, "subprocess.run(['grep', '--file=' + PATH], input=b'')"),
+        (DECODE, "subprocess.run(['grep', '-f' + PATH], input=b'')"),
+        (DECODE, "subprocess.run(['cat', 'table.txt'], cwd=os.path.dirname(PATH))"),
+        (DECODE, "subprocess.run(f'cat <{PATH} | wc', shell=True)"),
+        (DECODE, "os.system(f'cat {PATH!r}')"),
         (DECODE, "sqlite3.connect(PATH)"),
         pytest.param(DECODE, "stim.Circuit.from_file(PATH)", marks=UNTRACED),
     ],
@@ -64,9 +70,21 @@ def test_a_file_that_a_plugin_reads_is_recorded(tmp_path, monkeypatch, method, s
     assert is_file_recorded(tmp_path, monkeypatch, method, statement)
 
 
-def test_output_of_a_subprocess_is_no_input(tmp_path, monkeypatch):
-    statement = "subprocess.run(['touch', PATH]); open(PATH)"
+@pytest.mark.parametrize(
+    "statement", ["subprocess.run(['touch', PATH]); open(PATH)", "os.system(f'true 2>> {PATH}')"]
+)
+def test_output_of_a_subprocess_is_no_input(tmp_path, monkeypatch, statement):
     assert not is_file_recorded(tmp_path, monkeypatch, DECODE, statement)
+
+
+def test_a_cache_of_syndromes_is_no_input_of_a_later_plan(tmp_path, monkeypatch):
+    statement = (
+        "key = arguments['bit_packed_detection_event_data'].tobytes().hex(); "
+        "key in open(PATH).read() or print(key, file=open(PATH, 'a'), flush=True)"
+    )
+    assert not is_file_recorded(tmp_path, monkeypatch, DECODE, statement)
+    output = subprocess.check_output([sys.executable, "-c", SCRIPT], text=True)
+    assert str(tmp_path / "table.txt") not in output.split()
 
 
 def test_crash_while_decoding_keeps_the_inputs_of_loading(tmp_path, monkeypatch):

@@ -35,5 +35,20 @@ A first version decoded in the compilation's own process. A plug-in that crashes
 
 **Test.** `tests/decoding/test_plugin_inputs.py`.
 
-**Still open.** Python reports no file that native code opens, and six shots miss a file that only rare syndromes need. Failing a batch that opens an unrecorded file would close the second gap,
+## Paths inside options, and caches
+
+**Found by** a model that reviewed that fix, with two plug-ins on a real cluster.
+
+| Plug-in | Result | Cause | Fix |
+|---|---|---|---|
+| It passes `--file=PATH` to a program, and the file changes. | `completed`, with 195,790 errors in 200,000 shots. The two versions give 0 and 200,000. | Only whole arguments counted as paths. | The words of options and shell commands count too, relative to `cwd`. So do those of `os.system` and `os.posix_spawn`. |
+| It stores syndromes in an SQLite file. | The second configuration and each of its successors were superseded. | The six shots were cached by then, so the file seemed to be an input. | Six random shots follow, and a file that they change is left out. |
+
+The random shots add no input, since machines would then build different models. They run only if the fixed ones found a file.
+
+**Cost.** Those six shots, within the same 4 s. A plug-in with only `decode_via_files` and an outside file is loaded once more.
+
+**Test.** `test_a_cache_of_syndromes_is_no_input_of_a_later_plan`, and five more cases of `test_a_file_that_a_plugin_reads_is_recorded`.
+
+**Still open.** A cache that is written only after many shots still counts as an input. Python reports no file that native code opens, and six shots miss a file that only rare syndromes need. Failing a batch that opens an unrecorded file would close the second gap,
 but would also fail every plug-in that shares a cache on disk between its processes.

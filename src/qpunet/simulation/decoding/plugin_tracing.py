@@ -3,6 +3,7 @@
 import builtins
 import contextlib
 import os
+import re
 import signal
 import sys
 import sysconfig
@@ -10,6 +11,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
+from functools import partial
 from importlib.metadata import packages_distributions
 from pathlib import Path
 from typing import Any
@@ -19,14 +21,14 @@ import numpy as np
 
 from qpunet.simulation.decoding.bundles import decode_text, load_error_model
 from qpunet.simulation.decoding.frozen_imports import use_frozen_imports
-from qpunet.simulation.decoding.plugins import exercise_plugin
+from qpunet.simulation.decoding.plugins import build_probe_events, load_probed_plugin
 from qpunet.spec.optional_decoders import (
     PLUGIN_PREFIX,
     get_optional_decoders,
     read_installed_version,
 )
 from qpunet.spec.plugin_inputs import INPUTS_ARRAY_NAME, PluginInputs, hash_input_file
-from qpunet.support.arrays import ArrayBundle, pack_arrays
+from qpunet.support.arrays import Array, ArrayBundle, pack_arrays
 from qpunet.support.processes.failure_causes import LOCAL_ERRORS
 from qpunet.support.processes.fork_server import fork_child
 
@@ -44,6 +46,8 @@ _SYSTEM_DIRECTORIES = (
 _DECODE_TIMEOUT_S = 4
 """A compilation is never interrupted, so it does not wait for a slow or blocked plug-in."""
 _CTIME_RESOLUTION_NS = 20_000_000
+_COMMAND_WORD = re.compile(r""">+\s*\S+|"([^"]+)"|'([^']+)'|(?:-\w(?=/))?([^\s=,;&|<>()"']+)""")
+"""Captures the words of a shell command or an option, except where it redirects output."""
 
 
 def _is_library_file(path: str) -> bool:
@@ -54,12 +58,19 @@ def _is_library_file(path: str) -> bool:
 
 def _list_event_paths(event: str, arguments: tuple[Any, ...]) -> list[str]:
     """Return the absolute paths that an audit event may name."""
-    if event == "subprocess.Popen":
+    if event in ("subprocess.Popen", "os.posix_spawn"):
         names = [arguments[0], *arguments[1]]
+    elif event in ("open", "ctypes.dlopen", "sqlite3.connect", "os.system"):
+        names = [arguments[0]]
     else:
-        names = [arguments[0]] if event in ("open", "ctypes.dlopen", "sqlite3.connect") else []
-    paths = (os.fsdecode(name) for name in names if isinstance(name, str | bytes | os.PathLike))
-    return [os.path.abspath(path) for path in paths if not path.endswith(".pyc")]
+        return []
+    paths = [os.fsdecode(name) for name in names if isinstance(name, str | bytes | os.PathLike)]
+    if event not in ("open", "ctypes.dlopen", "sqlite3.connect"):
+        paths += [path.partition("=")[2] for path in paths] + [
+            "".join(groups) for path in paths for groups in _COMMAND_WORD.findall(path)
+        ]
+    directory = os.fsdecode(arguments[2] or "") if event == "subprocess.Popen" else ""
+    return [os.path.abspath(os.path.join(directory, x)) for x in paths if not x.endswith(".pyc")]
 
 
 class _Trace:
@@ -80,6 +91,7 @@ class _Trace:
         self._other_thread_ids = {x.native_id for x in threading.enumerate()}
         self._other_thread_ids.discard(threading.get_native_id())
         self._is_decoding = False
+        self._inputs: PluginInputs | None = None
 
     def is_plugin_code(self, path: str) -> bool:
         return path.startswith(self._copy_directories) or not _is_library_file(path)
@@ -116,8 +128,20 @@ class _Trace:
                 continue
             return
 
+    def decode_probes(self, decode: Callable[[Array], Any], error_model: Any) -> None:
+        """Fixed shots give every machine the same inputs. New ones then change any cache."""
+        decode(build_probe_events(error_model))
+        self._inputs = self._collect_inputs()
+        if self._inputs.files:
+            decode(build_probe_events(error_model, is_random=True))
+
     def encode_inputs(self) -> bytes:
         """Return the JSON of the `PluginInputs` so far."""
+        inputs = self._inputs or self._collect_inputs()
+        files = {path: x for path, x in inputs.files.items() if hash_input_file(path) == x}
+        return msgspec.json.encode(PluginInputs(files, inputs.libraries))
+
+    def _collect_inputs(self) -> PluginInputs:
         module_paths = {
             name: path
             for name, module in list(sys.modules.items())
@@ -142,7 +166,7 @@ class _Trace:
             for library in distributions.get(name, ())
         }
         libraries = {library: read_installed_version(library) for library in sorted(library_names)}
-        return msgspec.json.encode(PluginInputs(files, libraries))
+        return PluginInputs(files, libraries)
 
     def trace_decoding(self, decode: Callable[[], Any]) -> bytes | None:
         """Return `encode_inputs` after `decode`, or None if that ends its child process.
@@ -178,8 +202,11 @@ def add_plugin_inputs(model: ArrayBundle) -> bytes | None:
     content = None
     try:
         with use_frozen_imports(name), trace.record():
-            if decode := exercise_plugin(name.removeprefix(PLUGIN_PREFIX), error_model):
-                content = trace.trace_decoding(decode)
+            decode, is_loaded = load_probed_plugin(name.removeprefix(PLUGIN_PREFIX), error_model)
+            if is_loaded:
+                content = trace.trace_decoding(partial(trace.decode_probes, decode, error_model))
+            else:
+                trace.decode_probes(decode, error_model)
     except LOCAL_ERRORS:
         raise
     except Exception:

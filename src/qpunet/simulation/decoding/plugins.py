@@ -3,8 +3,10 @@
 import contextlib
 import errno
 import importlib
+import itertools
 import math
 import os
+import random
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator
@@ -30,6 +32,7 @@ from qpunet.support.processes.failure_causes import is_resource_error
 
 _MIN_FREE_BYTES = 1 << 20
 _PROBE_FAULT_COUNTS = [0, 1, 2, 4, 8, 16]
+_MAX_PROBE_CHOICE_COUNT = 1024
 _used_inputs: dict[str, str] = {}
 """The first digest or version of each input with which this process has loaded a plug-in."""
 
@@ -85,10 +88,13 @@ def _require_unchanged(inputs: PluginInputs) -> None:
         raise DecoderChangedError(change)
 
 
-def _build_probe_events(error_model: Any) -> Array:
-    """Return the b8 detection events of the first 0, 1, 2, 4 and so on of the likeliest faults."""
+def build_probe_events(error_model: Any, *, is_random: bool = False) -> Array:
+    """Return the b8 detection events of 0, 1, 2, 4 and so on of the likeliest faults."""
     events = np.zeros((_PROBE_FAULT_COUNTS[-1] + 1, error_model.num_detectors), bool)
-    faults = (item for item in error_model.flattened() if item.type == "error")
+    errors = (item for item in error_model.flattened() if item.type == "error")
+    faults = list(itertools.islice(errors, _MAX_PROBE_CHOICE_COUNT))
+    if is_random:
+        random.SystemRandom().shuffle(faults)
     for index, fault in zip(range(1, len(events)), faults, strict=False):
         for target in fault.targets_copy():
             if target.is_relative_detector_id():
@@ -96,19 +102,17 @@ def _build_probe_events(error_model: Any) -> Array:
     return np.packbits(events[_PROBE_FAULT_COUNTS], axis=1, bitorder="little")
 
 
-def exercise_plugin(name: str, error_model: Any) -> Callable[[], Any] | None:
-    """Load the plug-in `name`, and return a function that makes it decode a few shots.
+def load_probed_plugin(name: str, error_model: Any) -> tuple[Callable[[Array], Any], bool]:
+    """Return a function that decodes b8 events with the plug-in `name`, and whether it is loaded.
 
-    One with only `decode_via_files` loads in each call, so it decodes them now and gives None.
+    One with only `decode_via_files` loads in each call.
     """
-    events = _build_probe_events(error_model)
     with _call_plugin():
         decoder = import_plugin(name)()
         with contextlib.suppress(NotImplementedError):
-            compiled = decoder.compile_decoder_for_dem(dem=error_model)
-            return lambda: compiled.decode_shots_bit_packed(bit_packed_detection_event_data=events)
-    _decode_via_files(decoder, error_model, events)
-    return None
+            decode = decoder.compile_decoder_for_dem(dem=error_model).decode_shots_bit_packed
+            return lambda events: decode(bit_packed_detection_event_data=events), True
+    return lambda events: _decode_via_files(decoder, error_model, events), False
 
 
 def load_plugin(name: str, model: ArrayBundle, observable_count: int) -> Predict:
