@@ -135,7 +135,7 @@ def list_faults(text, decoder_model):
 
 
 def enumerate_error_rate(text, decoder_model):
-    """Decode every syndrome of a small circuit."""
+    """Decode every syndrome that a small circuit can have. Another may have no matching."""
     values, rows, observable_count = list_faults(text, decoder_model)
     node_count = len(decoder_model["node_detectors"])
     outcomes = np.arange(1 << node_count + observable_count, dtype=np.uint64)
@@ -143,7 +143,8 @@ def enumerate_error_rate(text, decoder_model):
     for value, (nodes, observables) in zip(values, rows, strict=True):
         mask = nodes | observables << node_count
         probabilities += value * (probabilities[outcomes ^ mask] - probabilities)
-    syndromes = outcomes[: 1 << node_count, None]
+    is_possible = probabilities.reshape(-1, 1 << node_count).any(axis=0)
+    syndromes = outcomes[: 1 << node_count][is_possible, None]
     predictions = load_decoder(decoder_model, observable_count)(syndromes)
     probabilities[syndromes | predictions << node_count] = 0
     return probabilities.sum()

@@ -64,6 +64,19 @@ def test_ends_are_joined_only_if_the_planner_has_no_choice(qpu_count, other_dige
     assert solution["sufficient_ranges"] == expected
 
 
+@pytest.mark.parametrize(("other_digest", "expected"), [("0a", [[1, 9]]), ("0b", [[1, 1], [9, 9]])])
+def test_ends_are_joined_if_a_plan_file_gives_both_one_routing(tmp_path, other_digest, expected):
+    def describe_outcome(configuration):
+        digest = "0a" if configuration.qpu.t2 < 2 else other_digest
+        return build_outcome(1e-3, routing_digest=digest)
+
+    settings = {"circuit": SURFACE_CODE | {"rounds": 1}, "network": {"qpu_count": 2}}
+    (path := tmp_path / "plan.json").write_text(Sweep(settings).export_plan())
+    solver = Solver(Sweep(settings, plan={"file": str(path)}), "qpu.t2", (1.0, 9.0), 0.01, 1.3)
+    (solution,) = solver.solve(ClosedFormRunner(describe_outcome), show_progress=False)["solutions"]
+    assert solution["sufficient_ranges"] == expected
+
+
 @pytest.mark.parametrize(("key", "ends"), [("network.comm_qubits", (1, 8)), ("qpu.t2", (1.0, 8.0))])
 def test_no_value_is_given_unless_one_is_measured_to_meet_the_target(key, ends):
     def describe_outcome(configuration):

@@ -17,6 +17,7 @@ from benchmarks.estimation.exact_rates import (
 )
 from qpunet.simulation.circuit.codes import build_bicycle_code, generate_code_memory
 from qpunet.simulation.estimation.chain_search import ChainSearch
+from qpunet.simulation.pipeline.compilation import write_decoder_file
 from qpunet.spec.estimates import EstimateInputs, decide_estimate
 from qpunet.support.arrays import map_arrays
 from qpunet.support.errors import RefusalError
@@ -44,6 +45,16 @@ def test_rare_hyperedges_match_the_enumeration(faults, codes, decoder, tmp_path)
     runs = [estimator.execute_run(1, index) for index in range(3)]
     assert np.mean([run.rate for run in runs]) / expected_rate == pytest.approx(1, abs=0.12)
     assert all(run.path_rate > expected_rate / 2 for run in runs)
+
+
+def test_enumeration_skips_the_impossible_syndromes_of_a_ring(tmp_path):
+    """Like a toric code, it has no boundary, so an odd number of defects has no matching."""
+    lines = [f"DETECTOR rec[-{1 + index}] rec[-{1 + (index + 1) % 5}]" for index in range(5)]
+    lines = ["X_ERROR(0.1) 0 1 2 3 4", "M 0 1 2 3 4", "OBSERVABLE_INCLUDE(0) rec[-1]", *lines]
+    compiled = compile_text(text := "\n".join(lines), UNCUT, {"decoder": "matching"})
+    write_decoder_file(compiled.build_decoder_model(), tmp_path)
+    rate = enumerate_error_rate(text, map_arrays(tmp_path / "decoder.bin"))
+    assert rate == pytest.approx(binom.sf(2, 5, 0.1))
 
 
 @pytest.mark.parametrize(

@@ -147,12 +147,13 @@ def test_prediction_of_a_cut_at_low_noise_is_within_a_factor_of_ten(tmp_path):
 
 
 def test_prediction_orders_cuts_whose_rates_differ_by_a_factor_of_two(tmp_path_factory):
+    """The `state` plan has more expected faults, but the lower rate."""
     text = generate_circuit_text("surface_code:rotated_memory_x", 15, 15, 0.0003)
     sections = {"network": {"qpu_count": 10}, "link": {"fidelity": 0.999}, "qpu": {"t2": 60}}
     rows = []
     for plan in (
         {"partition": "hypergraph", "remote_gate": "gate", "packing": "full"},
-        {"partition": "contiguous", "remote_gate": "gate", "packing": "none"},
+        {"partition": "graph", "remote_gate": "state", "effort": 0.1},
     ):
         compiled = compile_text(text, sections, {"plan": plan})
         rate = estimate_rate(compiled, tmp_path_factory.mktemp("estimate"))
@@ -175,6 +176,7 @@ def test_plan_orders_or_ties_cuts_with_and_without_shared_copies():
         rows.append(
             (compiled.summary["predicted_error_rate"], sample_error_rate(compiled, 2 * 10**6))
         )
+    assert min(rows)[1] < 1.2 * max(rows)[1]
     plans = ({"shots": 0, "faults": i + 1, "predicted": row[0]} for i, row in enumerate(rows))
     group, _ = compare_partitions(*plans, "over budget", "over budget")
     assert group["winner"] in (None, int(np.argmin([rate for _, rate in rows])))
@@ -206,16 +208,19 @@ def test_noisy_pairs_that_cause_no_logical_error_do_not_raise_the_prediction(tmp
     assert expected / 10 < compiled.summary["predicted_error_rate"] < 10 * expected
 
 
+OUTSIDE_FIT = pytest.mark.xfail(reason="the prediction is null outside its fit", raises=TypeError)
+
+
 @pytest.mark.parametrize(
-    ("generator", "distance", "round_count", "packing", "is_predicted"),
+    ("generator", "distance", "round_count", "packing"),
     [
-        ("surface_code:rotated_memory_x", 31, 5, "none", False),
-        ("surface_code:rotated_memory_x", 21, 5, "full", True),
-        ("honeycomb_code:memory_x", 9, 3, "none", True),
+        pytest.param("surface_code:rotated_memory_x", 31, 5, "none", marks=OUTSIDE_FIT),
+        ("surface_code:rotated_memory_x", 21, 5, "full"),
+        ("honeycomb_code:memory_x", 9, 3, "none"),
     ],
 )
-def test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_ten_or_null(
-    generator, distance, round_count, packing, is_predicted, tmp_path
+def test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_ten(
+    generator, distance, round_count, packing, tmp_path
 ):
     text = generate_circuit_text(generator, distance, round_count, 0.002)
     network = {"qpu_count": 27, "data_qubits": 200}
@@ -223,10 +228,8 @@ def test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_ten_or_nu
     sections = {"network": network, "link": {"fidelity": 0.95}, "qpu": {"t2": 60}, "plan": plan}
     compiled = compile_text(text, sections)
     prediction = compiled.summary["predicted_error_rate"]
-    assert prediction or not is_predicted
-    if prediction is not None:
-        expected = create_estimator(compiled, tmp_path).execute_run(0, 0).rate
-        assert expected / 10 < prediction < 10 * expected
+    low, high = prediction / 10, 10 * prediction
+    assert low < create_estimator(compiled, tmp_path).execute_run(0, 0).rate < high
 
 
 def test_prediction_is_proportional_to_the_rounds():

@@ -189,15 +189,15 @@ def test_strengths_share_one_run_of_the_timeline(tmp_path):
         assert list(map(bytes, member.take_output().events)) == list(map(bytes, alone.events))
 
 
-@pytest.mark.parametrize("topology", ["all_to_all", "line"])
-def test_no_pair_is_used_below_min_pair_fidelity(topology):
+@pytest.mark.parametrize(("topology", "round_count"), [("all_to_all", 0), ("line", 0), ("line", 1)])
+def test_no_pair_is_used_below_min_pair_fidelity(topology, round_count):
     text = "H 0 2 4\nI[delay=30ms] 0 1\nCX 0 1 2 3 4 5\nCZ 2 3\nH 2\nCX 2 3\nM 0 1 2 3 4 5"
     timers = [{"request": 0, "delay": "0ms"}]
     plan = {"version": 2, "placement": [0, 2] * 3}
     plan["schedule"] = {"prefetch_depth": 2, "prefetch_timers": timers}
     sections = {
         "network": {"qpu_count": 3, "topology": topology, "comm_qubits": 6},
-        "link": {"success_probability": 0.3},
+        "link": {"success_probability": 0.3, "purification_rounds": round_count},
         "qpu": {"attempt_dephasing": 1e-3},
     }
 

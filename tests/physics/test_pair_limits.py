@@ -145,8 +145,8 @@ def test_pair_on_the_only_communication_qubit_does_not_expire_for_attempts():
     assert get_min_fidelity(batch) > 0.99
 
 
-def measure_margin_on_a_random_line(seed):
-    """Return by how much the worst pair exceeds the budget."""
+def measure_infidelity_ratio_on_a_random_line(seed):
+    """Return the worst pair's infidelity, divided by the highest that the budget allows."""
     generator = random.Random(seed)
     hop_count, gate_count = generator.randint(1, 4), generator.randint(1, 3)
     overrides = [
@@ -165,17 +165,18 @@ def measure_margin_on_a_random_line(seed):
     placement = [0, hop_count, *itertools.chain(*ends)]
     limit = 1 - 0.012 * hop_count
     batch = simulate_cut(text, placement, 4096, budget={"min_pair_fidelity": limit}, **sections)
-    return get_min_fidelity(batch) - limit
+    return (1 - get_min_fidelity(batch)) / (1 - limit)
 
 
 def test_no_pair_is_below_the_budget_with_attempts_of_its_own_and_other_routes():
     """The engine reports the fidelity with the attempts that it logged, and not with the bound."""
-    margins = []
+    ratios = []
     for seed in range(24):
         with contextlib.suppress(RefusalError):
-            margins.append(measure_margin_on_a_random_line(seed))
-    assert len(margins) > 20
-    assert min(margins) >= 0
+            ratios.append(measure_infidelity_ratio_on_a_random_line(seed))
+    assert len(ratios) > 20
+    assert max(ratios) <= 1
+    assert np.median(ratios) > 0.5  # A bound that is twice too high discards usable pairs.
 
 
 OTHER_SOURCES = pytest.mark.xfail(

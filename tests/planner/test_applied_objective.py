@@ -70,9 +70,10 @@ def test_result_names_the_objective_that_alone_meets_the_budget(monkeypatch):
     assert compile_text(text, SMALL, sections, budget).summary["objective"] == "ebits"
 
 
-@pytest.mark.parametrize("key", ["max_ebits", "max_duration"])
-def test_budget_that_a_restricted_option_meets_keeps_its_accuracy(key):
-    sections = {"network": {"qpu_count": 4}, "qpu": {"t2": 60}, "plan": {"effort": 0.2}}
+@pytest.mark.parametrize(("key", "qpu_count"), [("max_ebits", 4), ("max_duration", 3)])
+def test_budget_that_a_restricted_option_meets_keeps_its_accuracy(key, qpu_count):
+    """With `qpu_count`, the default plan exceeds the budget."""
+    sections = {"network": {"qpu_count": qpu_count}, "qpu": {"t2": 60}, "plan": {"effort": 0.2}}
     texts = [generate_memory(7, 7, basis) for basis in "xz"]
     restricted = [compile_text(text, sections, {"plan": {"remote_gate": "gate"}}) for text in texts]
     summary = restricted[0].summary
@@ -83,7 +84,7 @@ def test_budget_that_a_restricted_option_meets_keeps_its_accuracy(key):
     budget = {"budget": {key: 1.02 * costs[key]}}
     limited = [compile_text(text, sections, budget) for text in texts]
     assert [item.summary["objective"] for item in limited] == ["accuracy"] * 2
-    # About 450 errors on each side put the bound four standard errors above equal rates.
+    # With 250 to 450 errors on each side, the bound is 3 to 4 standard errors above equal rates.
     rates = [sum(sample_error_rate(x, 300_000) for x in plans) for plans in (limited, restricted)]
     assert rates[0] < 1.3 * rates[1]
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from unittest.mock import Mock
 
@@ -140,8 +141,8 @@ async def test_a_host_repeats_its_state_only_for_another_leader(tmp_path):
     async def send_update(leader_name, method, update, timeout):
         positions.append((leader_name, update.sequence_number))
         host.leader_name = "b" if len(positions) >= 4 else None
-        await asyncio.sleep(0.2)
-        host.leader_name = host.leader_name or "a"
+        await asyncio.sleep(math.inf if host.leader_name else 0.2)
+        host.leader_name = "a"
         return Grant()
 
     async with start_leader(tmp_path) as (leader, _):

@@ -38,7 +38,7 @@ Rates below about 1e-3 are the mean of 1 to 8 estimation runs, and the others ar
 
 Wrong guess: that the likeliest walk's length would be the robust choice. Noisy pairs lengthen it without adding entropy. Walks up to twice the distance missed a chain of noisy pairs on a torus by 940 times.
 
-**Test.** `tests/estimation/test_prediction.py`: `test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_ten_or_null`, `test_prediction_is_proportional_to_the_rounds` and
+**Test.** `tests/estimation/test_prediction.py`: `test_prediction_of_a_wide_code_of_few_rounds_is_within_a_factor_of_ten`, `test_prediction_is_proportional_to_the_rounds` and
 `test_plan_orders_or_ties_cuts_with_and_without_shared_copies`.
 
 **Cost.** Two distance-31 memories took 135 to 143 and 104 to 137 ms for the prediction, against 93 to 100 and 73 to 91 ms, in three alternating runs. That is under 1% of a plan. About one circuit in ten of this sample, which favours wide codes, has no figure.

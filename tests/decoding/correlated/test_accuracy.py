@@ -89,8 +89,9 @@ def test_corrects_the_few_faults_that_matching_corrects(distance, fault_count, q
 
 
 @pytest.mark.xfail(reason="it prefers the likeliest error", raises=AssertionError, strict=True)
-def test_corrects_the_pairs_that_matching_corrects_at_distance_3():
-    test_corrects_the_few_faults_that_matching_corrects(3, 2, 3)
+@pytest.mark.parametrize("qpu_count", [1, 3])
+def test_corrects_the_pairs_that_matching_corrects_at_distance_3(qpu_count):
+    test_corrects_the_few_faults_that_matching_corrects(3, 2, qpu_count)
 
 
 def test_weights_alone_keep_the_distance_at_low_noise(has_search):
