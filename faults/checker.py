@@ -25,8 +25,9 @@ The rules, with their promises, fail in these cases:
   link to a successor is gone. It covers results, progress and lists, and needs no expected results.
   Only a request for estimates may make an ended sweep run again. No position may fall either.
 - `wrong_state`: (P1, P5) A configuration fails, exceeds its budget, ignores a cancellation, or is
-  cancelled without one. A result is disputed, or superseded without an upgrade or a successor. A
-  sweep's state disagrees with its configurations and estimates in the same reply.
+  cancelled without one. A result is superseded without an upgrade or a successor. A sweep's state
+  disagrees with its configurations and estimates in the same reply.
+- `wrong_dispute`: A result or its estimate is disputed.
 - `missing_reason`, `budget`: (P5) `queued` or `refused` has no reason, or a pair is below
   `min_pair_fidelity` or older than `cutoff`.
 - `credential`: A host accepts a revoked worker file, or a worker's token on the HTTP API. Or it
@@ -37,7 +38,8 @@ The rules, with their promises, fail in these cases:
 - `unexpected_status`, `malformed_reply`, `client_error`, `outage`: A valid request gets an error
   other than 429, 503 or 507, or a scenario's own condition fails.
 
-After `UNAUDITED_FAULT`, a result may be wrong if it ends as `disputed`, or is deleted.
+After `UNAUDITED_FAULT`, a result may be disputed. Its counts, and the digest and the estimate that
+depend on them, may be wrong if it ends as `disputed`, or is deleted.
 """
 
 import math
@@ -60,6 +62,8 @@ from faults.order_checker import (
     pair_with_predecessors,
 )
 from faults.reply_checker import check_replies
+
+_MISCOUNT_RULES = ("wrong_count", "wrong_digest", "wrong_dispute")
 
 
 class Violation(NamedTuple):
@@ -223,10 +227,11 @@ class _ConfigurationChecker:
             allowed &= FINAL_STATES
         if any(c.start_s < call.end_s for c in self._cancellations):
             allowed.add("cancelled")
+        if row["disputed"] or (row["estimate"] or {}).get("disputed"):
+            self._fail("wrong_dispute", call, f"a part of {row} is disputed")
+            allowed.add("failed")
         if view.state not in allowed:
             self._fail("wrong_state", call, f"{view.state} ({reason}), expected {sorted(allowed)}")
-        if row["disputed"] or (row["estimate"] or {}).get("disputed"):
-            self._fail("wrong_state", call, f"a part of {row} is disputed")
         if view.state == "superseded" and not row["successor"]:
             self._fail("wrong_state", call, "superseded has no successor")
         if view.state in ("queued", "refused", "failed", "superseded") and not reason:
@@ -271,11 +276,12 @@ def _check_configurations(
     calls: Sequence[Call],
     expected_results_by_name: Mapping[str, ExpectedResults],
     submissions: Sequence[Call],
-    allows_disputes: bool,
+    miscount_start_s: float,
 ) -> Iterator[Violation]:
     """Check the calls about one sweep. `submissions` has the first of each sweep of its variant.
 
-    With `allows_disputes`, a result that ends disputed or deleted need only never go backward.
+    From `miscount_start_s` on, a result that ends disputed or deleted may break `_MISCOUNT_RULES`,
+    and have any estimate.
     """
     names = next(call.argument for call in calls if call.operation == "submit")
     cancellations = [call for call in calls if call.operation == "cancel"]
@@ -295,13 +301,18 @@ def _check_configurations(
             else:
                 yield _report("wrong_count", call, f"it has {len(call.reply)} configurations")
     for index, checker in enumerate(checkers):
+        is_withdrawn = any(call.status == GONE for call in calls) or any(
+            call.reply[index]["disputed"] for call in reads
+        )
+        exempt_from_s = miscount_start_s if is_withdrawn else math.inf
         for call, row in _select_rows(reads, index):
             add_row = checker.add_result if call.operation == "results" else checker.add_progress
             add_row(call, row)
             for rule, message in check_estimate(
                 call, row["estimate"], expected_results_by_name[names[index]], writes
             ):
-                checker.violations.append(_report(rule, call, message))
+                if call.end_s < exempt_from_s:
+                    yield _report(rule, call, message)
             if row["reused_shots"] and (
                 row["reused_shots"] > checker.views[-1].shot_count
                 or not _has_identical_configuration(
@@ -309,11 +320,9 @@ def _check_configurations(
                 )
             ):
                 yield _report("false_reuse", call, f"no configuration can have supplied {row}")
-        is_withdrawn = any(call.status == GONE for call in calls) or any(
-            call.reply[index]["disputed"] for call in reads
-        )
-        if not (allows_disputes and is_withdrawn):
-            yield from checker.violations
+        for violation in checker.violations:
+            if violation.time_s < exempt_from_s or violation.rule not in _MISCOUNT_RULES:
+                yield violation
         yield from (_report("stale_read", *found) for found in check_view_order(checker.views))
 
 
@@ -322,7 +331,7 @@ def check_history(
 ) -> list[Violation]:
     """Return every violation in `events`, in the order of time."""
     calls: list[Call] = []
-    allows_disputes = False
+    miscount_start_s = math.inf
     violations: list[Violation] = []
     calls_by_key: dict[str, list[Call]] = defaultdict(list)
     for event in events:
@@ -331,8 +340,8 @@ def check_history(
             calls_by_key[event.key].append(event)
         elif isinstance(event, Note) and event.kind == "violation":
             violations.append(Violation(event.name, event.time_s, event.detail))
-        else:
-            allows_disputes |= event.name == UNAUDITED_FAULT
+        elif event.name == UNAUDITED_FAULT:
+            miscount_start_s = min(miscount_start_s, event.time_s)
     violations += _check_protocol(calls)
     violations += (_report("stale_read", *found) for found in check_summary_order(calls))
     successes = [call for call in calls if call.is_successful]
@@ -350,6 +359,6 @@ def check_history(
             violations += _check_account(key_calls)
         elif key_calls[0].operation == "submit":
             violations += _check_configurations(
-                key_calls, expected_results_by_name, submissions[get_variant(key)], allows_disputes
+                key_calls, expected_results_by_name, submissions[get_variant(key)], miscount_start_s
             )
     return sorted(violations, key=lambda violation: violation.time_s)

@@ -72,8 +72,7 @@ _SHARING_CATALOG: dict[str, dict[str, Any]] = {
 _CATALOG |= {name: _SHARING_DEFAULTS | keys for name, keys in _SHARING_CATALOG.items()}
 ENDLESS_NAME = "endless"
 _CATALOG[ENDLESS_NAME] = {"shots": 10**10, "max_errors": 10**9, "seed": 4}
-_ENDLESS_BATCH_COUNT = 48
-"""Those that have expected results. With `max_errors`, every result is a prefix."""
+"""With `max_errors`, every result is a prefix."""
 
 TOP_UP_NAMES = ("low_fidelity_prefix", "low_fidelity")
 SHARING_NAMES = (*(name for name in _SHARING_CATALOG if name not in TOP_UP_NAMES), "over_budget")
@@ -204,10 +203,13 @@ class ExpectedResults(msgspec.Struct, dict=True):
 
     @cached_property
     def _error_sums(self) -> dict[int, int]:
-        """By shot count, an integer whose bit i says that a subset of the batches has i errors."""
+        """By shot count, an integer whose bit i says that a subset of the batches has i errors.
+
+        With `is_ordered`, only prefixes count.
+        """
         sums = {0: 1}
         for batch in self.batches or ():
-            for shot_count, bits in list(sums.items()):
+            for shot_count, bits in list(sums.items())[-1 if self.is_ordered else 0 :]:
                 total = shot_count + batch.counts["committed_shots"]
                 sums[total] = sums.get(total, 0) | bits << batch.counts.get("errors", 0)
         return sums
@@ -327,12 +329,14 @@ def compute_expected_results(
     )
 
 
-def _compute_catalog_expected_results(name: str) -> ExpectedResults:
+def compute_catalog_expected_results(name: str, endless_shot_count: int = 1) -> ExpectedResults:
+    """Return those of the configuration `name`, or of `endless_shot_count` shots of the endless."""
     submission = build_submission("expected_results", [name])
     configuration = Configuration.model_validate(submission["configurations"][0])
     [circuit_text] = submission["circuits"].values()
     if name == ENDLESS_NAME:
-        prefix = compute_expected_results(configuration, circuit_text, _ENDLESS_BATCH_COUNT)
+        batch_count = -(-endless_shot_count // BATCH_SIZE)
+        prefix = compute_expected_results(configuration, circuit_text, batch_count)
         return msgspec.structs.replace(prefix, is_endless=True)
     batch_count = -(-configuration.shots // submission["configurations"][0]["batch_size"])
     return compute_expected_results(configuration, circuit_text, batch_count, with_estimate=True)
@@ -342,7 +346,7 @@ def load_expected_results_by_name(path: Path) -> dict[str, ExpectedResults]:
     """Return each configuration's expected results from `path`, computing it if it is missing."""
     if not path.exists():
         expected_results_by_name = {
-            name: _compute_catalog_expected_results(name) for name in _CATALOG
+            name: compute_catalog_expected_results(name) for name in _CATALOG
         }
         path.write_bytes(msgspec.json.encode(expected_results_by_name))
     return msgspec.json.decode(path.read_bytes(), type=dict[str, ExpectedResults])

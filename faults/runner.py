@@ -12,7 +12,7 @@ import msgspec
 
 from faults.checker import Violation, check_history
 from faults.deployment import Deployment
-from faults.expected_results import ExpectedResults
+from faults.expected_results import ENDLESS_NAME, ExpectedResults, compute_catalog_expected_results
 from faults.history import Call, Event, History, Note
 from faults.injector import Injector
 from faults.liveness import BUSY_CLOCK, LivenessError
@@ -46,6 +46,17 @@ class Report(msgspec.Struct):
     violations: list[Violation]
 
 
+def _compute_endless_results(replies: Sequence[Call]) -> dict[str, ExpectedResults]:
+    """Return the expected results of all shots that `replies` show of an endless sweep, by name."""
+    keys = {x.key for x in replies if x.operation == "submit" and ENDLESS_NAME in x.argument}
+    counts = [
+        x.summaries[key].committed_shots for x in replies for key in keys & x.summaries.keys()
+    ]
+    if not any(counts):
+        return {}
+    return {ENDLESS_NAME: compute_catalog_expected_results(ENDLESS_NAME, max(counts))}
+
+
 def build_report(
     events: Sequence[Event], expected_results_by_name: Mapping[str, ExpectedResults]
 ) -> Report:
@@ -75,7 +86,9 @@ def build_report(
         ),
         partial_result_count=sum(r["state"] == "running" and bool(r["counts"]) for r in results),
         durations_s=durations_s,
-        violations=check_history(events, expected_results_by_name),
+        violations=check_history(
+            events, {**expected_results_by_name, **_compute_endless_results(replies)}
+        ),
     )
 
 

@@ -99,6 +99,12 @@ def _stop_workers(run: Run, pool: WorkerPool, workers: Sequence[Worker], is_kill
     wait_until(lambda: all(map(has_exited, processes)), "a process outlives its worker")
 
 
+def _has_shown_fault(copy: Worker, action: str) -> bool:
+    """It needs two changed reports, unless an audit of a truncated one has excluded it before."""
+    is_excluded = action.startswith("truncate") and copy.process.poll() == _REFUSED_EXIT_CODE
+    return copy.log_file.read_text().count(LOG_MARKER) >= (1 if is_excluded else 2)
+
+
 def _run_faulty_copy(
     run: Run, pool: WorkerPool, worker: Worker, action: str, hold_fault: _Wait
 ) -> None:
@@ -106,7 +112,7 @@ def _run_faulty_copy(
     name = {NAME_VARIABLE: worker.name} if action == "duplicate" else {}
     with pool.run_copy(worker, {FAULT_VARIABLE: action} | name) as copy:
         wait_until(
-            lambda: copy.log_file.read_text().count(LOG_MARKER) > 1,
+            lambda: _has_shown_fault(copy, action),
             f"the worker of {copy.log_file} gets no work",
             get_step_count=run.workload.create_step_counter(_LATER_SWEEP_COUNT),
         )

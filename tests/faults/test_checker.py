@@ -130,7 +130,7 @@ def test_accepts_any_commit_order_overlapping_reads_and_outages():
         ("wrong_state", [create_results(1, [0], "failed", {"reason": "crashed"})]),
         ("wrong_state", [create_results(1, [0], "cancelled")]),
         ("wrong_state", [create_call("cancel", 1), create_results(2, [0])]),
-        ("wrong_state", [create_results(1, [0], row={"disputed": True})]),
+        ("wrong_dispute", [create_results(1, [0], row={"disputed": True})]),
         ("wrong_state", [create_results(1, [0], "superseded", {"reason": "x", "successor": "y"})]),
         ("missing_reason", [create_results(1, [], "queued")]),
         ("budget", [create_results(1, [0], row={"min_pair_fidelity": 0.89})]),
@@ -189,8 +189,28 @@ def test_unaudited_wrong_count_must_end_as_disputed():
     dispute = create_results(2, [0], "failed", row | {"disputed": True, "reason": "x"})
     assert not find_rules(fault, *events, dispute)
     assert find_rules(fault, *events) == {"wrong_count"}
-    assert find_rules(*events, dispute) == {"wrong_count", "wrong_state"}
+    assert find_rules(*events, dispute) == {"wrong_count", "wrong_dispute"}
+    assert find_rules(replace(fault, time_s=1.8), *events, dispute) == {"wrong_count"}
     assert find_rules(fault, *events, dispute, create_results(3, [0], row=row)) == {"stale_read"}
+
+
+@pytest.mark.parametrize(
+    ("state", "row", "rule"),
+    [
+        ("cancelled", {}, "wrong_state"),
+        ("failed", {}, "missing_reason"),
+        ("running", {"min_pair_fidelity": 0.5}, "budget"),
+    ],
+)
+def test_dispute_excuses_only_what_a_miscount_can_cause(state, row, rule):
+    fault = Note(0, "fault", UNAUDITED_FAULT, "", 0)
+    dispute = create_results(1, [0], state, row | {"disputed": True})
+    assert find_rules(fault, create_submission(), dispute) == {rule}
+
+
+def test_progress_with_max_errors_must_have_the_counts_of_a_prefix():
+    assert not find_rules(create_submission("ordered"), create_progress(1, 20, 3))
+    assert find_rules(create_submission("ordered"), create_progress(1, 20, 5)) == {"wrong_count"}
 
 
 def test_requires_a_refusal_when_the_budget_cannot_be_met():
