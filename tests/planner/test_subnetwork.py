@@ -6,7 +6,7 @@ from qpunet.simulation.circuit.generators import generate_circuit_text
 from qpunet.simulation.planner import candidates
 from qpunet.simulation.planner.subnetwork import select_subnetwork
 from qpunet.support.errors import QpunetError
-from tests.support.simulation import compile_text
+from tests.support.simulation import build_configuration, compile_text
 
 TEXT = generate_circuit_text("repetition_code:memory", 3, 3, 0.001)
 
@@ -66,6 +66,14 @@ def test_search_has_the_best_links_wherever_they_are(topology):
     layer = {"network": {"topology": topology}, "link": {"fidelity": 0.9, "override": override}}
     configuration = compile_on_many_qpus(layer).configuration
     assert set(range(295, 300)) < set(select_subnetwork(configuration, 5).qpus)
+
+
+def test_large_neighbours_are_preferred_to_the_largest_qpu_among_small_ones():
+    network = {"qpu_count": 300, "topology": "line", "data_qubits": [10, *[1] * 297, 9, 9]}
+    configuration = build_configuration(
+        TEXT, {"network": network, "plan": {"max_imbalance": "inf"}}
+    )
+    assert {298, 299} < set(select_subnetwork(configuration, 17).qpus)
 
 
 def test_given_partition_keeps_its_qpus_and_repeaters(searched_qpu_counts):

@@ -28,3 +28,13 @@ On 4,096 QPUs, 17 qubits with an override, a switch or a given partition now tak
 At five sizes it had 0.80, 0.92, 1.20, 1.27 and 1.33 times the former prediction, since its mapping is annealed. A refusal costs what it did, and one small search more.
 
 **Test.** `tests/planner/test_subnetwork.py`.
+
+### The best QPU among small ones
+
+**Found by** a tester, which is a model. A line of 300 QPUs had one with 10 data qubits at its start, two with 9 at its end, and otherwise 1. The plan used eight QPUs at the start, with 10 times the predicted rate.
+
+**Cause.** The best QPU was the largest, whatever its neighbours.
+
+**Fix.** It is first the one that needs the fewest others to hold the circuit. Links that are good only together, far from the best one, can still be left out.
+
+**Test.** `test_large_neighbours_are_preferred_to_the_largest_qpu_among_small_ones`.

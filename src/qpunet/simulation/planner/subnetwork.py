@@ -39,10 +39,19 @@ def is_uniform(configuration: Configuration) -> bool:
     return not (any(overrides) or any(isinstance(x, tuple) for x in lists))
 
 
-def _rank_qpus(hardware: Hardware, load_limits: Array) -> Array:
+def _count_needed_qpus(hop_counts: Array, load_limits: Array, qubit_count: int) -> Array:
+    """Return by QPU how many further QPUs the qubits need: the nearest, and then the largest."""
+    order = np.argsort(-load_limits, stable=True)
+    limits = load_limits[order]
+    loads = (limits[np.argsort(x[order].astype(np.uint16), stable=True)] for x in hop_counts)
+    return np.array([np.searchsorted(np.cumsum(x), qubit_count) for x in loads])
+
+
+def _rank_qpus(hardware: Hardware, load_limits: Array, qubit_count: int) -> Array:
     """Return all QPUs by their hops from the best one, and then from the best.
 
-    The best QPU may hold the most qubits, and then has the fewest faults for each pair.
+    The best QPU needs the fewest others, may hold the most qubits, and then has the fewest faults
+    for each pair.
     """
     graph, table = hardware.graph, hardware.qpu_table
     rates = 1 / table["t1"] + 1 / table["t2"] + table["failure_rate"]
@@ -55,7 +64,8 @@ def _rank_qpus(hardware: Hardware, load_limits: Array) -> Array:
     # An unreachable QPU has -1 hops, which is the highest unsigned value.
     hop_counts = hardware.hop_count.view(np.uint32)
     is_remote = ~find_connected_qpus(hardware)
-    return np.lexsort((*keys, hop_counts[np.lexsort((*keys, is_remote))[0]]))
+    needed_counts = _count_needed_qpus(hop_counts, load_limits, qubit_count)
+    return np.lexsort((*keys, hop_counts[np.lexsort((*keys, needed_counts, is_remote))[0]]))
 
 
 def _list_route_qpus(hop_counts: Array, ends: Array) -> Array:
@@ -125,7 +135,8 @@ def select_subnetwork(configuration: Configuration, qubit_count: int) -> Subnetw
         hop_counts = hardware.hop_count.view(np.uint32)[used].min(axis=0, initial=len(slots))
         order, count = np.argsort(hop_counts, stable=True), max(count, len(used))
     else:
-        order = _rank_qpus(hardware, compute_load_limits(slots, qubit_count, plan.max_imbalance))
+        load_limits = compute_load_limits(slots, qubit_count, plan.max_imbalance)
+        order = _rank_qpus(hardware, load_limits, qubit_count)
     while count < network.qpu_count:
         qpus = np.sort(order[:count]).astype(np.int32)
         if slots[qpus].sum(dtype=np.int64) >= qubit_count and np.array_equal(
