@@ -8,7 +8,7 @@ import pytest
 from tests.support.plugin_packages import install_distribution
 
 PLUGIN_SOURCE = """
-import os, sqlite3, stim, subprocess, threading, time
+import concurrent.futures, contextlib, os, signal, sqlite3, stim, subprocess, threading, time
 
 PATH = {path!r}
 
@@ -56,6 +56,8 @@ def is_file_recorded(tmp_path, monkeypatch, method, statement):
         (DECODE, "arguments['bit_packed_detection_event_data'].any() and open(PATH)"),
         (DECODE, "(x := threading.Thread(target=lambda: open(PATH))).start(); x.join()"),
         (DECODE, "open(PATH); time.sleep(1000)"),
+        (DECODE, "signal.signal(signal.SIGUSR1, signal.SIG_IGN); open(PATH)"),
+        (DECODE, "signal.signal(signal.SIGINT, signal.SIG_IGN); open(PATH); time.sleep(1000)"),
         (DECODE, "subprocess.run(['cat', PATH])"),
         (DECODE, "subprocess.run(['grep', '--file=' + PATH], input=b'')"),
         (DECODE, "subprocess.run(['grep', '-f' + PATH], input=b'')"),
@@ -90,3 +92,20 @@ def test_a_cache_of_syndromes_is_no_input_of_a_later_plan(tmp_path, monkeypatch)
 def test_crash_while_decoding_keeps_the_inputs_of_loading(tmp_path, monkeypatch):
     statement = f"open(PATH); self.{DECODE} = lambda **_: os._exit(7)"
     assert is_file_recorded(tmp_path, monkeypatch, "compile_decoder_for_dem", statement)
+
+
+def test_a_file_that_a_thread_of_the_loading_reads_is_recorded(tmp_path, monkeypatch):
+    statement = (
+        "pool = concurrent.futures.ThreadPoolExecutor(1); pool.submit(int).result(); "
+        f"self.{DECODE} = lambda **_: pool.submit(lambda: open(PATH)).result()"
+    )
+    assert is_file_recorded(tmp_path, monkeypatch, "compile_decoder_for_dem", statement)
+
+
+def test_slow_decoding_releases_its_lock(tmp_path, monkeypatch):
+    statement = (
+        "with contextlib.ExitStack() as stack: stack.callback(os.rmdir, PATH + '.lock'); "
+        "os.mkdir(PATH + '.lock'); open(PATH); time.sleep(1000)"
+    )
+    assert is_file_recorded(tmp_path, monkeypatch, DECODE, statement)
+    assert not (tmp_path / "table.txt.lock").exists()

@@ -50,5 +50,19 @@ The random shots add no input, since machines would then build different models.
 
 **Test.** `test_a_cache_of_syndromes_is_no_input_of_a_later_plan`, and five more cases of `test_a_file_that_a_plugin_reads_is_recorded`.
 
+## Threads, locks and conda
+
+**Found by** another model that tested the same fix, the first two on a real cluster and the third by reading.
+
+| Plug-in | Result | Cause | Fix |
+|---|---|---|---|
+| It decodes in a thread that its loading started, and its table changes. | `completed`, with 49,664 errors in 51,200 shots | The child was forked after the loading, so it lacked that thread, waited 4 s and recorded nothing. | The child loads the plug-in, once the compilation's other threads are idle. If it fails, the compilation loads it and reports the error. |
+| Its first call takes 6 s under a lock directory. | No shot was ever decoded. | The child exited in the middle of the call. | The call gets a `KeyboardInterrupt`, and 2 s to clean up. |
+| Any, on conda's Python | No shot was probed. | `os.memfd_create` is missing there, and the error counted as the plug-in's. | `create_memory_file` |
+
+**Cost.** A compilation's memory limit does not see the loading, and its CPU time is charged only at the end. The loading no longer overlaps the writing of programs.
+
+**Tests.** `test_a_file_that_a_thread_of_the_loading_reads_is_recorded`, `test_slow_decoding_releases_its_lock` and `test_no_module_calls_a_function_that_conda_lacks`.
+
 **Still open.** A cache that is written only after many shots still counts as an input. Python reports no file that native code opens, and six shots miss a file that only rare syndromes need. Failing a batch that opens an unrecorded file would close the second gap,
 but would also fail every plug-in that shares a cache on disk between its processes.

@@ -56,6 +56,7 @@ from qpunet.simulation.pipeline.estimation_file import write_estimation_file
 from qpunet.simulation.pipeline.example_plans import EXAMPLE_SETTINGS
 from qpunet.spec.batches import BatchResult
 from qpunet.spec.configuration import Configuration
+from qpunet.spec.decoder_options import PLUGIN_PREFIX
 from qpunet.spec.plans import Plan
 from qpunet.support.arrays import Array, map_arrays, write_arrays
 from qpunet.support.leases.reports import require_result_size
@@ -181,12 +182,16 @@ class _ProgramWriter:
         circuit = compiled.circuit
         require_result_size(len(circuit.observables) or circuit.measurement_count)
         writers = [partial(self._write_programs, compiled)]
-        if "decoder_model" in task.extra_files:
+        has_model = "decoder_model" in task.extra_files
+        is_plugin = compiled.configuration.decoder.startswith(PLUGIN_PREFIX)
+        if has_model and not is_plugin:
             writers.append(partial(self._write_new_model, compiled))
         if task.is_committed:
             ThreadPool(task.thread_count).map_items(operator.call, writers)
         else:
             compiled.build_outputs(partial(verify_plan, compiled.plan.evaluation), *writers)
+        if has_model and is_plugin:  # `add_plugin_inputs` forks.
+            self._write_new_model(compiled)
         return compiled
 
     def _require_space(self, size_bytes: int) -> None:

@@ -11,7 +11,6 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from functools import partial
 from importlib.metadata import packages_distributions
 from pathlib import Path
 from typing import Any
@@ -31,6 +30,7 @@ from qpunet.spec.plugin_inputs import INPUTS_ARRAY_NAME, PluginInputs, hash_inpu
 from qpunet.support.arrays import Array, ArrayBundle, pack_arrays
 from qpunet.support.processes.failure_causes import LOCAL_ERRORS
 from qpunet.support.processes.fork_server import fork_child
+from qpunet.support.processes.linux import create_memory_file
 
 _SYSTEM_DIRECTORIES = (
     "/proc/",
@@ -168,24 +168,41 @@ class _Trace:
         libraries = {library: read_installed_version(library) for library in sorted(library_names)}
         return PluginInputs(files, libraries)
 
-    def trace_decoding(self, decode: Callable[[], Any]) -> bytes | None:
-        """Return `encode_inputs` after `decode`, or None if that ends its child process.
+    def trace_in_child(self, name: str, error_model: Any) -> bytes:
+        """Return `encode_inputs` after a child has loaded and used the plug-in, or b"" if it fails.
 
-        A crash is left to the batches, which know whom to blame.
+        The fork comes first, since a child has none of the threads that the loading starts.
         """
+        finished_event = threading.Event()
 
-        def run_child() -> None:
-            self._is_decoding = True
-            signal.signal(signal.SIGALRM, signal.SIG_DFL)
-            signal.alarm(2 * _DECODE_TIMEOUT_S)  # Native code may hold the GIL.
-            (thread := threading.Thread(target=decode, daemon=True)).start()
-            thread.join(_DECODE_TIMEOUT_S)
+        def supervise_decoding() -> None:
+            if not finished_event.wait(_DECODE_TIMEOUT_S):
+                # An exception lets the plug-in release its locks and end its subprocesses.
+                signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGINT)
+                finished_event.wait(_DECODE_TIMEOUT_S / 2)
             signal.alarm(0)
             os.write(file.fileno(), self.encode_inputs())
+            os._exit(0)
 
-        with open(os.memfd_create("plugin-inputs"), "r+b", buffering=0) as file:
+        def run_child() -> None:
+            decode, is_loaded = load_probed_plugin(name, error_model)
+            if not is_loaded:
+                self.decode_probes(decode, error_model)
+                os.write(file.fileno(), self.encode_inputs())
+                return
+            self._is_decoding = True
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            signal.signal(signal.SIGALRM, signal.SIG_DFL)
+            signal.alarm(2 * _DECODE_TIMEOUT_S)  # Native code may hold the GIL.
+            (thread := threading.Thread(target=supervise_decoding)).start()
+            with contextlib.suppress(BaseException):
+                self.decode_probes(decode, error_model)
+            finished_event.set()
+            thread.join()
+
+        with open(create_memory_file("plugin-inputs"), "r+b", buffering=0) as file:
             if os.waitpid(fork_child(run_child), 0)[1]:
-                return None
+                return b""
             file.seek(0)
             return file.read()
 
@@ -193,20 +210,21 @@ class _Trace:
 def add_plugin_inputs(model: ArrayBundle) -> bytes | None:
     """Return a plug-in's model with its `PluginInputs`, or None if it has none.
 
-    Call it only in a process of its own. A plug-in that raises will do so in its batches too.
+    Call it only in a process of its own, while no other thread can hold a lock. A plug-in that
+    raises will do so in its batches too.
     """
     if not (name := decode_text(model["decoder"])).startswith(PLUGIN_PREFIX):
         return None
     decoders, error_model = get_optional_decoders(), load_error_model(model)
     trace = _Trace(tuple(path for x in decoders.values() for path in x.directories))
-    content = None
+    content, plugin_name = b"", name.removeprefix(PLUGIN_PREFIX)
     try:
         with use_frozen_imports(name), trace.record():
-            decode, is_loaded = load_probed_plugin(name.removeprefix(PLUGIN_PREFIX), error_model)
-            if is_loaded:
-                content = trace.trace_decoding(partial(trace.decode_probes, decode, error_model))
-            else:
-                trace.decode_probes(decode, error_model)
+            # This process reports an error of the loading. The batches report one of the decoding.
+            if not (content := trace.trace_in_child(plugin_name, error_model)):
+                decode, is_loaded = load_probed_plugin(plugin_name, error_model)
+                if not is_loaded:
+                    trace.decode_probes(decode, error_model)
     except LOCAL_ERRORS:
         raise
     except Exception:
