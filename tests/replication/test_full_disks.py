@@ -189,9 +189,13 @@ async def check_deletion_works_after_a_stop_on_full_disks(cluster):
 
 
 async def check_hosts_start_on_disks_that_filled_during_a_stop(cluster):
-    [sweep] = await store_ended_sweeps(cluster, 1, 1000)
-    await stop_fill_and_start(cluster)
-    await delete_sweep(cluster, sweep)
+    """Each start loses some space to the next filling, at first that of etcd's spare file."""
+    directories = [host.state_directory for host in cluster.identities]
+    for sweep in await store_ended_sweeps(cluster, 3, 1000):
+        await cluster.wait_for_etcd_pids(3)
+        await wait_until(lambda: all(any(x.glob("etcd/member/wal/*.wal")) for x in directories))
+        await stop_fill_and_start(cluster)
+        await delete_sweep(cluster, sweep)
 
 
 async def run_check(check, directory):

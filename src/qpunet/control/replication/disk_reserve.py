@@ -78,6 +78,19 @@ class DiskReserve:
             with suppress(OSError, *THREAD_ERRORS):
                 await asyncio.to_thread(self._free_slice, has_failed or not self._disk.is_writable)
 
+    def _free_missing_bytes(self, byte_count: int) -> None:
+        size, free_bytes = self._measure_bytes()
+        if size - RESERVE_BYTES < (missing_bytes := byte_count - free_bytes) <= size:
+            os.truncate(self._path, size - max(missing_bytes, 0))
+            self.is_complete, self._released_free_bytes = False, free_bytes
+            self._release_deadline = time.monotonic() + _RELEASE_DURATION_S
+
+    async def provide_space(self, byte_count: int) -> None:
+        """Shrink, or stop growing for a time, if that leaves the disk with `byte_count` free."""
+        async with self._lock:
+            with suppress(OSError, *THREAD_ERRORS):
+                await asyncio.to_thread(self._free_missing_bytes, byte_count)
+
     def _allocate_file(self) -> None:
         size, free_bytes = self._measure_bytes()
         if size >= RESERVE_BYTES and self._is_allocated:

@@ -282,7 +282,7 @@ class Driver:
                 probe = self.tasks.start_once("probe disk", self.disk.probe)
                 await asyncio.wait([probe], timeout=LEADER_TIMEOUT_S)
             case instructions.StartEtcd(request):
-                await self.etcd.start(request)
+                await self.etcd.start(request, self.reserve.provide_space)
             case _:
                 raise TypeError(f"unknown operation {operation!r}")
         return None

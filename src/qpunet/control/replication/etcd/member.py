@@ -15,6 +15,7 @@ import signal
 import subprocess
 import time
 from collections import deque
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -42,6 +43,9 @@ _POLL_INTERVAL_S = 0.02
 _STARTUP_PERIOD_S = 3.0
 _FAILURE_RETENTION_S = 30.0
 """Two failures within this time are reported. One alone may be due to another host's fault."""
+
+_MIN_FREE_BYTES = 66_000_000
+"""A start fails unless etcd can preallocate a write-ahead log of 64 MB."""
 
 _MAX_QUOTA_BYTES = 2_000_000_000
 _QUOTA_FRACTION = 0.1
@@ -135,13 +139,23 @@ class EtcdMember:
             options["client-crl-file"] = options["peer-crl-file"] = credentials.crl_path
         return [str(self._program), *(f"--{name}={value}" for name, value in options.items())]
 
-    async def start(self, request: StartEtcdRequest) -> None:
-        """Replace any running process with an empty member."""
+    async def start(
+        self,
+        request: StartEtcdRequest,
+        provide_space: Callable[[int], Awaitable[None]] | None = None,
+    ) -> None:
+        """Replace any running process with an empty member.
+
+        Args:
+            provide_space: gets the bytes that must be free, once the former files are deleted.
+        """
         async with self._lock:
             if request.start_token != self._start_token:
                 raise UnavailableError("the request to start etcd is out of date")
             self._start_token = secrets.token_hex(8)
             await self._kill()
+            if provide_space:
+                await provide_space(_MIN_FREE_BYTES)
             try:
                 await self._spawn(request)
             except (OSError, QpunetError) as error:
