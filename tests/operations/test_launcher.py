@@ -18,6 +18,8 @@ from qpunet.operations.client_file import read_client_file
 from qpunet.operations.machine import DataDirectory
 from qpunet.operations.ports import PortReservations
 from qpunet.operations.provisioning import provision_standalone
+from qpunet.support.errors import QpunetError
+from qpunet.support.network.identity import load_identity
 from tests.support.cluster import create_sweep, get_outcomes, is_alive, wait_until
 from tests.support.commands import read_json_output, run_qpunet
 
@@ -82,6 +84,20 @@ def test_stopped_local_cluster_keeps_no_space_for_a_full_disk(tmp_path):
         wait_until(lambda: list(tmp_path.glob("data/*/ledger/reserve")))
         assert list(tmp_path.glob("data/*/etcd"))
     assert not [*tmp_path.glob("data/*/ledger/reserve"), *tmp_path.glob("data/*/etcd")]
+
+
+def test_failed_start_keeps_the_space_for_a_full_disk(tmp_path):
+    directory = tmp_path / "data"
+    try:
+        run_qpunet("cluster", "up", "--data-dir", directory, "--cores", 0)
+        wait_until(lambda: len(list(directory.glob("*/ledger/reserve"))) == 3)
+    finally:
+        run_qpunet("cluster", "down", "--data-dir", directory)
+    etcd_directories, host = set(directory.glob("*/etcd")), load_identity(directory, "host-1")
+    with socket.create_server((host.address, host.port)), pytest.raises(QpunetError, match="port"):
+        launcher.start_local_cluster(directory, launcher.ClusterSize(cores=0), detach=True)
+    assert len(list(directory.glob("*/ledger/reserve"))) == 3
+    assert set(directory.glob("*/etcd")) >= etcd_directories != set()
 
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGKILL])

@@ -16,6 +16,7 @@ from qpunet.compute.worker.runtime import ComputeRuntime
 from qpunet.control.forecasts.forecaster import Forecaster
 from qpunet.control.ledger.entries import AddUser, RevokeUser
 from qpunet.control.ledger.model import hash_token
+from qpunet.control.replication.disk_reserve import RESERVE_NAME
 from qpunet.control.replication.host import LedgerHost
 from qpunet.control.replication.protocol.readiness import ReadinessCause, ReadinessIssue, is_serving
 from qpunet.control.scheduler.dispatcher import Dispatcher
@@ -113,6 +114,9 @@ class Agent:
 
         `serve_clients` runs alongside, from the moment that the replica is loaded.
         """
+        # `cluster up` has a `users_file` too until it succeeds, so what the start has found stays.
+        has_reserve = (self.identity.ledger_directory / RESERVE_NAME).exists()
+        is_kept = has_reserve and not has_temporary_keys(self._directory)
         try:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self.runtime.serve())
@@ -127,7 +131,7 @@ class Agent:
                 tasks.create_task(self._run_executor())
                 tasks.create_task(self._history.watch_processes(self._list_processes))
         finally:
-            await self.host.stop(is_temporary=self._directory.users_file.exists())
+            await self.host.stop(is_temporary=self._directory.users_file.exists() and not is_kept)
 
     async def _register_token(self) -> None:
         """Give the administrator the token of this start, if the directory has temporary keys."""
