@@ -14,6 +14,7 @@ from qpunet.control.ledger.model import Position
 from qpunet.control.ledger.records import Record, RecordId
 from qpunet.control.ledger.tables import Table, encode_value
 from qpunet.support.errors import QpunetError, UnavailableError
+from tests.support.known_issues import parametrize_trigger
 
 TABLES = {
     table_name: {f"key-{index}": f"{table_name}{index}".encode() for index in range(200)}
@@ -146,6 +147,25 @@ def test_damage_to_the_index_gives_no_wrong_list_of_keys(tmp_path, index, damage
             for offset in offsets if damages_row else offsets[1:]:
                 file.seek(offset)
                 file.write(damaged_key % (index // 10))
+        drop_page_caches(database)
+        with suppress(CorruptReplicaError):
+            assert Table("plans", int, database).list_keys("key-") == list(rows)
+
+
+@parametrize_trigger("is_lowered", "nothing in memory tells how many keys a range has")
+def test_a_damaged_cell_count_in_the_index_gives_no_wrong_list_of_keys(tmp_path, is_lowered):
+    rows = {f"key-{index}": encode_value(index) for index in range(100, 200)}
+    with closing(Database(path := tmp_path / "replica.sqlite")) as database:
+        database.write_checkpoint([("plans", rows)], Position(), 0)
+        database.empty_write_ahead_log()
+        statement = "SELECT rootpage FROM sqlite_master WHERE type = 'index'"
+        [(page_number,)] = database._reader.execute(statement)
+        [(page_bytes,)] = database._reader.execute("PRAGMA page_size")
+        with path.open("r+b") as file:
+            file.seek((page_number - 1) * page_bytes + 4)  # The low byte of the cell count.
+            assert file.read(1)[0] == len(rows) + 1  # The metadata has a row too.
+            file.seek(-1, os.SEEK_CUR)
+            file.write(bytes([len(rows) + 1 - is_lowered]))
         drop_page_caches(database)
         with suppress(CorruptReplicaError):
             assert Table("plans", int, database).list_keys("key-") == list(rows)

@@ -22,6 +22,7 @@ from qpunet.control.ledger.model import UnauditedResults
 from qpunet.control.ledger.reuse import renew_reuse_key
 from qpunet.spec.estimates import RunResult
 from qpunet.spec.states import SELF_AUDIT_REASON, DisputeCause
+from tests.support.known_issues import parametrize_trigger
 from tests.support.ledger_entries import (
     create_batch,
     create_plan,
@@ -256,3 +257,16 @@ def test_a_faulty_worker_disputes_no_configuration_that_computed_that_batch_itse
     ledger.apply(SuspectWorker("a"))
     ledger.apply(EndRepetition("a", 0, (1,)))
     assert get_disputes(ledger, source, copy) == [DisputeCause.FAULTY_WORKER, None]
+
+
+@parametrize_trigger("has_many_copies", "one entry flags all copies")
+def test_one_entry_flags_a_bounded_number_of_copies(ledger, has_many_copies):
+    """A copy takes up to 0.2 ms, and followers wait 1.25 s for their leader."""
+    source = ledger.start_configuration("source", reuse_key="shared", shots=100)
+    ledger.apply(create_shared_batch(source, 0))
+    sweep = create_sweep("copies", shots=100, configuration_count=2500 if has_many_copies else 10)
+    ledger.apply(sweep)
+    for index in range(len(sweep.configurations)):
+        ledger.apply(ReuseConfiguration(get_key(sweep, index), source))
+    ledger.apply(DisputeBatch(source, 0, "other digest"))
+    assert 10 <= ledger.state.sweeps[sweep.sweep_id].disputed_count <= 2000

@@ -18,5 +18,7 @@ A checkpoint encoded 64 rows in one step whatever their size, and now ends a ste
 
 **Not divided.** A dispute flags all copies of a batch in one entry, since none may look valid meanwhile. With 10,000 configurations of one reuse key that takes 2 s of CPU time.
 Further disputes now skip the flagged ones.
+On three real hosts it caused one election and 3.6 s without a reply, after which every host had flagged all copies (one run, on a saturated machine).
+Two thirds of the time are the first reads of each copy's rows, so only steps would bound it. `test_one_entry_flags_a_bounded_number_of_copies` is expected to fail.
 
 **Tests.** `tests/replication/test_large_sweeps.py`, and `test_the_index_of_unconfirmed_results_reads_each_record_once_and_in_slices`.
