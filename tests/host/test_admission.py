@@ -71,6 +71,18 @@ def test_a_request_beyond_its_users_slots_waits_with_heartbeats(shared_cluster, 
     assert read_status(queued) == 404
 
 
+def test_a_users_slow_uploads_leave_memory_for_another_user(shared_cluster, start_request):
+    (_, slow), (_, other) = shared_cluster.add_user(), shared_cluster.add_user()
+    for size_mib in (256, 128):
+        headers = f"Content-Length: {size_mib << 20}", f"{HEARTBEAT_HEADER}: 1"
+        upload = start_request(slow, "POST /v1/sweeps", *headers)
+        upload.sendall(b" " * ((1 << 20) + 1))
+        assert read_status(upload) == 102
+    upload = start_request(other, "POST /v1/sweeps", "Transfer-Encoding: chunked")
+    upload.sendall(b"%x\r\n%s\r\n0\r\n\r\n" % (2 << 20, b" " * (2 << 20)))
+    assert read_status(upload) == 422
+
+
 def test_long_polls_hold_no_slot(shared_cluster, start_request):
     _, client = shared_cluster.add_user()
     decoders = shared_cluster.list_processes(role="decoder")

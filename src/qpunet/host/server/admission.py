@@ -23,6 +23,7 @@ from qpunet.host.server.bodies import JsonResponse, abort_reply, parse_content_l
 from qpunet.host.server.cooperation import StepScheduler
 from qpunet.host.server.http_connection import HttpConnection
 from qpunet.operations.client_file import HEARTBEAT_HEADER
+from qpunet.spec.submission import MAX_SUBMISSION_BYTES
 
 DEFAULT_REQUEST_RATE = 200
 _BURST_S = 5
@@ -46,7 +47,7 @@ _MAX_UNSENT_BYTES = 256 << 20
 _STREAM_BYTES = 8 << 20
 """What a chunked reply counts as: one part, and the rows that the next ones come from."""
 
-_MEMORY_BUDGET_BYTES = 384 << 20
+_MEMORY_BUDGET_BYTES = 2 * MAX_SUBMISSION_BYTES
 """For all uploads, and the inputs of analyses and archives that exceed `_MAX_UNRESERVED_BYTES`."""
 
 _MAX_UNRESERVED_BYTES, _DEFAULT_RESERVATION_BYTES = 16 << 20, 128 << 20
@@ -105,21 +106,28 @@ class _SlotQueue:
 
 
 class _MemoryBudget:
-    """A reservation waits until it fits, so small ones pass large ones."""
+    """A reservation waits until it fits, so small ones pass large ones.
+
+    A user holds half at most, so slow uploads leave room for another user's largest one.
+    """
 
     def __init__(self) -> None:
-        self._free_bytes = _MEMORY_BUDGET_BYTES
+        self._held_bytes: Counter[str | None] = Counter()
         self._released = asyncio.Event()
 
     @contextlib.asynccontextmanager
-    async def reserve_bytes(self, size_bytes: int) -> AsyncIterator[None]:
-        while size_bytes > self._free_bytes:
+    async def reserve_bytes(self, user_name: str | None, size_bytes: int) -> AsyncIterator[None]:
+        held_bytes = self._held_bytes
+        while (
+            held_bytes.total() + size_bytes > _MEMORY_BUDGET_BYTES
+            or held_bytes[user_name] + size_bytes > _MEMORY_BUDGET_BYTES // 2
+        ):
             await self._released.wait()
-        self._free_bytes -= size_bytes
+        held_bytes[user_name] += size_bytes
         try:
             yield
         finally:
-            self._free_bytes += size_bytes
+            held_bytes[user_name] -= size_bytes
             self._released.set()
             self._released = asyncio.Event()
 
@@ -134,6 +142,7 @@ class OpenRequest:
     """
 
     connection: HttpConnection
+    user_name: str | None
     queue: _SlotQueue
     memory: _MemoryBudget
     has_heartbeat: bool
@@ -174,7 +183,8 @@ class OpenRequest:
         self.held_bytes += size_bytes
         threshold = _MAX_WRITE_BYTES if max_bytes else _MAX_UNRESERVED_BYTES
         if self.held_bytes - size_bytes <= threshold < self.held_bytes:
-            reservation = self.memory.reserve_bytes(max_bytes or _DEFAULT_RESERVATION_BYTES)
+            reserved_bytes = max_bytes or _DEFAULT_RESERVATION_BYTES
+            reservation = self.memory.reserve_bytes(self.user_name, reserved_bytes)
             await self._slot.enter_async_context(reservation)
 
     def decline(self, reason: str) -> None:
@@ -250,6 +260,7 @@ class Admission:
             self._queues[user_name, kind] = _SlotQueue(kind)
         return OpenRequest(
             scope["state"]["connection"],
+            user_name,
             self._queues[user_name, kind],
             self._memory,
             has_heartbeat=HEARTBEAT_HEADER in Headers(scope=scope)
