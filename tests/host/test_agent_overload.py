@@ -38,7 +38,7 @@ async def create_garbage(seconds):
 gc.callbacks.append(charge_collection)
 module.time = SimpleNamespace(monotonic=lambda: now, thread_time=lambda: cpu_seconds)
 module.asyncio = SimpleNamespace(sleep=create_garbage)
-asyncio.run(module.collect_garbage())
+asyncio.run(module.collect_garbage(SimpleNamespace(is_leader=False)))
 """
 
 

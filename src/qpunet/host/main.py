@@ -40,7 +40,7 @@ async def _run_agent(directory: DataDirectory, name: str) -> None:
 
     async def serve_clients() -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(collect_garbage())
+            tasks.create_task(collect_garbage(agent.host))
             if not agent.settings.is_standalone:
                 tasks.create_task(monitor_join_refusals(agent))
             await asyncio.to_thread(
