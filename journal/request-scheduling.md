@@ -16,7 +16,7 @@ a subprocess above 1 MiB, a lock for each user, or a loop that paused between co
 | All requests together get 20 to 100 ms of each pass of the loop. Further steps wait, ordered by the ratio of their wait to their time so far. | `cooperation.py`, applied by `admission.py` to every route |
 | Work on over 256 KiB of JSON runs in a subprocess, at most 4 at once for each type. | `request_tasks.py` |
 | Results and lists stream in parts of 1 MiB. A read first keeps the rows that can still change, so it shows one position. | `bodies.py`, `encoded_results.py` |
-| Uploads, and large inputs of analyses and archives, share 384 MiB. | `admission.py` |
+| Uploads, and large inputs of analyses and archives, share 384 MiB ([now 512](bugs/interfaces/slow-upload-blocks-other-users.md)). | `admission.py` |
 
 A stream cannot send `102 Processing`, so it sends spaces between JSON tokens. It cannot report an error either, so it drops the connection.
 
@@ -57,7 +57,7 @@ A sampler of the loop's stack found what the four cases had hidden.
 | Parsing long lists spent half of its time in the garbage collector. | That subprocess disables it. | 28 s | 14 to 17 s |
 
 The longest remaining steps are the application of 10,000 configurations, a full garbage collection (0.2 to 0.5 s) and the one copy of a large upload.
-When 40 users submit 10,000 configurations each, the first two can follow each other, which on this loaded machine still deposed the leader.
+When 40 users submit 10,000 configurations each, the first two can follow each other, which was taken for the cause of the elections. It was [the checkpoints](bugs/ledger/large-checkpoints-depose-leader.md).
 Storing a long circuit takes about four times its size, mostly for its compression.
 
 ## Cost

@@ -47,6 +47,9 @@ class State(NamedTuple):
     epoch_labels: Table = Table({})
     history: tuple[Record, ...] = ()
 
+    def count_buffered_specs(self) -> int:
+        return 0
+
     def estimate_sweep_bytes(self, entry: object, entry_bytes: int) -> int:
         """Return the entry's own size, since this state has no sweeps."""
         return entry_bytes

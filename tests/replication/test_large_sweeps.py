@@ -4,6 +4,7 @@ from itertools import pairwise
 from unittest.mock import patch
 
 import msgspec
+import pytest
 
 from faults.simulation.disk import Batch, State
 from faults.simulation.scripts import _Stage
@@ -47,3 +48,34 @@ def test_large_entries_take_turns_with_the_smallest_first():
         stage.wait_until(lambda: len(times) == len(sizes))
     assert times[4] < times[0] + 0.4 and times[3] < min(times[1], times[2])
     assert all(y - x > 0.4 for x, y in pairwise(sorted(times[index] for index in range(4))))
+
+
+def test_a_sweeps_specs_are_buffered_until_a_checkpoint(ledger):
+    ledger.apply(create_sweep("large", configuration_count=2000))
+    assert ledger.state.count_buffered_specs() == 2000
+    ledger.reload()
+    assert ledger.state.count_buffered_specs() == 0
+
+
+@pytest.mark.parametrize("checkpoint_s", [4, 1000], ids=["slow_checkpoint", "full_disk"])
+def test_a_large_entry_waits_for_the_checkpoint_of_earlier_ones(checkpoint_s):
+    stage, times = _Stage(3), []
+    sizes = [8 << 20, 8 << 20, 100]
+
+    async def append_batches():
+        for index in (0, 2, 1):
+            batch, leader = Batch(index, set(), False), stage[0]._state_machine.election.leader
+            await leader.propose_entry(batch, msgspec.json.encode(batch))
+            times.append(stage.world.now)
+
+    def count_specs(_):
+        return 20_000 if times and stage.world.now < times[0] + checkpoint_s else 0
+
+    with (
+        patch.object(State, "estimate_sweep_bytes", lambda _, entry, __: sizes[entry.batch_index]),
+        patch.object(State, "count_buffered_specs", count_specs),
+    ):
+        stage[0].state.procedures.start(append_batches())
+        stage.wait_until(lambda: len(times) == len(sizes))
+    assert times[1] < times[0] + 0.4
+    assert 4 < times[2] - times[0] < min(checkpoint_s + 0.5, 10)

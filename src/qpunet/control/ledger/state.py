@@ -197,6 +197,10 @@ class LedgerState:
         """Return whether an entry with `request_id` has been applied."""
         return self.request_outcomes.get(request_id) is not None
 
+    def count_buffered_specs(self) -> int:
+        """Return how many added or removed configurations no checkpoint has stored yet."""
+        return len(self.specs.changes)
+
     def estimate_sweep_bytes(self, entry: Entry, entry_bytes: int) -> int:
         """Return the size of the sweep that `entry` would add or cancel, or 0 if there is none."""
         if isinstance(entry, CancelSweep) and (sweep := self.sweeps.active.get(entry.sweep_id)):

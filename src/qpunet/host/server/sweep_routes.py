@@ -83,7 +83,8 @@ _MAX_WAIT_S = 60
 _APPEND_BYTES_PER_SECOND = 2 << 20
 """The slowest replication of a submission for which the host waits beyond `_APPEND_TIMEOUT_S`."""
 
-_APPEND_TIMEOUT_S = 10
+_APPEND_TIMEOUT_S, _TIMEOUT_PER_CONFIGURATION_S = 10, 0.005
+"""A large sweep waits for the turns of smaller ones on the leader."""
 
 router = APIRouter(prefix="/v1/sweeps", tags=["sweeps"], dependencies=[require_user])
 
@@ -182,6 +183,7 @@ async def _append_sweep(
         except RejectionError as error:
             raise HTTPException(status.HTTP_409_CONFLICT, str(error)) from None
     timeout = _APPEND_TIMEOUT_S + sum(map(len, blobs)) / _APPEND_BYTES_PER_SECOND
+    timeout += _TIMEOUT_PER_CONFIGURATION_S * len(entry.configurations)
     buffers = cast(Sequence[bytes], blobs)  # The ledger only hashes and compresses them.
     outcome = require_valid_caller(await agent.host.append(entry, buffers, timeout=timeout))
     if outcome.status == "rejected":

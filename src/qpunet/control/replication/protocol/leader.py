@@ -35,6 +35,9 @@ _BATCH_PACING_FACTOR = 4
 _MAX_UNPACED_BYTES, _SWEEP_BYTES_PER_S = 64 << 10, 8 << 20
 """A host applies and stores about 15 MiB of configurations in a second of CPU time."""
 
+_MAX_BUFFERED_SPEC_COUNT, _MAX_CHECKPOINT_WAIT_S = 12_500, 8.0
+"""The largest sweep has 10,000. The wait is bounded, since a full disk stores none."""
+
 _logger = logging.getLogger(__name__)
 
 
@@ -259,15 +262,18 @@ class Leader:
     async def _pace_sweeps(self, entry: Entry, entry_bytes: int) -> None:
         """Let large submissions and cancellations take turns, the smallest first.
 
-        Hosts would apply several in one step, and then store them in one checkpoint.
+        Hosts would apply several in one step, and then store them in one checkpoint. That
+        holds up the log, and after a few seconds it counts as a stalled disk.
         """
         runner, replica = self._runner, self._replica
         while (size := replica.state.estimate_sweep_bytes(entry, entry_bytes)) > _MAX_UNPACED_BYTES:
             seconds = size / _SWEEP_BYTES_PER_S
-            if runner.now >= self._next_sweep_time:
+            is_behind = replica.state.count_buffered_specs() > _MAX_BUFFERED_SPEC_COUNT
+            if runner.now >= self._next_sweep_time + is_behind * _MAX_CHECKPOINT_WAIT_S:
                 self._next_sweep_time = runner.now + seconds
                 return
-            await runner.sleep(self._next_sweep_time - runner.now + seconds / 100)
+            delay_s = max(self._next_sweep_time - runner.now, is_behind * RETRY_DELAY_S)
+            await runner.sleep(delay_s + seconds / 100)
             self._require_current()
 
     async def propose_entry(self, entry: Entry, entry_json: bytes) -> AppendResponse:
