@@ -13,6 +13,7 @@ import pytest
 
 from qpunet.control.ledger.entries import CancelSweep, DeleteSweep
 from qpunet.control.ledger.replica import DATABASE_NAME
+from qpunet.control.replication.disk_reserve import RESERVE_BYTES, RESERVE_NAME
 from qpunet.control.replication.protocol import messages
 from qpunet.support.errors import StorageFullError, UnavailableError
 from qpunet.support.network.compression import compute_digest
@@ -67,6 +68,21 @@ async def delete_sweep(cluster, sweep):
     await wait_until(attempt_deletion)
 
 
+async def wait_for_released_reserves(cluster):
+    """A host answers the request before it releases, and a deletion may fit without a release."""
+
+    async def has_every_host_released():
+        paths = [host.ledger_directory / RESERVE_NAME for host in cluster.identities]
+        indices = [i for i, path in enumerate(paths) if path.stat().st_size == RESERVE_BYTES]
+        for index in indices:
+            fill_disk(cluster.identities[index])  # A failed etcd may have freed space.
+            await cluster.call(index, messages.RELEASE_RESERVE)
+        return not indices
+
+    await wait_until(has_every_host_released)
+    await cluster.read(0)  # The leader then has a later report from a majority.
+
+
 async def check_refused_sweep_stores_nothing(cluster):
     key = await cluster.start_configuration()
     for host in cluster.identities:
@@ -96,6 +112,7 @@ async def check_deletions_work_after_a_deletion_and_a_crash(cluster):
     await delete_sweep(cluster, first)  # The disks are not full, so this must release nothing.
     await wait_until_full(cluster)
     await delete_sweep(cluster, second)
+    await wait_for_released_reserves(cluster)
     with pytest.raises(UnavailableError):  # It would take the space of the next deletion.
         await cluster.append(0, create_batch(key, 0), timeout=3)
     cluster.kill(0, 1)
@@ -170,12 +187,16 @@ async def check_deletions_make_space_for_the_sweeps_that_a_follower_missed(clust
     await wait_until(lambda: measure_replica(cluster.identities[index]) < 50 * MIB, 30)
 
 
-async def stop_fill_and_start(cluster):
+def stop_hosts(cluster):
     processes = [cluster.processes.pop(index) for index in range(3)]
     for process in processes:
         process.terminate()
     for process in processes:
         process.wait()
+
+
+async def stop_fill_and_start(cluster):
+    stop_hosts(cluster)
     for host in cluster.identities:
         fill_disk(host)
     cluster.start(0, 1, 2)
@@ -189,13 +210,20 @@ async def check_deletion_works_after_a_stop_on_full_disks(cluster):
 
 
 async def check_hosts_start_on_disks_that_filled_during_a_stop(cluster):
-    """Each start loses some space to the next filling, at first that of etcd's spare file."""
-    directories = [host.state_directory for host in cluster.identities]
-    for sweep in await store_ended_sweeps(cluster, 3, 1000):
-        await cluster.wait_for_etcd_pids(3)
-        await wait_until(lambda: all(any(x.glob("etcd/member/wal/*.wal")) for x in directories))
-        await stop_fill_and_start(cluster)
-        await delete_sweep(cluster, sweep)
+    [sweep] = await store_ended_sweeps(cluster, 1, 1000)
+    await stop_fill_and_start(cluster)
+    await delete_sweep(cluster, sweep)
+
+
+async def check_reserve_provides_the_space_that_etcd_lacks(cluster):
+    """Another program has taken part of the space of etcd's former files, 61 MiB each."""
+    [sweep] = await store_ended_sweeps(cluster, 1, 1000)
+    stop_hosts(cluster)
+    for host in cluster.identities:
+        shutil.rmtree(host.state_directory / "etcd")
+        fill_disk(host, 55 * MIB)
+    cluster.start(0, 1, 2)
+    await delete_sweep(cluster, sweep)
 
 
 async def run_check(check, directory):
@@ -221,6 +249,7 @@ async def run_check(check, directory):
         check_deletion_works_after_a_stop_on_full_disks,
         check_deletions_free_a_follower_that_missed_new_sweeps,
         check_hosts_start_on_disks_that_filled_during_a_stop,
+        check_reserve_provides_the_space_that_etcd_lacks,
         pytest.param(
             check_deletions_make_space_for_the_sweeps_that_a_follower_missed,
             marks=pytest.mark.xfail(

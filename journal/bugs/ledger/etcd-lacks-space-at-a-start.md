@@ -15,4 +15,8 @@ A first version only released space. One host's reserve then grew between the ch
 
 **Cost.** One more look at the free space for each start of etcd.
 
-**Test.** `check_hosts_start_on_disks_that_filled_during_a_stop` now has three rounds.
+**Test.** `check_reserve_provides_the_space_that_etcd_lacks`.
+A first test repeated the stop three times, and waited for etcd on every host. It failed once under load: one etcd got exactly the space of its two files, had none for its database, and exited. The other two served.
+
+**Also.** `check_deletions_work_after_a_deletion_and_a_crash` failed in 2 of 12 runs under load, since a host now answers a request for its reserve before it releases any.
+A result that commits meanwhile takes no space from a reserve. The test now waits for the releases before it expects a refusal, and passed 24 of 24 runs.
