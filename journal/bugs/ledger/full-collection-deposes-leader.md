@@ -16,6 +16,6 @@ So does any agent beyond a quarter of the machine's memory. Both pauses can be l
 
 With 400,000 queued configurations, the leader's longest collection took 0.31 s, and those beyond 400 MiB took 0.11 s. The run with 2,000 workers was not repeated.
 
-**Cost.** A saturated agent may spend more than 1% of its time on young collections. That was not measured.
+**Cost.** With 400 simulated workers, all collections took 1.4 to 2.0 s of each agent in 80 s, and the longest 0.30 s. That is one run, while the heaps grew, and without a baseline.
 
 **Tests.** `test_a_large_leader_frees_garbage_in_short_collections` and `test_cyclic_garbage_stays_within_the_agents_memory`.

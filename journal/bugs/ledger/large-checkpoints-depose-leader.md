@@ -14,7 +14,8 @@ A submission's timeout grows by 5 ms for each configuration.
 | On 4 shared vCPUs | Runs | Elections | 503 | Slowest read, s | Longest checkpoint, s | All answered after, s |
 |---|--:|--:|--:|--:|--:|--:|
 | Before | 3 | 1, 2, 3 | 7, 9, 6 | 1.2, 3.6, 3.0 | 6.2 in the third | 75, 74, 79 |
-| After | 1 | 0 | 0 | 0.56 | 2.7 | 122 |
+| With a limit of 25,000 rows of any table | 1 | 0 | 0 | 0.56 | 2.7 | 122 |
+| With this fix | 1 | 0 | 0 | 0.65 | | 118 |
 
 **Cost.** Such a burst takes about 3 s a sweep instead of 2.3.
 
