@@ -25,7 +25,8 @@ def test_bases_with_different_plans_are_not_combined_anywhere(change):
     assert results.compare()["combined"]["groups"][0]["winner"] == "0+1"
 
     results.configurations[1]["plan"].update(change)
-    assert results.compare()["combined"]["groups"][0]["winner"] == "2+3"
+    (group,) = results.compare()["combined"]["groups"]
+    assert (group["ranking"], group["winner"]) == (["2+3", "4+5"], None)
     assert "0+1" not in str(results.compare())
     assert "No X plus Z for #0, #1: the bases have different plans." in str(results)
     frame = results.to_dataframe()

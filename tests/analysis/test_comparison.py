@@ -436,3 +436,24 @@ def test_label_that_reads_as_a_number_stays_a_text():
     sweep = build_sweep({"case": [{"label": "inf", "qpu.t2": "inf"}]})
     frame = build_results(sweep, [(10,)]).to_dataframe()
     assert (frame["label"][0], frame["qpu.t2"][0]) == ("inf", np.inf)
+
+
+@pytest.mark.parametrize(
+    ("last_z", "expected"),
+    [({"routing_digest": "0b"}, [None, "3+9"]), ("refused", ["0+6", "3+9"])],
+)
+def test_x_plus_z_has_no_winner_while_a_cut_of_its_hardware_is_unpaired(last_z, expected):
+    axes = {"circuit.basis": ["x", "z"], "qpu.t2": [1, 2], "plan.effort": [1, 2, 3]}
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep=axes)
+    outcomes = [{"errors": count} for count in (100, 900, 10, 100, 900, 900) * 2]
+    outcomes[8] = last_z
+    groups = build_results(sweep, outcomes).compare()["combined"]["groups"]
+    assert [group["winner"] for group in groups] == expected
+    assert ("no X plus Z of #2, #8" in groups[0]["verdict"]) == (expected[0] is None)
+
+
+def test_generator_without_bases_has_a_winner():
+    circuit = SURFACE_CODE | {"generator": "color_code:memory_xyz"}
+    sweep = Sweep(circuit=circuit, network={"qpu_count": 2}, sweep={"plan.effort": [1, 2]})
+    results = build_results(sweep, [{"errors": n, "objective": "accuracy"} for n in (100, 10)])
+    assert results.compare()["groups"][0]["winner"] == 1

@@ -235,3 +235,13 @@ def test_one_cut_distance_gives_no_link_threshold():
     with pytest.raises(InvalidInputError, match="no other distance uses pairs"):
         results.fit()
     assert "Threshold" not in str(results)
+
+
+def test_distance_without_pairs_stays_if_its_noise_follows_the_link_key():
+    cases = [{"link.fidelity": 1 - 10 * p, "circuit.noise": p} for p in (0.005, 0.01)]
+    axes = {"circuit.distance": [3, 7], "case": cases}
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": "auto"}, sweep=axes)
+    results = build_results(sweep, [(100, 0), (400, 0), (10, 8), (900, 8)])
+    (fit,) = results.fit(x_key="link.fidelity")["fits"]
+    assert fit["distances"] == [3, 7]
+    assert 0.9 < fit["threshold"]["value"] < 0.95

@@ -230,3 +230,19 @@ def test_exported_pauli_product_rotation_imports(exporter):
     circuit = qiskit.QuantumCircuit(2)
     circuit.append(library.PauliProductRotationGate(Pauli("XZ"), pi / 2), [0, 1])
     assert_same_unitary(convert_qasm(exporter.dumps(circuit)), Operator(circuit).data, "little")
+
+
+@pytest.mark.parametrize("power", [-1, 3])
+@pytest.mark.parametrize(
+    "gate",
+    [
+        library.DiagonalGate([1, 1j, 1, -1j]),
+        library.GraphStateGate(1 - np.eye(6)),
+        library.UCGate([np.eye(2, dtype=complex), library.YGate().to_matrix()]),
+        library.UCRZGate([0, pi]),
+    ],
+)
+def test_modifiers_apply_to_library_gates_that_the_transpiler_cannot_modify(gate, power):
+    circuit = qiskit.QuantumCircuit(gate.num_qubits)
+    circuit.append(gate.power(power, annotated=True), circuit.qubits)
+    assert_same_unitary(convert_circuit_object(circuit), Operator(circuit).data, "little")

@@ -128,3 +128,14 @@ def test_download_directory_does_not_hide_the_sweep_id(shared_cluster, tmp_path,
                 command, sweep_id, config=shared_cluster.directory.client_file
             )
             assert document["sweep_id"] == sweep_id
+
+
+def test_solve_copies_the_answer_to_another_question(shared_cluster, tmp_path):
+    (tmp_path / "study.toml").write_text(SWEEP.format(name=tmp_path.name, shots=5000, seeds=[1]))
+    arguments = ["solve", tmp_path / "study.toml", "--target", "0.3", "-o", tmp_path, "--vary"]
+    first, *_, last = (
+        read_json_output(*arguments, question, config=shared_cluster.directory.client_file)
+        for question in ("link.fidelity=0.9:0.99", "qpu.t2=10:100", "qpu.t2=10:100")
+    )
+    assert [json.loads(path.read_text()) for path in tmp_path.glob("solutions-*.json")] == [first]
+    assert json.loads((tmp_path / "solutions.json").read_text()) == last

@@ -203,3 +203,13 @@ def test_misses_are_claimed_only_for_the_measured_values():
 
     solution = solve_closed_form("qpu.t2", (1.0, 100.0), 0.01, describe_outcome)
     assert solution["reason"].startswith(f"all {len(solution['points'])} measured values miss")
+
+
+@pytest.mark.parametrize(("bases", "has_note"), [(["z"], True), (["x", "z"], False)])
+def test_answer_for_one_basis_says_that_x_plus_z_can_miss(bases, has_note):
+    sweep = Sweep(circuit=SURFACE_CODE, network={"qpu_count": 2}, sweep={"circuit.basis": bases})
+    runner = ClosedFormRunner(lambda c: build_outcome(0.1 / c.qpu.t2))
+    solver = Solver(sweep, "qpu.t2", (1.0, 100.0), 0.01, 1.3)
+    (solution,) = solver.solve(runner, show_progress=False)["solutions"]
+    assert solution["sufficient_value"]
+    assert ("X plus Z can miss" in solution["reason"]) == has_note

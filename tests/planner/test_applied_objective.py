@@ -122,3 +122,27 @@ def test_memory_without_a_declared_basis_has_no_winner(generator, has_other_basi
     (group,) = results.compare()["groups"]
     assert group["winner"] == (None if has_other_basis else 1)
     assert ("set circuit.basis" in group["verdict"]) == has_other_basis
+
+
+@pytest.mark.parametrize("uses_plan_files", [False, True])
+@pytest.mark.parametrize(
+    ("generator", "has_other_basis"),
+    [("surface_code:rotated_memory_z", True), ("repetition_code:memory", False)],
+)
+def test_other_basis_is_found_whatever_the_objective(
+    tmp_path, generator, has_other_basis, uses_plan_files
+):
+    circuit = stim.Circuit(generate_circuit_text(generator, 3, 3, 0.001))
+    options = {"objective": "ebits"}
+    if uses_plan_files:
+        options = {"file": tmp_path / "plan.json"}
+        Sweep(SMALL, circuit=circuit).plan(write_plan=options["file"])
+    axes = {"link.fidelity": [0.9, 0.99]}
+    sweep = Sweep(circuit=circuit, network=SMALL["network"], plan=options, sweep=axes)
+    plans = [result["plan"] for result in sweep.plan().configurations]
+    outcomes = [
+        {"errors": count, "has_other_basis": plan["has_other_basis"]}
+        for count, plan in zip((100, 10), plans, strict=True)
+    ]
+    (group,) = build_results(sweep, outcomes).compare()["groups"]
+    assert group["winner"] == (None if has_other_basis else 1)

@@ -252,7 +252,21 @@ class _Comparer:
             "points": get_displayed_points(row),
         }
 
-    def build_section(self, rows: Sequence[Row]) -> Document:
+    def _list_unpaired_rows(
+        self, groups: Sequence[list[Row]], single_rows: Sequence[Row]
+    ) -> Iterator[list[Row]]:
+        """Yield, for each group of X plus Z, the cuts without a pair in the tables of its bases."""
+        tables = _group_cuts([r for r in single_rows if r not in self.references], self.free_keys)
+        table_indices = {row.index: index for index, table in enumerate(tables) for row in table}
+        for group in groups:
+            indices = {table_indices.get(x["index"]) for row in group for x in row.results}
+            rows = (row for index in indices if index is not None for row in tables[index])
+            yield sorted(
+                (row for row in rows if row.index not in self.paired_indices), key=lambda r: r.index
+            )
+
+    def build_section(self, rows: Sequence[Row], single_rows: Sequence[Row] = ()) -> Document:
+        """If `rows` are those of X plus Z, `single_rows` are all rows of one basis."""
         cuts = [row for row in rows if row not in self.references]
         references = _match_references(cuts, [row for row in rows if row in self.references])
         originals: dict[Hashable, Row] = {row.identity.experiment: row for row in rows[::-1]}
@@ -277,12 +291,18 @@ class _Comparer:
                 {
                     "label": describe_parameters(group[0].parameters, group_keys),
                     **rank_group(
-                        group, self.estimate_hint, excluded_rows[group[0]], self.paired_indices
+                        group,
+                        self.estimate_hint,
+                        excluded_rows[group[0]],
+                        self.paired_indices,
+                        unpaired_rows,
                     ),
                     "references": sorted({r.index for row in group if (r := references[row])}),
                     "unmatched_uncut": unmatched_indices[group[0]],
                 }
-                for group in groups
+                for group, unpaired_rows in zip(
+                    groups, self._list_unpaired_rows(groups, single_rows), strict=True
+                )
             ],
         }
 
@@ -364,5 +384,5 @@ def compare_rows(
         "has_erasures": has_erasures(rows),
         "notes": _list_notes(rows, combination),
         **comparer.build_section(rows),
-        "combined": comparer.build_section(combination.rows),
+        "combined": comparer.build_section(combination.rows, rows),
     }

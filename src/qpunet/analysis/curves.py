@@ -126,14 +126,19 @@ def _explain_single_distances(
 
 
 def _remove_uncut_rows(rows: list[Row], x_key: str, omissions: list[Omission]) -> list[Row]:
-    """A curve without pairs is flat along `x_key`, so its crossing with a cut is no threshold."""
+    """A curve without pairs is flat along `x_key`, so its crossing with a cut is no threshold.
+
+    It is not flat if a value of the circuit or the QPUs changes together with `x_key`.
+    """
 
     def is_uncut(row: Row) -> bool:
         plan = row.results[0]["plan"]
         return bool(not plan["ebits_per_shot"] if plan else row.settings["network.qpu_count"] == 1)
 
     cuts = [row for row in rows if not is_uncut(row)]
-    if len(cuts) in (0, len(rows)):
+    local_keys = [key for key in CONTINUOUS_KEYS if not key.startswith(LINK_PREFIXES)]
+    curves = group_rows(rows, [DISTANCE_KEY])
+    if len(cuts) in (0, len(rows)) or any(len(group_rows(c, local_keys)) > 1 for c in curves):
         return rows
     omissions.append(Omission([*filter(is_uncut, rows)], f"no pairs, so {x_key} has no effect"))
     if len(group_rows(cuts, [DISTANCE_KEY])) > 1:

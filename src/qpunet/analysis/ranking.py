@@ -71,6 +71,10 @@ def _is_active(result: Mapping[str, object] | None) -> bool:
     return bool(result and result["state"] in ACTIVE_STATES)
 
 
+def _omit_refused_rows(rows: Iterable[Row]) -> list[Row]:
+    return [row for row in rows if all(result["state"] != "refused" for result in row.results)]
+
+
 def _get_basis(row: Row) -> str:
     """Return "X" or "Z" if `row` measures only that basis, and otherwise the empty text."""
     basis = row.parameters[BASIS_KEY]
@@ -81,16 +85,19 @@ def _describe_basis(row: Row) -> str:
     return f" in the {basis} basis" if (basis := _get_basis(row)) else ""
 
 
-def _has_other_basis(row: Row) -> bool:
-    """The objective `accuracy` applies only where the circuit leaves a logical class unmeasured."""
+def has_other_basis(row: Row) -> bool:
+    """Return whether the rate of `row` leaves out the logical errors of another basis."""
+    if row.parameters[BASIS_KEY] or row.parameters["circuit.generator"]:
+        return bool(_get_basis(row))
     plan = row.results[0]["plan"] or {}
-    has_other_classes = plan.get("objective") == "accuracy" and plan.get("observable_count")
-    return bool(_get_basis(row) or (has_other_classes and len(row.results) == 1))
+    # In earlier results, only the applied objective shows an unmeasured logical class.
+    is_inferred = plan.get("objective") == "accuracy" and plan.get("observable_count")
+    return bool(plan.get("has_other_basis", is_inferred))
 
 
 def _describe_unpaired_rows(best: Row) -> str:
     remedy = "add its circuit, set circuit.basis of both"
-    if best.parameters["circuit.generator"] and _get_basis(best):
+    if best.parameters["circuit.generator"]:
         remedy = 'sweep "circuit.basis" = ["x", "z"]'
     return (
         f"No overall winner: the other basis can have another order, so {remedy} and compare "
@@ -182,6 +189,7 @@ def rank_group(
     estimate_hint: str,
     excluded_rows: Iterable[Row] = (),
     paired_indices: Container[int | str] = (),
+    unpaired_rows: Sequence[Row] = (),
 ) -> Document:
     """Return the ranking fields of a comparison's group.
 
@@ -191,8 +199,9 @@ def rank_group(
     Args:
         paired_indices: the rows of one basis that have an X plus Z. A cut can favour one basis at
             the cost of the other, so a group with any other row of one basis has no winner.
+        unpaired_rows: for a group of X plus Z, the cuts that are missing from it.
     """
-    cuts = [row for row in rows if all(result["state"] != "refused" for result in row.results)]
+    cuts, unpaired_rows = _omit_refused_rows(rows), _omit_refused_rows(unpaired_rows)
     measured = [row for row in cuts if row.measured_point]
     ranked = sorted(measured or [r for r in cuts if "predicted" in r.points], key=_get_rank_order)
     scores, ranking = [*map(_score_row, ranked)], {row.index: None for row in ranked}
@@ -201,7 +210,9 @@ def rank_group(
     is_sampling = measured or any(_is_active(r) for row in cuts for r in row.results)
     missing = [r for r in cuts if not (r.measured_point if is_sampling else r.index in ranking)]
     sentences, winner = [], None
-    if len(cuts) > 1 and missing:
+    if unpaired_rows:
+        sentences.append(f"No winner: there is no X plus Z of {format_indices(unpaired_rows)}.")
+    elif len(cuts) > 1 and missing:
         sentences.append(
             f"No winner: there are no shots of {format_indices(missing)}."
             if is_sampling
@@ -209,7 +220,7 @@ def rank_group(
             "Run the sweep to compare the cuts."
         )
     elif len(identical) < len(ranked):
-        is_unpaired = any(_has_other_basis(r) and r.index not in paired_indices for r in ranked)
+        is_unpaired = any(has_other_basis(r) and r.index not in paired_indices for r in ranked)
         winner = None if tied or is_unpaired else ranked[0].index
         sentences += [
             _describe_measurements(ranked, tied, estimate_hint)

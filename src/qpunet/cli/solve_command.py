@@ -11,6 +11,8 @@ from qpunet.cli.cluster_options import CoresOption
 from qpunet.cli.file_commands import SweepFileArgument
 from qpunet.cli.output import Format, FormatOption, print_json, print_message, print_rich
 from qpunet.cli.run_command import connect_or_start
+from qpunet.cli.run_records import lock_output
+from qpunet.cli.stored_results import save_other_solutions
 from qpunet.support.errors import InvalidInputError
 
 
@@ -53,6 +55,8 @@ def solve_sweep(
         except KeyboardInterrupt:
             print_message("The current step is not cancelled: the same command resumes it.")
             raise
-    solutions.write_files(output)
+    with lock_output(output):
+        save_other_solutions(output, solutions)
+        solutions.write_files(output)
     (print_json if output_format == Format.JSON else print_rich)(solutions)
     print_message(f"Wrote solutions.json and report.html to {output}")

@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import hashlib
+import json
 from collections.abc import Hashable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -83,13 +84,25 @@ def save_only_copies(
     directory: Path, results: qpunet.Results, client: qpunet.Client | None = None
 ) -> None:
     """Copy `directory`'s `results.json` if it has counts that `results` and the cluster lack."""
-    if not (directory / _FILE_NAME).is_file() or not _has_only_copies(directory, results, client):
-        return
-    content = (directory / _FILE_NAME).read_bytes()
-    path = directory / f"results-{hashlib.sha256(content).hexdigest()[:8]}.json"
-    with open_output_file(path) as file:
+    if (directory / _FILE_NAME).is_file() and _has_only_copies(directory, results, client):
+        copy_path = _copy_file(directory / _FILE_NAME)
+        print_message(f"The former {_FILE_NAME} has other counts, and is kept as {copy_path}")
+
+
+def save_other_solutions(directory: Path, solutions: qpunet.Solutions) -> None:
+    """Copy `directory`'s `solutions.json` if it differs from `solutions`."""
+    path = directory / "solutions.json"
+    if path.is_file() and path.read_bytes().strip() != json.dumps(solutions).encode():
+        print_message(f"The former {path.name} differs, and is kept as {_copy_file(path)}")
+
+
+def _copy_file(path: Path) -> Path:
+    """Return the path of a new copy, whose name has a digest of the content."""
+    content = path.read_bytes()
+    copy_path = path.with_stem(f"{path.stem}-{hashlib.sha256(content).hexdigest()[:8]}")
+    with open_output_file(copy_path) as file:
         file.write(content)
-    print_message(f"The former {_FILE_NAME} has other counts, and is kept as {path}")
+    return copy_path
 
 
 def _has_only_copies(

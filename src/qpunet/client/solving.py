@@ -20,6 +20,7 @@ from qpunet.analysis.formatting import format_parameter, format_rate
 from qpunet.analysis.keys import BASIS_KEY, LINK_PREFIXES
 from qpunet.analysis.naming import list_varying_keys
 from qpunet.analysis.plan_changes import list_plan_changes
+from qpunet.analysis.ranking import has_other_basis
 from qpunet.analysis.requirement_search import (
     COARSE_PRECISION,
     MAX_SCANNED_INTEGER_COUNT,
@@ -263,7 +264,10 @@ class _Problem:
         values = [end, answer.sufficient or 0]
         if side and not any(a <= min(values) and max(values) <= b for a, b in ranges):
             side_note = f"{side} values that were not measured can have another cut and miss"
-        notes = self.basis_note, reason, side_note, decoder_note
+        basis_note = None
+        if ranges and len(self.indices) == 1 and any(map(has_other_basis, self.rows.values())):
+            basis_note = "these rates are of one basis, so X plus Z can miss the target"
+        notes = self.basis_note, reason, side_note, decoder_note, basis_note
         return {
             "indices": self.indices,
             "parameters": self._build_parameters(requirement.key, answer.sufficient),

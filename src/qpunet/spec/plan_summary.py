@@ -73,6 +73,7 @@ class PlanSummary(BatchSizes, total=False):
 
     Attributes:
         objective: what the planner minimised; None if it did not search, as for a plan file.
+        has_other_basis: whether a circuit file leaves a protected logical class unmeasured.
         predicted: the pilot's figures, under the names that results give to the sampled ones.
         alternatives: the plans that the search considered, as rows of a table.
         logical_operators: only in release 0.4.
@@ -80,6 +81,7 @@ class PlanSummary(BatchSizes, total=False):
     """
 
     objective: AppliedObjective | None
+    has_other_basis: bool
     tick_s: _Unit
     sum_unit_s: _Unit
     qubit_count: Required[_Count]

@@ -233,6 +233,9 @@ class CompiledConfiguration:
     def _plan_summary(self) -> PlanSummary:
         summary = summarize_plan(self.circuit, self.plan.evaluation, self.plan.options)
         coordinates = find_qubit_coordinates(self.circuit_text, self.circuit.qubit_labels)
+        if not isinstance(self.configuration.circuit, GeneratedCircuit):
+            is_known = self.plan.objective == "accuracy" and len(self.circuit.observables) > 0
+            summary["has_other_basis"] = is_known or self.input_analysis.has_other_basis
         return summary | {"qubit_coordinates": coordinates}
 
     @locked_property

@@ -1,4 +1,4 @@
-"""What the decoder's choice and the prediction need to know of the uncut circuit."""
+"""What the decoder's choice, the prediction and the rankings need to know of the uncut circuit."""
 
 import contextlib
 from dataclasses import dataclass
@@ -6,10 +6,11 @@ from pathlib import Path
 
 import numpy as np
 
-from qpunet.simulation.circuit.model import Circuit
-from qpunet.simulation.compiler.cache import call_cached
+from qpunet.simulation.circuit.model import GATE2, Circuit
+from qpunet.simulation.compiler.cache import StageCache, call_cached
 from qpunet.simulation.decoding.matchability import is_matchable
 from qpunet.simulation.estimation.prediction import measure_distances
+from qpunet.simulation.planner.planning_circuit import build_planning_circuit
 from qpunet.support.arrays import Array
 from qpunet.support.threads import locked_property
 
@@ -30,6 +31,13 @@ class InputAnalysis:
         rows = call_cached(self.cache_directory, _tabulate_distances, self.circuit)["rows"]
         return dict(rows.tolist())
 
+    @locked_property
+    def has_other_basis(self) -> bool:
+        """Whether the detectors protect a logical class that no observable measures."""
+        if not (len(self.circuit.observables) and (self.circuit.operations["kind"] == GATE2).any()):
+            return False
+        return bool(call_cached(self.cache_directory, _detect_other_basis, self.circuit)["value"])
+
     def precompute_matchability(self) -> None:
         """Derive `is_matchable` ahead of its use, which raises any error again."""
         with contextlib.suppress(Exception):
@@ -38,6 +46,11 @@ class InputAnalysis:
 
 def _store_matchability(circuit: Circuit) -> dict[str, Array]:
     return {"value": np.array(is_matchable(circuit))}
+
+
+def _detect_other_basis(circuit: Circuit) -> dict[str, Array]:
+    planning = build_planning_circuit(circuit, "accuracy", StageCache(None, ""))
+    return {"value": np.array(planning.has_all_classes)}
 
 
 def _tabulate_distances(circuit: Circuit) -> dict[str, Array]:

@@ -12,12 +12,17 @@ from qiskit.circuit import (
     ControlledGate,
     ForLoopOp,
     Gate,
+    Instruction,
     QuantumCircuit,
 )
 from qiskit.circuit.library import (
+    DiagonalGate,
+    GraphStateGate,
     LinearFunction,
     PauliEvolutionGate,
     PermutationGate,
+    UCGate,
+    UCPauliRotGate,
     UnitaryGate,
     get_standard_gate_name_mapping,
 )
@@ -54,6 +59,8 @@ _INVERTED_BODIES = {
     for gate in (inverse, inverse.inverse())
 }
 """Qiskit has no class for these gates' inverses, so it inverts their bodies, once or twice."""
+_EXPANDED_CLASSES = (DiagonalGate, GraphStateGate, UCGate, UCPauliRotGate)
+"""The transpiler can apply modifiers only to the definitions of these gates."""
 _MAX_MATRIX_OPERATION_COUNT = 10_000
 """The matrix of a nested definition with more operations is not computed."""
 
@@ -157,10 +164,10 @@ def _rename_custom_gates(operation: Any) -> Any:
         return AnnotatedOperation(_rename_custom_gates(operation.base_op), operation.modifiers)
     if _is_library_inverse(operation):
         return UnitaryGate(Operator(operation))
-    if type(operation) is not Gate:
+    if type(operation) not in (Gate, Instruction) and not isinstance(operation, _EXPANDED_CLASSES):
         return _replace_trotterized_gate(operation)
     gate = Gate("custom_gate", operation.num_qubits, [])
-    if (body := operation.definition) is None:
+    if (body := operation.definition) is None or body.num_clbits:
         raise UnsupportedOperationError("is not a unitary gate with a definition")
     gate.definition = body.copy_empty_like()
     for part, qubits, _ in list_instructions(body):
