@@ -4,6 +4,7 @@ import asyncio
 import errno
 import itertools
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
@@ -19,11 +20,14 @@ DISK_BYTES = 100 << 20
 class SmallCache(ProgramCache):
     """Its sparse files count against `DISK_BYTES`."""
 
+    mapped_bytes = 0
+    """Of deleted files."""
+
     def _get_free_bytes(self):
         while True:
             with suppress(FileNotFoundError):  # Another thread deletes closed directories.
                 paths = self._program_directory.glob("*/*")
-                return DISK_BYTES - sum(path.stat().st_size for path in paths)
+                return DISK_BYTES - self.mapped_bytes - sum(path.stat().st_size for path in paths)
 
 
 class Disk:
@@ -104,6 +108,28 @@ async def test_programs_beyond_the_budget_leave_room_for_small_ones(disk):
     keys = [await disk.open_programs("bob", 1), await disk.open_programs("ada", 85)]
     keys.append(await disk.open_programs("grace", 1))
     assert disk.list_open(keys) == keys
+
+
+@run_async
+async def test_a_build_waits_for_the_space_of_deleted_programs_that_nodes_map(disk):
+    keys = [await disk.open_programs("ada", 25) for _ in range(3)]
+    for key in keys:
+        claim = disk.prepared._open_claims[key]
+        with disk.prepared.use_entry(SimpleNamespace(claim=claim)):
+
+            def delete_mapped(directory=claim.directory, close=claim.directory.close):
+                directory.delete()
+                close()
+                disk.cache.mapped_bytes += directory.size_bytes
+
+            claim.directory.close = delete_mapped
+    is_waiting = asyncio.Event()
+    build = asyncio.create_task(disk.open_programs("grace", 25, is_waiting.set))
+    waiting = asyncio.create_task(is_waiting.wait())
+    await asyncio.wait([build, waiting], return_when=asyncio.FIRST_COMPLETED)
+    assert disk.list_open(keys) == keys[1:] and not build.done()
+    disk.cache.mapped_bytes = 0
+    assert disk.list_open([await build]) and not disk.full_count
 
 
 @run_async

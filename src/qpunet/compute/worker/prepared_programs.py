@@ -7,13 +7,15 @@ first stays open for several times its build time, so a small disk slows work bu
 import asyncio
 import contextlib
 import errno
+import math
 import resource
 import time
 import weakref
 from collections import Counter, OrderedDict
-from collections.abc import Awaitable, Callable, Container, Hashable, Iterator
+from collections.abc import Awaitable, Callable, Container, Hashable, Iterator, MutableMapping
 from dataclasses import dataclass, field
 
+import cachetools
 import msgspec
 
 from qpunet.compute.gangs.batch_program import BatchProgram
@@ -45,6 +47,9 @@ _LEASED_FRACTION = 3 / 4
 
 _MAX_UNKNOWN_BYTES = 160 << 20
 """The size that is assumed for a new circuit. The reference circuit's fits it."""
+
+_MAPPED_S = 45.0
+"""For this long after their last batch, nodes may map programs, whose deletion frees no space."""
 
 _BUILD_ATTEMPT_COUNT, _RETRY_SIZE_FACTOR = 3, 4
 _POLL_INTERVAL_S = 0.2
@@ -119,6 +124,8 @@ class PreparedPrograms:
         """The least recently used first."""
         self._admitted: dict[DiskClaim, None] = {}
         """Those that are being built, are open or are about to close."""
+        self._mapped_claims: MutableMapping[DiskClaim, None]
+        self._mapped_claims = cachetools.TTLCache(math.inf, _MAPPED_S)
         self._waiting: list[DiskClaim] = []
         self._displaced_keys: set[ConfigurationKey] = set()
         """Those that were released for the builds that wait, and must not pass them."""
@@ -203,6 +210,7 @@ class PreparedPrograms:
             yield
         finally:
             entry.claim.use_count -= 1
+            self._mapped_claims[entry.claim] = None
             self._close_if_unused(entry.claim)
 
     def release(self, key: ConfigurationKey) -> None:
@@ -250,8 +258,14 @@ class PreparedPrograms:
             claim.directory.close()
             self._admitted.pop(claim, None)
 
+    def _sum_closed_bytes(self) -> int:
+        """Return the space of the closed programs that nodes may still map."""
+        return sum(x.size_bytes for x in self._mapped_claims if x not in self._admitted)
+
     def _compute_budget(self) -> int:
-        return self._cache.compute_budget(sum(x.size_bytes for x in self._admitted if x.directory))
+        """It includes the space that nodes will free, or each release would cause another."""
+        open_bytes = sum(x.size_bytes for x in self._admitted if x.directory)
+        return self._cache.compute_budget(open_bytes + self._sum_closed_bytes())
 
     async def _wait_for_space(self, claim: DiskClaim, handle_wait: Callable[[], None]) -> None:
         self._waiting.append(claim)
@@ -284,7 +298,10 @@ class PreparedPrograms:
         is_small = claim.size_bytes <= _SMALL_FRACTION * budget
         earlier = [] if is_small else self._waiting[: self._waiting.index(claim)]
         total_bytes = sum(_get_charge(x, budget) for x in (*self._admitted, *earlier, claim))
-        return total_bytes <= budget and self._may_build(claim, budget)
+        if total_bytes > budget or not self._may_build(claim, budget):
+            return False
+        unbuilt_bytes = sum(x.size_bytes for x in (*self._admitted, claim) if x.directory is None)
+        return not self._sum_closed_bytes() or unbuilt_bytes <= self._cache.compute_budget(0)
 
     def _release_excess(self, budget: int, added_bytes: int) -> bool:
         """Release one directory if `added_bytes` do not fit, and return whether that happened.
