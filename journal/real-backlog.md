@@ -51,7 +51,7 @@ The first two rows count each lease at its start, and the rest come from the mac
 ## What stands in the way
 
 1. **Split families.** The 68 us above are a bug of that day: [queued leases were taken for stalled](bugs/scheduling/queued-lease-taken-for-stalled.md), and their members then ran alone.
-   At about 33 us, all shots would have taken 8% less time. It is fixed, but the backlog was not run again, to keep the machines' budget for tests of faults.
+   At about 33 us, all shots would have taken 8% less time. It is fixed, and the [second run](#the-second-run) has the fix.
 2. **The start.** Nothing finishes before a first family does, after about 300 s, and 250 computed configurations are unfinished at any time after that. That is 0.6 of a family for each machine.
 3. **The first user** opens a family on every idle machine before the others submit, and is still 1.4 shares ahead after 17 minutes, as in 0.5.0.
 4. **The mix.** Each user's second and third families are the costly `state` and `auto` plans on 40 QPUs. The limit of 1,250 assumes the sweep's mean.
@@ -60,6 +60,32 @@ The first two rows count each lease at its start, and the rest come from the mac
 
 Only separate machines can answer these. Do the agents level off, and does the leader keep its term, over 30 minutes of this backlog? Do workers with an enforced 2 GiB a core and 5 GB of disk keep up?
 After a power loss of all hosts and a loss of 90% of the workers, do small jobs go on, and do configurations finish?
+
+## The second run
+
+3ada6092 ran once, for 38 minutes, on 40 new workers of the same type and three hosts of 2 vCPUs. Every fourth worker had a memory cgroup of 8 GiB and a disk of 5 GB. It cost 103 core-hours.
+
+| Second | Event | Finished | Open | Committed shots, millions | Held | The leader's agent over the last 300 s: median and most, MiB |
+|--:|---|--:|--:|--:|--:|---|
+| 412 | | 198 | 859 | 310 | 77 | |
+| 618 | | 417 | 748 | 519 | 83 | 301, 343 |
+| 1,030 | | **864** | 680 | 949 | 84 | |
+| 1,200 | | | | | | 327, 380 |
+| 1,800 | | 1,628 | 633 | 1,707 | 79 | 336, 396 |
+| 1,820 | All hosts lost power at 1,805 s, and served at 1,814 s | 1,631 | 638 | 1,715 | 0 | |
+| 1,920 | 36 workers lost power at 1,915 s | 1,633 | 717 | 1,719 | 68 | |
+| 2,276 | | 1,644 | 706 | 1,775 | 41 | |
+
+- From 412 s on it finished 3,710 configurations an hour, so the first hour **extrapolates** to 3,480. The target of 3,900 needs the first 300 s, in which nothing finishes, and the 6% of audits.
+- After the first 412 s, the cores spent 85 to 87% on the backlog's batches, 5 to 6% on their audits, 4 to 5% compiling and 1.2% in the workers' own processes. Under 1% was idle.
+- No term ended in 30 minutes, and none of 36,090 requests failed. Progress requests took 0.03 s at the median, 0.17 s at p99 and 0.81 s at most.
+- The leader still gained about 1 MiB a minute, and the followers 2, so **the agents are not flat**.
+- The smaller workers spent 91.1% of their cores in nodes, against 92.6%, and finished 2,678 batches each against 2,735. None had a kill or a warning.
+- After 30 minutes the first user had 1.33 shares, and the others 0.92 to 1.07.
+- The restart of the hosts lost 79 million held shots, and the next 110 s committed 4 million. That cost remains.
+- After the mass loss, 38 small sweeps took at most 5.4 s, where 0.5.0 took up to 357. Two late users' reference configurations took 190 and 96 s.
+  The survivors finished 11 configurations in 6 minutes, the first after 200 s. Their cores could compute about 38.
+- `check_digests` computed 67 batches of 24 configurations again on a Xeon, and all were equal.
 
 ## Wrong guesses
 
